@@ -8,8 +8,9 @@ then called saved on that one disk. The same happens if another admin gives the 
 **Cause.** `is_twin` looks for a marker, which a store that is still to be added lacks, and asks only `standing.stores` for its trial
 object. Nothing looks again when a remembered addition is carried out.
 
-**Fix.** None yet.
+**Fix.** `is_twin` also asks the stores that this admin has yet to add. Before each decision, an admin gives up any addition
+whose place already shows the space's marker.
 
-**Cost.** None yet.
+**Cost.** A few gets, and at most one lease's wait, before a rotation that adds a store.
 
-**Tests.** The case `remembered-store-is-added-under-a-second-name`, which is expected to fail.
+**Tests.** The case of this name, and `two-admins-add-one-store-under-two-names`. Both failed before the fix.

@@ -8,8 +8,9 @@ manifest, and said `SAFE` with no warning. No other device could read the file.
 **Cause.** Receipts are doubted and asked for only around the puts of blobs. A manifest that is queued through an outage is put
 with no look at the content that it names.
 
-**Fix.** None yet.
+**Fix.** In a space of one store, a manifest that is saved over 5 s after it was made, or soon after an outage, has its content
+checked and put again from the local files. With more stores, the others keep what a backup takes from one.
 
-**Cost.** None yet.
+**Cost.** One get for each blob of such a manifest. A restore that shows as nothing but a pause of under 5 s is not caught here.
 
-**Tests.** The case `restore-before-the-manifest-leaves-a-hole`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

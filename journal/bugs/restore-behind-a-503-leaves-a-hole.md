@@ -8,8 +8,9 @@ device's log from there on until one of its commands ran for some seconds.
 
 **Cause.** `Receipts::note_outage` is called only when a put fails for the engine. The store client repeats a put that got a 503.
 
-**Fix.** None yet.
+**Fix.** The client tells how often its store has turned a request away. In a space of one store, an upload takes a rise in
+that count for an outage.
 
-**Cost.** None yet.
+**Cost.** On a sole store that rations requests, an upload of several blobs asks for some of them again.
 
-**Tests.** The case `restore-behind-a-503-leaves-a-hole`, which is expected to fail.
+**Tests.** The case of this name, which failed before the fix.

@@ -197,6 +197,11 @@ pub trait Store: Send + Sync {
         0
     }
 
+    /// How often the store has turned a request away, even if that was served in the end.
+    fn refusals(&self) -> u64 {
+        0
+    }
+
     /// Tries whether the store allows more than those three. It fails where it is left in doubt.
     async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)

@@ -391,6 +391,10 @@ impl Store for Client {
         Ok(())
     }
 
+    fn refusals(&self) -> u64 {
+        self.throttlings().into()
+    }
+
     fn shortages(&self) -> u64 {
         self.pacer.allowance.shortages()
     }

@@ -105,6 +105,7 @@ impl Space {
         // A home that is gone must not hold up the rotation that says so.
         let hearing = self.hear_out_silenced().await;
         let hearing = self.pass_on_fork().await.and(hearing);
+        self.drop_planned_twins().await?;
         if !self.owes_decision() {
             if self.recall_decisions().await? {
                 return Ok(Next::Again);

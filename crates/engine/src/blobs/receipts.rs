@@ -4,13 +4,17 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use cranny_format::{document::BlobId, epoch::EpochId, layout::Layout};
+use cranny_format::{
+    StoreId, document::BlobId, epoch::EpochId, layout::Layout, manifest::Manifest,
+};
 use parking_lot::Mutex;
 
-use crate::{Space, Traffic, tasks::concurrently};
+use crate::{Result, Space, Traffic, tasks::concurrently};
 
 /// Puts overlap, so the last to be acknowledged need not be the last that a store got.
 const WITNESSES: usize = 4;
+/// A manifest that is saved later than this may have sat out an outage that this run never saw.
+const QUEUE_SECONDS_MAX: u64 = 5;
 
 /// A blob that enough stores had acknowledged by a moment.
 type Receipt = (BlobId, EpochId, Duration);
@@ -23,13 +27,20 @@ pub(super) struct Receipts(Mutex<Tally>);
 struct Tally {
     count: usize,
     latest: VecDeque<Receipt>,
+    /// [`Space::refusals_of_sole_store`] at the latest.
+    refusals: u64,
     /// Those that were the latest when an outage began, until the stores have answered for them.
     doubted: Vec<Receipt>,
 }
 
 impl Receipts {
-    pub fn add(&self, blob: BlobId, epoch: EpochId, now: Duration) {
-        let Tally { count, latest, .. } = &mut *self.0.lock();
+    pub fn add(&self, blob: BlobId, epoch: EpochId, space: &Space) {
+        let (now, refusals_now) = (space.now(), space.refusals_of_sole_store());
+        let Tally { count, latest, doubted, refusals } = &mut *self.0.lock();
+        // The client sits out such an outage by itself, so no put fails.
+        if std::mem::replace(refusals, refusals_now) != refusals_now {
+            doubted.extend(latest.drain(..));
+        }
         *count += 1;
         latest.truncate(WITNESSES - 1);
         latest.push_front((blob, epoch, now));
@@ -37,7 +48,7 @@ impl Receipts {
 
     /// Notes that a put has failed, and returns how many have not.
     pub fn note_outage(&self) -> usize {
-        let Tally { count, latest, doubted } = &mut *self.0.lock();
+        let Tally { count, latest, doubted, .. } = &mut *self.0.lock();
         doubted.extend(latest.drain(..));
         *count
     }
@@ -59,6 +70,29 @@ impl Receipts {
 }
 
 impl Space {
+    /// The space's store, if it has only one. Any other would keep what a backup takes from this one.
+    fn sole_store(&self) -> Option<StoreId> {
+        match self.reach.existing(&self.top().stratum.stores)[..] {
+            [store] => Some(store),
+            _ => None,
+        }
+    }
+
+    fn refusals_of_sole_store(&self) -> u64 {
+        self.sole_store().map_or(0, |store| self.reach.refusals(store))
+    }
+
+    /// Has the content of a manifest checked, if an outage may lie between their puts.
+    pub(crate) fn doubt_uploads_if_held_up(&self, manifest: &Manifest) -> Result<()> {
+        let has_waited = self.wall().abs_diff(manifest.time) > QUEUE_SECONDS_MAX;
+        match self.sole_store() {
+            Some(store) if has_waited || self.reach.had_an_outage_lately(store) => {
+                self.doubt_uploads(manifest)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether as many stores hold a blob as a save needs, unless that rests on one that is out.
     async fn keeps_receipt(&self, (blob, epoch, at): Receipt) -> Option<bool> {
         self.clock().sleep_until(at + self.staleness()).await;

@@ -271,7 +271,7 @@ impl Blobs for Transfer {
                 || receipts.note_outage() >= BLOBS_WORTH_RESUMING && space.now() < deadline;
             let epoch =
                 space.put_blob(blob, plain, (Traffic::Content, &clearance), keep_trying).await?;
-            receipts.add(blob, epoch, space.now());
+            receipts.add(blob, epoch, &space);
             space.reach.emit(Event::Transferred { up, down: 0, moved: 0 });
             Ok(epoch)
         };

@@ -235,6 +235,7 @@ impl Space {
     }
 
     fn note_saved(&self, saved: &Verified) -> Result<()> {
+        self.doubt_uploads_if_held_up(&saved.manifest)?;
         let audit_is_idle = self.next_read_back()?.is_none();
         self.update(|state, update| {
             state.chains.set_saved(&mut update.tx, saved.manifest.sequence);

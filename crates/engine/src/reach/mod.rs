@@ -189,6 +189,11 @@ impl Reach {
         self.with_health(store, |health| health.had_an_outage_lately(self.now()))
     }
 
+    /// A store's count of [refusals](Store::refusals).
+    pub fn refusals(&self, store: StoreId) -> u64 {
+        self.client(store).map_or(0, |client| client.refusals())
+    }
+
     /// Whether a store failed or dawdled lately.
     pub fn is_shunned(&self, store: StoreId) -> bool {
         self.with_health(store, |health| health.is_shunned(self.now()))

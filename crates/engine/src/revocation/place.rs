@@ -61,13 +61,40 @@ impl Space {
             let put = self.reach.under_lease(async { Ok(client.put(name, TRIAL, traffic).await) });
             put.await?.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause })?;
             self.clock().sleep(spec.staleness.max(self.staleness())).await;
-            let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+            let mut stores =
+                self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+            // An addition that was interrupted is still to be carried out.
+            let planned = self.planned_additions();
+            self.reach.introduce(&planned);
+            stores.extend(planned.iter().map(|it| it.id).filter(|id| *id != spec.id));
             let looks = self.reach.existing(&stores).into_iter().map(|it| self.serves(it, name));
             Ok(try_concurrently(stores.len().max(1), looks).await?.contains(&true))
         };
         let is_twin = trial.await;
         let _ = client.delete(name, traffic).await;
         is_twin
+    }
+
+    /// Gives up each remembered addition of a place that another admin has added under another name.
+    pub(crate) async fn drop_planned_twins(&self) -> Result<()> {
+        for spec in self.planned_additions() {
+            // One that is out must not hold up the rotation.
+            let look = self.clock().timeout(self.reach.lease_length(), self.is_found_at(&spec));
+            if look.await == Some(Ok(true)) {
+                self.edit_local(|local| local.store_changes.remove(&spec.id))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The stores that this admin is to add, and that no epoch has yet.
+    fn planned_additions(&self) -> Vec<StoreSpec> {
+        let mut planned = self.planned_stores();
+        self.with(|state| {
+            let is_used = |id| state.epochs.strata.values().any(|it| it.stores.contains(&id));
+            planned.retain(|it| !state.standing.stores.contains_key(&it.id) && !is_used(it.id));
+        });
+        planned
     }
 
     /// A store that is out does not, or no dead one could be replaced.

@@ -94,6 +94,10 @@ impl Store for LinkedStore {
         self.store.shortages()
     }
 
+    fn refusals(&self) -> u64 {
+        self.store.refusals()
+    }
+
     async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
         self.line.carry(self.store.grants(power, traffic)).await
     }
