@@ -34,3 +34,23 @@ the reading waits until a twin's put must show, and a copy that stops first sees
 - For the same reason, finding its own entry at a position does not tell a device that no twin has gone on.
 - A longer wait before reading back would have stopped restored disks more often, for a put of their earlier
   life. A stranger at a run's first position now only makes the disk claim its log again.
+
+## The seat
+
+The claim above was itself an entry, so it could overwrite the original's last save. The separate object is now built (`logs/seat.rs`).
+
+A disk that may be a copy puts a *mark*, a number higher than any that it finds, and waits 2S + 3 s. A put counts only if a look that was
+sent at most 3 s before its acknowledgement found no other mark. So either the original sees the mark, or its entry shows by the end of the wait.
+Ledger entries go by the same lease.
+
+| choice | why |
+|---|---|
+| A foreign mark suspends a device, and only an entry in the log stops it. | A store that was out may hold a mark of an earlier life. That must cost a wait, and not the device. |
+| The loser waits two to four times as long as the winner needs. | Otherwise two copies take the seat from each other for ever. Three did, until each waited again for any newer mark. |
+| The claim stays, but is not read back. | An earlier release knows only claims. A second wait would double the delay after each boot. |
+| Only a disk that may be a copy puts a mark. | Otherwise each `sync` waits 2S + 3 s. |
+
+**What is left.** An image of a running machine has the same boot, files and memory as its original, so each holds the seat. Two such
+processes send the same requests and get the same answers until their puts cross. Only waiting S after *every* put, to read it back,
+could tell them apart before "saved" is said, and even that fails for a put that lands late. `limit_an_image…` in
+`crates/sim/tests/sim/seats.rs` shows it. An original that runs an earlier release looks for no mark either.

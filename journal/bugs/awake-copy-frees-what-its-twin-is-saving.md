@@ -8,6 +8,7 @@
 crashed upload and releases it, and an admin's compaction deletes the blob that the original has just put there. The original's
 manifest then lands, and counts as saved. This is read from the code and from the control, not from a trace.
 
-**Fix.** None yet.
+**Fix.** The copy takes the [seat](../copies.md#the-seat) before it releases anything. The original looks at the seat again after so slow a put, and does not call
+the file saved. [queued-file-outlives-its-content](queued-file-outlives-its-content.md) says what becomes of it then.
 
 **Tests.** In `tests/cases`: `awake-copy-frees-what-its-twin-is-saving`.

@@ -11,6 +11,23 @@ from folders import put
 from world import Device, World
 
 
+def copy_of(world: World, old: Device) -> Device:
+    """A new machine with a copy of `old`'s disk. It has written nothing yet."""
+    disk, new = old.backup("copy"), Device(world, "new")
+    shutil.rmtree(new.root)
+    shutil.copytree(disk, new.root)
+    old.freeze()
+    hidden = old.folder.rename(old.root / "hidden")
+    new.do("attach", new.folder, "--from", old.folder)
+    hidden.rename(old.folder)
+    old.thaw()
+    return new
+
+
+def has_said(world: World, device: Device, event: str, path: str | None = None) -> bool:
+    return any((it.get("dev"), it.get("event")) == (device.name, event) and it["path"] in (None, path) for it in world.events)
+
+
 def sleep_beside_copy(world: World, old: Device, work: Callable[[], object]) -> Device:
     """`old` loses its network, its user does `work`, and its lid is closed. Returns the copy, which has saved a file."""
     old.disconnect()
@@ -42,9 +59,6 @@ def saves_on_waking(world: World, old: Device, path: str) -> bool:
     old.reconnect()
     old.thaw()
 
-    def has_said(event: str) -> bool:
-        return any((it.get("dev"), it.get("event")) == (old.name, event) and it["path"] in (None, path) for it in world.events)
-
     with contextlib.suppress(rig.Short):
-        rig.wait_until(lambda: has_said("saved") or has_said("stopped"), 40, "the old laptop")
-    return has_said("saved")
+        rig.wait_until(lambda: has_said(world, old, "saved", path) or has_said(world, old, "stopped", path), 40, "the old laptop")
+    return has_said(world, old, "saved", path)

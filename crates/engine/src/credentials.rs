@@ -210,9 +210,7 @@ impl State {
     fn own_logins(&self, devices: &[DeviceId]) -> Vec<(DeviceId, &StoreSpec)> {
         let stores = self.standing.stores.values();
         let pairs = stores.flat_map(|store| devices.iter().map(move |device| (*device, store)));
-        pairs
-            .filter(|(id, store)| self.store_notes.has(*id, Note(store.id, Word::HasLogin)))
-            .collect()
+        pairs.filter(|(id, store)| self.has_login(*id, store.id, None)).collect()
     }
 
     /// The dormant credentials that may still work, each with its store.

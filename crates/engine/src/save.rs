@@ -20,7 +20,7 @@ use crate::{
     Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
     blobs::Transfer,
     content::{self, Item, Wanted},
-    logs::Draft,
+    logs::{Draft, SEAT_TAKEN},
     state::{
         State, Update,
         catalogue::{VersionRow, file_info},
@@ -61,7 +61,8 @@ impl Space {
         }
         self.settle().await?;
         self.catch_up_once().await?;
-        let mut transfer = Transfer::to_save(self);
+        let is_stranded = || self.with(|state| state.chains.is_stranded());
+        let (was_stranded, mut transfer) = (is_stranded(), Transfer::to_save(self));
         let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
         self.look_behind(epoch).await?;
 
@@ -144,6 +145,9 @@ impl Space {
             Ok(Draft::from(facts))
         };
         self.publish_with(draft, commit).await?;
+        if !was_stranded && is_stranded() {
+            return Err(SEAT_TAKEN);
+        }
         spare.into_iter().for_each(|spare| transfer.keep_spare(spare));
         Ok(outcomes)
     }

@@ -107,7 +107,7 @@ pub enum Table {
     Replaced,
     /// No key: which stretches of the wall clock no other clock bears out.
     Calendar,
-    /// No key: whether this disk has the device's log to itself.
+    /// No key: whether this disk has the device's log to itself. `true`: the mark that it last put.
     Seat,
     /// Sequence: a saved entry of this device's that is still to be read back.
     Unaudited,
@@ -151,6 +151,8 @@ pub enum Table {
     GrantPut,
     /// No key: how often this admin has found grants gone that may have led the kit here.
     KitDoubts,
+    /// Device: the head of its chain, once that entry has been read again too late for a copy to replace it.
+    ConfirmedEnd = 0x66,
     /// Request name: what was known of revocations when that invite was made.
     Gate = 0x68,
     /// Device: the device, and the date that its sponsor gave its enrolment.

@@ -80,6 +80,19 @@ pub struct Request {
     pub ticket: Ticket,
 }
 
+/// A login that a joiner has of its own. A list of them is sealed under the invite's secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnLogin {
+    /// What the joiner knows it by.
+    pub id: Hash,
+    /// The invite's [hint](crate::code::Invite::hint_of) of its store.
+    pub store: Hash,
+    /// Whether it may be able to list.
+    pub can_list: bool,
+    /// Whether it may be able to undelete.
+    pub can_undelete: bool,
+}
+
 /// The sponsor's answer, sealed under the invite's secret.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answer {

@@ -3,11 +3,11 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Name, StoreId,
+    DeviceId, Hash, Name, StoreId,
     code::Invite,
     document::{BlobId, UploadId},
     envelope::Place,
-    keys::{PairSecret, Secret},
+    keys::{DeviceKeys, PairSecret, Secret},
     pickup::Ticket,
 };
 
@@ -112,6 +112,13 @@ impl PairSecret {
     }
 }
 
+impl DeviceKeys {
+    /// The mark of whichever copy of this device's disk has last taken over.
+    pub fn seat(&self) -> Place {
+        Place::derive(self.root(), "seat", &())
+    }
+}
+
 impl Ticket {
     /// The pickup share on the home store at `index` in this ticket.
     pub fn share_name(&self, index: usize) -> Name {
@@ -153,6 +160,16 @@ impl Invite {
     /// The joiner's request.
     pub fn request(&self) -> Place {
         Place::derive(&self.secret, "request", &())
+    }
+
+    /// The joiner's [own logins](crate::enrolment::OwnLogin).
+    pub fn logins(&self) -> Place {
+        Place::derive(&self.secret, "logins", &())
+    }
+
+    /// What those call a store, which tells the sponsor nothing of one that it does not know.
+    pub fn hint_of(&self, url: &str) -> Hash {
+        Hash::from_digest(&self.secret.digest("store of a login", &url))
     }
 
     /// The sponsor's answer.

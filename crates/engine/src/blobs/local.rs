@@ -1,12 +1,12 @@
 //! Making a blob again from the user's own files, which saves its download or mends its loss.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use bytes::Bytes;
-use cranny_format::document::BlobId;
+use cranny_format::{DocPath, document::BlobId};
 
 use crate::{
-    LocalFiles, Result, Space,
+    LocalFiles, Result, Source, Space,
     content::{Extent, offload, placed, rebuild},
     state::uploads::UploadRow,
     tables::Table,
@@ -98,6 +98,16 @@ impl Space {
         .await
     }
 
+    /// The user's file at a path, if it has this size. Whoever reads it must check its bytes.
+    pub(crate) async fn local_file(&self, path: DocPath, size: u64) -> Option<Arc<dyn Source>> {
+        let open = self.freight.lender.lock().clone()?;
+        let find = move || {
+            let files = open().filter(|files| files.has(&path, size))?;
+            Some(Arc::new(LocalFile { files, path, size }) as _)
+        };
+        offload(&self.runtime(), find).await
+    }
+
     /// A blob's plain bytes, if local files still hold every one of them.
     pub(crate) async fn rebuild(
         &self,
@@ -115,5 +125,21 @@ impl Space {
             (key.hash(&plain) == hash).then(|| plain.into())
         })
         .await
+    }
+}
+
+struct LocalFile {
+    files: Arc<dyn LocalFiles>,
+    path: DocPath,
+    size: u64,
+}
+
+impl Source for LocalFile {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.files.read_at(&self.path, offset, buffer)
     }
 }

@@ -17,6 +17,7 @@ use cranny_protocol::proven::Proven;
 
 use super::{
     create::request,
+    logins,
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
@@ -111,13 +112,16 @@ impl Space {
     }
 }
 
-/// Puts the request to join, unless the anchor says that it has been put.
+/// Tells of this device's logins, and puts the request to join unless the anchor says that it has been put.
 async fn send_request(
     env: &Env,
     reach: &Reach,
     keys: &DeviceKeys,
     mut anchor: Anchor,
 ) -> Result<Anchor> {
+    if let Some(invite) = &anchor.joining {
+        Box::pin(logins::tell(reach, keys, invite, anchor.unsent.is_none())).await?;
+    }
     if let (Some(profile), Some(invite)) = (anchor.unsent.take(), &anchor.joining) {
         let (place, request) =
             (invite.request(), request(keys, profile, &anchor, Some(invite.sponsor)));
@@ -186,6 +190,9 @@ async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
     let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
     let _ = space.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, spent).await;
+    if !space.reach.env.own_credentials.is_empty() {
+        let _ = space.reach.delete_all(&homes, invite.logins().name, Traffic::Control).await;
+    }
     // The request's last copy may have landed after its deletion.
     space.clock().sleep(space.reach.lease_length()).await;
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;

@@ -5,6 +5,7 @@ mod create;
 mod gate;
 mod join;
 mod leave;
+mod logins;
 mod parity;
 mod pickup;
 mod recover;

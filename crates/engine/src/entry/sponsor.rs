@@ -355,7 +355,8 @@ impl Space {
             for offered in invites.iter().filter(expired) {
                 update.tx.remove(offered.key());
                 update.tx.remove(Gate::key(&offered.invite));
-                for place in [offered.invite.request(), offered.invite.answer()] {
+                let invite = &offered.invite;
+                for place in [invite.request(), invite.logins(), invite.answer()] {
                     Litter { name: place.name, stores: offered.homes(), when: When::Saved(0) }
                         .record(update);
                 }
@@ -508,6 +509,10 @@ impl Space {
         self.flush().await?;
         self.hold_clean_epoch().await?;
         self.with(|state| enrolled.retain(|(it, _)| it.is_admitted(state)));
+        let notes =
+            enrolled.iter().map(|(it, by)| self.note_joiners_logins(&it.invite, by.identity.id()));
+        try_concurrently(INVITES_AT_ONCE, notes).await?;
+        self.save_notes().await?;
         let admitted = enrolled.len();
         let mut enrolled = self.pass_gate(enrolled).await?;
         let is_held = enrolled.len() < admitted;

@@ -90,6 +90,9 @@ impl Space {
             // A blob that a compactor has just freed may still be served, and would look rescued.
             self.refresh().await?;
         }
+        if mine {
+            self.save_forked_files_again().await?;
+        }
         self.reach.rare("a manifest was forwarded");
         let mut draft = Draft::default();
         let (mut old_copies, mut has_closing) = (Vec::new(), false);
@@ -97,6 +100,9 @@ impl Space {
             if self.with(|state| !state.is_read_by_all(manifest.epoch)) {
                 self.rescue(&manifest, &mut draft.facts, &mut old_copies).await?;
                 has_closing |= manifest.closing.is_some();
+            } else {
+                // Stores that went back to a backup may be why it was replaced.
+                self.doubt_uploads(&manifest)?;
             }
             draft.carried.push(signed);
         }
@@ -128,10 +134,11 @@ impl Space {
 
     /// Lets overtaken manifests count as saved, once none is left to carry and no carrier is queued.
     async fn end_stranding(&self) -> Result<Next> {
-        self.catch_up_once().await?;
         self.settle().await?;
         self.flush().await?;
-        if self.missed_manifests()?.is_empty() {
+        self.read_compactions().await?;
+        self.save_forked_files_again().await?;
+        if self.missed_manifests()?.is_empty() && !self.has_twin() {
             self.update(|state, update| {
                 state.end_stranding(update);
                 Ok(())

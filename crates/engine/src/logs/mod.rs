@@ -4,6 +4,7 @@ pub(crate) mod abandoned;
 mod archive;
 mod audit;
 mod bridge;
+mod ends;
 mod forgotten;
 mod forward;
 mod grants;
@@ -15,8 +16,10 @@ mod parts;
 mod publish;
 mod pull;
 mod report;
+mod resave;
 mod rollback;
 mod scan;
+mod seat;
 mod slow;
 mod spare;
 mod strays;
@@ -30,6 +33,6 @@ pub(crate) use self::{
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,
-    twins::Seat,
+    seat::{SEAT_TAKEN, Seat},
 };
 pub(crate) use slow::SLOW_EPOCH_LEASE;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::epoch::EpochId;
 use parking_lot::Mutex;
 
-use super::pull::Log;
+use super::{pull::Log, seat::Seating};
 use crate::tasks::SingleFlight;
 
 /// The writer of this device's own log.
@@ -22,8 +22,7 @@ pub(crate) struct Writer {
     pub(super) looked: Mutex<Option<(EpochId, Duration)>>,
     /// The epoch that was last found to follow no writes of a copy.
     pub(super) looked_behind: Mutex<Option<EpochId>>,
-    /// When the manifest that claims the log for this disk was saved, until it has been read back.
-    pub(super) claimed_at: tokio::sync::Mutex<Option<Duration>>,
+    pub(super) seating: Seating,
     /// Held while this device stops for its twin.
     pub(super) yielding: tokio::sync::Mutex<()>,
     /// Held while it fills a gap in its own chain.
@@ -37,8 +36,7 @@ pub(crate) struct Writer {
 impl Writer {
     /// A `fresh` device has never written, so it need not look for its own manifests.
     pub fn new(quiet_at: Duration, fresh: bool) -> Self {
-        let (putting, looked, claimed_at, yielding, whole_at, stores_went_back) =
-            Default::default();
+        let (putting, looked, seating, yielding, whole_at, stores_went_back) = Default::default();
         let (knows_own_log, first_sequence) = (fresh.into(), fresh.then_some(0).into());
         Self {
             quiet_at: quiet_at.into(),
@@ -47,7 +45,7 @@ impl Writer {
             putting,
             looked,
             looked_behind: None.into(),
-            claimed_at,
+            seating,
             yielding,
             bridging: Default::default(),
             whole_at,

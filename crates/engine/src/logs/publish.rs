@@ -12,7 +12,7 @@ use cranny_format::{
     manifest::{Fact, LogEntry, Manifest},
 };
 
-use super::{abandoned::ABANDONED, audit::Unaudited, unheard::is_claim};
+use super::{abandoned::ABANDONED, audit::Unaudited, resave::only_saves_again, unheard::is_claim};
 use crate::{
     Error, Result, Safeguard, Space,
     reach::Need,
@@ -105,7 +105,8 @@ impl Space {
         let first = self.update(|state, update| {
             let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
 
-            if state.local.cloned && !draft.facts.is_empty() {
+            let is_last_word = self.writer.yielding.try_lock().is_err() && only_saves_again(&draft);
+            if state.local.cloned && !draft.facts.is_empty() && !is_last_word {
                 return Err(Error::Cloned);
             }
             // The disk may be a restored backup, and a put that it has forgotten may still land at the
@@ -218,7 +219,10 @@ impl Space {
             if !self.report_epoch(&lease).await? {
                 continue;
             }
-            self.look_for_twin(&entry, &manifest).await?;
+            tokio::join!(biased; self.look_for_twin(&entry, &manifest), self.look_at_seat()).0?;
+            if !self.hold_seat().await? {
+                continue;
+            }
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
@@ -227,7 +231,7 @@ impl Space {
                 Err(_) if self.top().id() != stratum.id => continue,
                 result => result?,
             }
-            if self.landed_in_time(&lease).await? {
+            if self.landed_in_time(&lease).await? && self.has_kept_seat().await? {
                 self.note_saved(&Verified { entry, manifest })?;
             }
         }
@@ -271,7 +275,8 @@ impl Space {
         if state.has_vault() && self.keeps(Safeguard::VaultedOnce) {
             draft.facts.extend(doubt_vaulting(&draft.carried, epoch));
         }
-        if state.role(self.me) >= Role::Writer {
+        // A twin may be about to complete them.
+        if state.role(self.me) >= Role::Writer && !state.local.cloned {
             draft.facts.extend(self.abandoned_reservations()?.into_iter().map(Fact::Release));
         }
         // A manifest with no facts is one that even a clone or a device out of standing may write.

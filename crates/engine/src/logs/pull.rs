@@ -86,7 +86,8 @@ impl Space {
         self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
-        caught_up.and(mended)
+        caught_up.and(mended)?;
+        Box::pin(self.confirm_ends()).await
     }
 
     /// Sees all that a running device is promised to, without waiting out the stores' staleness. It
@@ -363,7 +364,7 @@ impl Space {
             of_all = self.clock().timeout(self.reach.lease_length() / 2, find(Need::All)).await;
         }
         let found = if let Some(Ok(found)) = of_all { Ok(found) } else { find(need).await };
-        let found = match found {
+        let mut found = match found {
             Err(_) if need == Need::Quorum && self.are_intact(&stratum).await => {
                 find(Need::Intact).await?
             }
@@ -385,8 +386,8 @@ impl Space {
                 && !self.with(State::is_contested)
                 && !self.fill_in(&lease, place.name, &found).await
             {
-                let cover = self.cover(&lease);
-                let put = self.reach.write_back(&cover, &stratum.homes, place.name, &found).await;
+                let put =
+                    Box::pin(self.fill_in_anywhere(&lease, place.name, &mut found, open)).await;
                 if let Err(error) = self.sweep_rest_if_late(&lease, place.name, put).await {
                     // A cut-off wants whatever any store has, and the closing that follows it will too.
                     let is_lost = |state: &State| {

@@ -1,57 +1,34 @@
 //! Keeping two copies of one device from overwriting each other's log.
 //!
-//! No disk can tell whether it was moved, restored or copied, so the one that writes last keeps the
-//! log and any other stops. A device looks at its next position shortly before each put. So an entry
-//! that is still there after [`Space::contest_time`] has been seen by any copy that writes later.
+//! No disk can tell whether it was moved, restored or copied, so the one that takes the
+//! [seat](super::seat) last keeps the log and any other stops. An image of a running machine takes no
+//! seat. So a device also looks at its next position shortly before each put, and an entry that is still
+//! there after [`Space::contest_time`] has been seen by any copy that writes later.
 
 use std::time::Duration;
 
 use cranny_format::{
-    DeviceId, Hash,
+    DeviceId,
     epoch::EpochId,
     manifest::{Fact, LogEntry, Manifest},
 };
-use serde::{Deserialize, Serialize};
 
-use super::Draft;
+use super::{Draft, Seat, seat::SEAT_TAKEN};
 use crate::{
-    Batch, Db, Error, Result, Safeguard, Space,
+    Error, Result, Safeguard, Space,
     reach::Need,
     state::{State, facts::ViewRow, standing::FORKED},
     tables::{self, Table},
 };
 
 /// How long a look at the next position covers this device's puts.
-const LOOK_LASTS: Duration = Duration::from_secs(2);
+pub(super) const LOOK_LASTS: Duration = Duration::from_secs(2);
 /// A device whose news is older than S and this has been away. A running one's rarely is.
 const AWAY_AFTER: Duration = Duration::from_secs(10);
 /// The time allowed for a put to land.
-const PUT_SLACK: Duration = Duration::from_secs(1);
+pub(super) const PUT_SLACK: Duration = Duration::from_secs(1);
 /// How often a copy that is stopping publishes the fork, if the other keeps overwriting that.
 const CARRIES_MAX: usize = 4;
-
-/// Whether this disk has the device's log to itself.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(crate) enum Seat {
-    /// It did, when it had these [whereabouts](crate::Env::whereabouts).
-    Held(Hash),
-    /// Another copy, or a later self that it has forgotten, has written since.
-    Contested,
-    /// It has stopped for good, and has published all that only it held.
-    Left,
-}
-
-impl Seat {
-    /// Has a database with no seat take it where it is, unless it has stopped.
-    pub fn take_if_none(db: &dyn Db, whereabouts: Hash, has_stopped: bool) -> Result<()> {
-        if db.get(&Table::Seat.key(()).0)?.is_some() {
-            return Ok(());
-        }
-        let seat = if has_stopped { Self::Left } else { Self::Held(whereabouts) };
-        let row = (Table::Seat.key(()).0, Some(cranny_format::encode(&seat)));
-        Ok(db.write(Batch::from([row]), false)?)
-    }
-}
 
 impl Space {
     /// How long after its put an entry may be overwritten by a copy that looked first, and not show
@@ -63,35 +40,6 @@ impl Space {
     /// Whether this device has found that it has a running copy.
     pub(crate) fn has_twin(&self) -> bool {
         self.with(|state| state.local.cloned)
-    }
-
-    /// Returns once any other copy of this disk will stop before it writes. A disk that may be a
-    /// copy first puts a manifest whose loss costs nothing, and sees that it stays.
-    pub(super) async fn take_seat(&self) -> Result<()> {
-        let held = Seat::Held(self.reach.env.whereabouts);
-        let mut claimed_at = self.writer.claimed_at.lock().await;
-        while !self.has_twin()
-            && tables::get(&*self.db, &Table::Seat.key(()))?.is_some_and(|seat: Seat| seat != held)
-        {
-            if claimed_at.is_none() {
-                self.reach.rare("a disk that may be a copy claimed its log");
-                self.append(|_| self.draft_claim(), |_, _| Ok(())).await?;
-            }
-            let visible = *claimed_at.get_or_insert(self.now()) + self.contest_time();
-            self.clock().sleep_until(visible).await;
-            let is_intact = self.read_own_back().await?;
-            let (epoch, next) = self.own_log();
-            let later = self.read_entry((epoch, self.me), next, Need::Quorum).await?;
-            self.take_in_own(&later).await?;
-            *claimed_at = None;
-            if is_intact && later.is_empty() {
-                self.update(|_, update| {
-                    update.tx.put(Table::Seat.key(()), &held);
-                    Ok(())
-                })?;
-            }
-        }
-        Ok(())
     }
 
     /// A manifest that says nothing new, and that no twin can write too: this device's view once more,
@@ -120,8 +68,12 @@ impl Space {
         if self.has_twin() { Err(Error::Cloned) } else { Ok(()) }
     }
 
-    /// Looks at this device's next position while a save has other things to wait for.
+    /// Looks at the seat and at this device's next position while a save has other things to wait for.
     pub(crate) async fn look_ahead(&self) {
+        tokio::join!(biased; self.look_at_next_position(), self.look_at_seat());
+    }
+
+    async fn look_at_next_position(&self) {
         let (sent, (epoch, next)) = (self.now(), self.own_log());
         if !self.has_looked(epoch, LOOK_LASTS / 2)
             && self.read_entry((epoch, self.me), next, Need::Quorum).await == Ok(Vec::new())
@@ -176,7 +128,7 @@ impl Space {
         }
         // Reading them takes the archive's lock, whose holder may be waiting for this very put.
         if self.reader.archiving.try_lock().is_err() {
-            return Err(Error::Waiting("a copy of this device has written meanwhile"));
+            return Err(SEAT_TAKEN);
         }
         // Once they are read, the entries are carried like any side of a fork.
         let theirs = found.iter().map(|other| other.manifest.sequence).fold(0, u64::max);
@@ -215,6 +167,10 @@ impl Space {
         self.reach.check_running()?;
         self.catch_up_once().await?;
         self.settle().await?;
+        if self.with(|state| state.chains.is_stranded()) {
+            // Only a closing may show that what was queued lies on one side of a fork.
+            self.read_compactions().await?;
+        }
         for _ in 0..CARRIES_MAX {
             // Readers have passed whatever its twin has written, and would not look there again.
             self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
@@ -222,6 +178,7 @@ impl Space {
             self.flush().await?;
             self.reread_forks().await?;
             self.read_own_back().await?;
+            let is_whole = self.save_forked_files_again().await?;
             let missed = self.missed_manifests()?;
             if !missed.is_empty() {
                 self.reach.rare("a manifest was forwarded");
@@ -229,7 +186,7 @@ impl Space {
                 self.append(|_| Ok(Draft { carried, ..Draft::default() }), |_, _| Ok(())).await?;
             } else if self.next_read_back()?.is_none() {
                 return self.update(|state, update| {
-                    state.end_stranding(update);
+                    is_whole.then(|| state.end_stranding(update));
                     Ok(())
                 });
             }
@@ -242,10 +199,7 @@ impl Space {
 
     async fn leave_seat(&self) -> Error {
         // If this fails, the next start only finds nothing left to publish.
-        let _ = self.update(|_, update| {
-            update.tx.put(Table::Seat.key(()), &Seat::Left);
-            Ok(())
-        });
+        let _ = self.update(|_, update| Seat::Left.record(update));
         self.reach.stop(Error::Cloned)
     }
 }

@@ -15,8 +15,8 @@ use cranny_format::{
 
 use super::{EpochLease, Log};
 use crate::{
-    Error, Result, Space,
-    reach::{Found, Need},
+    Error, Result, Space, Traffic,
+    reach::{Found, Need, Rest},
     state::{State, chains::ManifestRow},
     tables::{self, Table},
     tasks::try_concurrently,
@@ -98,6 +98,39 @@ impl Space {
         let put = self.clock().timeout(self.reach.lease_length() / 2, put).await;
         let put = put.unwrap_or(Err(Error::Waiting("a store took too long to accept a write")));
         self.sweep_rest_if_late(lease, name, put.map(Some)).await.is_ok()
+    }
+
+    /// Asks the homes that have not answered, and copies an entry to any that lacks it, unless one has
+    /// it too. Another entry that one has in its place is added to `found`.
+    pub(super) async fn fill_in_anywhere<T: PartialEq>(
+        &self,
+        lease: &EpochLease,
+        name: Name,
+        found: &mut Found<T>,
+        open: impl Fn(Bytes) -> Option<T>,
+    ) -> Result<Option<Rest>> {
+        let mut unheard = self.reach.existing(&lease.epoch.stratum.homes);
+        unheard.retain(|home| !found.holders.contains(home) && !found.lacking.contains(home));
+        let mut failure = None;
+        for home in unheard.chunks(1) {
+            let look = self.reach.find(home, name, Need::All, Traffic::Control, &open);
+            match self.clock().timeout(self.reach.lease_length(), look).await {
+                Some(Ok(Found { values, .. })) if values.is_empty() => found.lacking.extend(home),
+                Some(Ok(Found { mut values, .. })) => {
+                    values.retain(|value| !found.values.contains(value));
+                    found.values.append(&mut values);
+                    return Ok(None);
+                }
+                Some(Err(error)) => failure = Some(error),
+                None => failure = Some(Error::Waiting("a store took too long to answer")),
+            }
+        }
+        let lacking = self.reach.existing(&found.lacking);
+        if lacking.is_empty() {
+            return failure.map_or(Ok(None), Err);
+        }
+        let cover = self.cover(lease);
+        self.reach.put_until(&cover, &lacking, name, found.bytes.clone(), 1).await.map(Some)
     }
 
     /// Takes in what every home store has at a position, and says whether they differ.

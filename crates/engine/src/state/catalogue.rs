@@ -4,9 +4,12 @@
 //! so the same manifests give the same catalogue. Concurrent edits both stay live, and so does an
 //! edit that is concurrent with a deletion.
 
+use std::collections::BTreeSet;
+
 use cranny_format::{
-    DeviceId, DocId, DocPath, VersionId,
+    DeviceId, DocId, DocPath, Hash, VersionId,
     document::{Body, Content, Node, Version},
+    encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +31,7 @@ pub struct VersionRow {
 }
 
 /// A version and where it came from.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct VersionBody {
     /// The versions that it supersedes.
     pub parents: Vec<VersionId>,
@@ -88,26 +91,24 @@ pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
 pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> Result<()> {
     let this = VersionRef { doc: version.doc, id: version.id };
     let mut row = read(update, this)?;
+    let (parents, node) = (version.parents.clone(), version.node.clone());
+    let mut body = VersionBody { parents, generation: version.generation, node, origin };
     if let Some(first) = &row.body {
-        // A thief's version can take the id of an author whose enrolment has not been read yet.
-        let is_author = |device| version.id.authors().contains(&device);
-        if !is_author(origin.author) || is_author(first.origin.author) {
-            return Ok(());
-        }
+        let Some(kept) = settle_rivals(update, this, first, body)? else { return Ok(()) };
+        body = kept;
         if row.is_live() {
             unlist(update, this, &row);
         }
         count_replaced(update, &row, u64::saturating_sub)?;
     }
     if !row.dropped {
-        let generation = version.generation;
-        if let Some(node) = version.node.as_ref().filter(|_| row.is_live()) {
-            let summary = PathRow { file: file_info(node), author: origin.author, generation };
+        if let Some(node) = body.node.as_ref().filter(|_| row.is_live()) {
+            let (author, generation) = (body.origin.author, body.generation);
+            let summary = PathRow { file: file_info(node), author, generation };
             update.tx.put(Table::Path.key((&node.path, this)), &summary);
             touch(update, &node.path);
         }
-        let (parents, node) = (version.parents.clone(), version.node.clone());
-        row.body = Some(VersionBody { parents, generation, node, origin });
+        row.body = Some(body);
         count_replaced(update, &row, u64::saturating_add)?;
         update.tx.put(Table::Version.key(this), &row);
         update.versions.push(this);
@@ -135,6 +136,46 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         }
     }
     Ok(())
+}
+
+/// What an id stands for once a `second` version has come under it, unless that changes nothing.
+///
+/// A writer can sign two, and readers may meet them in either order. So the id goes to the one that it
+/// names as its author, and then to the higher hash, and supersedes the parents of both. The other stays
+/// in the history as one more parent, so that this can be undone like any edit.
+fn settle_rivals(
+    update: &mut Update,
+    this: VersionRef,
+    first: &VersionBody,
+    second: VersionBody,
+) -> Result<Option<VersionBody>> {
+    let is_authors = |it: &VersionBody| this.id.authors().contains(&it.origin.author);
+    let digest = |it: &VersionBody| Hash::of(&encode(&(it.generation, &it.node)));
+    let is_same = (first.generation, &first.node) == (second.generation, &second.node);
+    let rank = |it: &VersionBody| (is_authors(it), (!is_same).then(|| digest(it)));
+    let takes_id = rank(&second) > rank(first);
+    let (mut kept, other) =
+        if takes_id { (second, first.clone()) } else { (first.clone(), second) };
+    let mut parents = other.parents.clone();
+    if !is_same {
+        let hash = digest(&other).0;
+        let aside = VersionRef { id: VersionId(std::array::from_fn(|at| hash[at])), ..this };
+        let mut row = read(update, aside)?;
+        parents.push(aside.id);
+        if row.is_live() {
+            unlist(update, aside, &row);
+            count_replaced(update, &row, u64::saturating_sub)?;
+            row.superseded = Some(Origin { seen_at: update.wall, ..kept.origin });
+            row.body = Some(other);
+            count_replaced(update, &row, u64::saturating_add)?;
+            update.tx.put(Table::Version.key(aside), &row);
+            update.rare.push("two versions had one id");
+        }
+    }
+    let mut named = BTreeSet::from_iter(kept.parents.iter().copied());
+    parents.retain(|parent| named.insert(*parent));
+    kept.parents.extend(&parents);
+    Ok((takes_id || !parents.is_empty()).then_some(kept))
 }
 
 /// Drops a version once another supersedes it, as is true of all that an honest admin drops.

@@ -16,7 +16,7 @@ use cranny_format::{
 
 use super::{State, Update, roster::Roster};
 use crate::{
-    Db, Result,
+    Db, Power, Result,
     tables::{self, Table},
 };
 
@@ -35,6 +35,8 @@ pub(crate) enum Word {
     LoginLists,
     /// That login can undelete.
     LoginUndeletes,
+    /// A device that the author has sponsored came with a login of its own, which has this power.
+    JoinersLogin(DeviceId, Option<Power>),
     /// An admin's user says that this revoked device's own login is cancelled.
     Cancelled(DeviceId),
     /// An admin's user says that the store can undelete, whatever a probe finds.
@@ -47,6 +49,11 @@ impl Note {
             Word::HasLogin => "has login".to_owned(),
             Word::LoginLists => "login lists".to_owned(),
             Word::LoginUndeletes => "login undeletes".to_owned(),
+            Word::JoinersLogin(device, None) => format!("has login {device}"),
+            Word::JoinersLogin(device, Some(Power::Undelete)) => {
+                format!("login undeletes {device}")
+            }
+            Word::JoinersLogin(device, Some(_)) => format!("login lists {device}"),
             Word::Cancelled(device) => format!("cancelled {device}"),
             Word::Undeletes => "undeletes".to_owned(),
         };
@@ -60,7 +67,17 @@ impl Note {
             "login lists" => Word::LoginLists,
             "login undeletes" => Word::LoginUndeletes,
             "undeletes" => Word::Undeletes,
-            _ => Word::Cancelled(word.strip_prefix("cancelled ")?.parse().ok()?),
+            _ => {
+                let (word, device) = word.rsplit_once(' ')?;
+                let device = device.parse().ok()?;
+                match word {
+                    "cancelled" => Word::Cancelled(device),
+                    "has login" => Word::JoinersLogin(device, None),
+                    "login lists" => Word::JoinersLogin(device, Some(Power::List)),
+                    "login undeletes" => Word::JoinersLogin(device, Some(Power::Undelete)),
+                    _ => return None,
+                }
+            }
         };
         Some(Self(store.parse().ok()?, word))
     }
@@ -101,19 +118,31 @@ impl State {
         self.admins_that_noted(Note(store, Word::Undeletes)).next().is_some()
     }
 
+    /// Whether a device or its sponsor has said that it has a login of its own, with this power if any.
+    pub fn has_login(&self, device: DeviceId, store: StoreId, power: Option<Power>) -> bool {
+        let own = match power {
+            None => Word::HasLogin,
+            Some(Power::Undelete) => Word::LoginUndeletes,
+            Some(_) => Word::LoginLists,
+        };
+        let says = |author, word| self.store_notes.has(author, Note(store, word));
+        let sponsor = self.roster.devices.get(&device).and_then(|it| it.sponsor);
+        says(device, own) || sponsor.is_some_and(|it| says(it, Word::JoinersLogin(device, power)))
+    }
+
     /// A device's own login for a store, if it can list or undelete and is not known to be cancelled.
     /// What the store allows the shared credential, it may have come to allow this one.
     pub fn strong_login(&self, device: DeviceId, store: &StoreSpec) -> Option<StrongCredential> {
-        let says = |word| self.store_notes.has(device, Note(store.id, word));
-        let can_undelete = store.can_undelete || says(Word::LoginUndeletes);
-        let is_strong = can_undelete || store.can_list || says(Word::LoginLists);
+        let has = |power| self.has_login(device, store.id, power);
+        let can_undelete = store.can_undelete || has(Some(Power::Undelete));
+        let is_strong = can_undelete || store.can_list || has(Some(Power::List));
         // An admin that was lost together with the device does not speak for it.
         let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
         let counts = |by: DeviceId| {
             !self.standing.revoked.contains(&by) || last_epoch(by) > last_epoch(device)
         };
         let mut confirmers = self.admins_that_noted(Note(store.id, Word::Cancelled(device)));
-        (says(Word::HasLogin) && is_strong && !confirmers.any(counts)).then(|| StrongCredential {
+        (has(None) && is_strong && !confirmers.any(counts)).then(|| StrongCredential {
             store: store.id,
             secret: String::new(),
             can_undelete,
@@ -138,6 +167,10 @@ mod tests {
             [Word::HasLogin, Word::LoginLists, Word::LoginUndeletes, Word::Undeletes, cancelled]
         {
             let note = Note(StoreId([1; 4]), word);
+            assert_eq!(Note::at(&Some(note.path())), Some(note));
+        }
+        for power in [None, Some(Power::List), Some(Power::Undelete)] {
+            let note = Note(StoreId([1; 4]), Word::JoinersLogin(DeviceId([7; 16]), power));
             assert_eq!(Note::at(&Some(note.path())), Some(note));
         }
         assert_eq!(Note::at(&DocPath::new("cranny store/01010101/undeletes").ok()), None);

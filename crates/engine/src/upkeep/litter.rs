@@ -65,6 +65,14 @@ impl Litter {
 }
 
 impl State {
+    /// Whether a copy of this disk may have used, or built on, a position that this one has given up in
+    /// an epoch that is still open. Readers would stop at the gap.
+    fn may_share_older_logs(&self) -> bool {
+        let has_had_twin =
+            self.local.cloned || self.chains.is_stranded() || self.chains.get(self.me).forked > 0;
+        has_had_twin && self.standing.open.len() > 1
+    }
+
     /// Arranges to delete objects once all that this device has written so far is saved.
     pub fn discard_once_saved(&self, update: &mut Update, copies: OldCopies) {
         let when = When::Saved(self.chains.get(self.me).head.sequence);
@@ -181,6 +189,7 @@ impl Space {
         let mut waits_for_save = false;
         self.with(|state| {
             due.retain(|(litter, _)| match litter.when {
+                When::Saved(1..) if state.may_share_older_logs() => false,
                 When::Saved(sequence) => {
                     waits_for_save |= state.chains.saved < sequence;
                     state.chains.saved >= sequence

@@ -168,7 +168,7 @@ impl Space {
         Ok(Some(Planned { version, moving }))
     }
 
-    fn unused_repack_id(&self, doc: DocId) -> Result<VersionId> {
+    pub(crate) fn unused_repack_id(&self, doc: DocId) -> Result<VersionId> {
         loop {
             let id = repacks::draw_id(self.me, &mut self.rng());
             if self.db.get(&Table::Version.key(VersionRef { doc, id }).0)?.is_none() {

@@ -17,7 +17,6 @@ use cranny_format::{
     layout::Layout,
     manifest::{Fact, Manifest, Vector},
 };
-use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use super::replenish::Shortfall;
@@ -33,8 +32,6 @@ use crate::{
 const QUIET_LOGS: usize = 16;
 /// How many of the last look's blobs are asked for again.
 const KEPT_BLOBS: usize = 2;
-/// The most new uploads that are asked for, since some stores send a whole blob to a client that has gone.
-const NEW_BLOBS_MAX: usize = 64;
 const RECORDS_AT_ONCE: usize = 32;
 
 /// How far the records went that a look has asked a store for. It is a row of [`Table::SeenOn`].
@@ -74,9 +71,6 @@ impl Space {
         self.with(|state| seen.logs.retain(|epoch, _| state.is_read_by_all(*epoch)));
         let mut blobs = self.new_blobs_on(store, &before, &seen)?;
         seen.blobs = blobs.iter().chain(&before.blobs).take(KEPT_BLOBS).copied().collect();
-        if blobs.len() > NEW_BLOBS_MAX {
-            blobs = blobs.into_iter().sample(&mut self.rng(), NEW_BLOBS_MAX);
-        }
         blobs.extend(&before.blobs);
         let is_home = self.top().stratum.homes.contains(&store);
         let records = if is_home { self.records_on(store, &before, &mut seen) } else { Vec::new() };

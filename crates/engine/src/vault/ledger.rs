@@ -88,7 +88,12 @@ impl Space {
         self.settle_to_write().await?;
         let mut all = self.desk.ledgers.0.lock().await;
         let acknowledged = match all.entry(vault.id) {
-            Entry::Occupied(known) => known.into_mut(),
+            Entry::Occupied(known) => {
+                if *known.get() < self.ledger_length(vault, self.me) {
+                    self.read_ledger(vault, self.me, Need::Quorum).await?;
+                }
+                known.into_mut()
+            }
             Entry::Vacant(new) => {
                 // The disk may be a backup. The last entry may have reached a single store, and a put
                 // that it has forgotten may still land after that.
@@ -126,7 +131,8 @@ impl Space {
     async fn flush_ledger(&self, vault: &Kept, acknowledged: &mut u64) -> Result<()> {
         // Putting the first again would hide that a store has been wiped.
         for position in (*acknowledged).max(1)..self.ledger_length(vault, self.me) {
-            self.put_entry(vault, (self.me, position), &self.top().stratum.homes, None).await?;
+            let homes = &self.top().stratum.homes;
+            self.put_seated(self.put_entry(vault, (self.me, position), homes, None)).await?;
             *acknowledged = position + 1;
         }
         Ok(())
@@ -223,9 +229,11 @@ impl Space {
         if self.ledger_length(vault, lender) == 0 {
             self.take_entries(vault, lender, 0, vec![LedgerEntry::new()])?;
         }
-        let mut count = 1;
+        let length = self.ledger_length(vault, lender);
+        // A copy of this disk may have used the positions that it had not seen acknowledged.
+        let mut first = if lender == self.me { self.first_doubted(vault, length)? } else { length };
+        let mut count = ENTRIES_AT_ONCE.min(length + 1 - first);
         loop {
-            let first = self.ledger_length(vault, lender);
             let reads = (first..first + count).map(async |position| {
                 let place = vault.key.ledger(lender, position);
                 let open = |bytes| place.open::<LedgerEntry>(bytes).ok();
@@ -241,7 +249,7 @@ impl Space {
             if is_end {
                 return Ok(());
             }
-            count = ENTRIES_AT_ONCE.min(2 * count);
+            (first, count) = (first + count, ENTRIES_AT_ONCE.min(2 * count));
         }
     }
 
@@ -267,6 +275,10 @@ impl Space {
                 }
                 let put = async |at| self.put_entry(vault, (lender, at), &[home], Some(1)).await;
                 try_concurrently(ENTRIES_AT_ONCE as usize, (from.max(1)..length).map(put)).await?;
+                if !is_begun && length > 1 {
+                    // Whoever finds the first must find them all.
+                    self.clock().sleep(self.staleness_on(&[home].into())).await;
+                }
                 if from == 0 {
                     self.put_entry(vault, (lender, 0), &[home], Some(1)).await?;
                 }
@@ -340,15 +352,26 @@ impl Space {
             .map(drop)
     }
 
-    /// Keeps a ledger's entries from `first` on, and advances their loans.
+    /// Keeps a ledger's entries from `first` on, beside any known at their positions, and advances their loans.
     fn take_entries(
         &self,
         vault: &Kept,
         lender: DeviceId,
         first: u64,
-        entries: Vec<LedgerEntry>,
+        mut entries: Vec<LedgerEntry>,
     ) -> Result<()> {
-        if entries.is_empty() {
+        let mut is_news = first + entries.len() as u64 > self.ledger_length(vault, lender);
+        for (position, entry) in (first..).zip(&mut entries) {
+            let mut all = self.ledger_entry(vault, lender, position)?;
+            for item in entry.drain(..) {
+                if !all.contains(&item) {
+                    is_news = true;
+                    all.push(item);
+                }
+            }
+            *entry = all;
+        }
+        if !is_news {
             return Ok(());
         }
         self.update(|state, update| {

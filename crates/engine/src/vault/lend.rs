@@ -36,6 +36,8 @@ use crate::{
 const PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(200)];
 /// For how long, beyond S, a device's ask is read after its knock or its answer.
 const ATTENTION: Duration = Duration::from_secs(5);
+/// The pause, beyond S, between raises of the markers while another lender is being asked.
+const RAISE_PAUSE: Duration = Duration::from_secs(2);
 const BORROWERS_AT_ONCE: usize = 64;
 /// A loan with no receipt after this many seconds was given up.
 pub(super) const ABANDONED_SECONDS: u64 = 60;
@@ -53,6 +55,10 @@ struct Listening {
     /// The asks that have been answered lately.
     answered: BTreeMap<(DeviceId, u64), Duration>,
     turn: usize,
+    /// Until when another lender may be answering a call, unless the markers have been raised since.
+    others_lend_until: Option<Duration>,
+    /// The soonest that they are raised for that again.
+    raise_at: Duration,
     /// The blobs that a recall found nowhere. They take no room in a window, since nobody can give a
     /// receipt for one and it costs nothing to move.
     lost: BTreeSet<BlobId>,
@@ -93,6 +99,7 @@ impl Space {
         let is_busy = !self.desk.lender.0.lock().until.is_empty();
         self.clock().sleep(PAUSES[usize::from(is_busy)]).await;
         let borrowers = self.listen_for_knocks().await?;
+        self.witness_others_loans(&vaults);
         let reads = borrowers.into_iter().map(|borrower| self.read_asks(borrower));
         let asks = concurrently(BORROWERS_AT_ONCE, reads).await;
         let asks = Vec::from_iter(asks.into_iter().flatten().flatten());
@@ -112,9 +119,13 @@ impl Space {
         let (now, attention) = (self.now(), ATTENTION + self.staleness());
         let mut listening = self.desk.lender.0.lock();
         listening.turn += 1;
-        for call in knocks.into_iter().flat_map(|it| it.0).filter(|it| it.lender == self.me) {
-            if listening.calls.insert(call, now).is_none() {
+        for call in knocks.into_iter().flat_map(|it| it.0) {
+            if listening.calls.insert(call, now).is_some() {
+                continue;
+            } else if call.lender == self.me {
                 listening.until.insert(call.borrower, now + attention);
+            } else {
+                listening.others_lend_until = Some(now + 2 * attention);
             }
         }
         // A stale store can show either again.
@@ -122,6 +133,27 @@ impl Space {
         listening.answered.retain(|_, seen| now < *seen + 4 * attention);
         listening.until.retain(|_, until| now < *until);
         Ok(listening.until.keys().copied().collect())
+    }
+
+    /// Raises the markers on the home stores while another lender is being asked. A backup that lacks
+    /// the record of such a loan then has an old marker too.
+    fn witness_others_loans(&self, vaults: &[Kept]) {
+        // A recall would have to wait S for a marker that has just been raised.
+        let is_calm = self.with(|state| state.are_keys_at_rest() && state.standing.is_clean());
+        let (now, mut listening) = (self.now(), self.desk.lender.0.lock());
+        let Some(until) = listening.others_lend_until else { return };
+        if !is_calm || now < listening.raise_at {
+            return;
+        }
+        listening.others_lend_until = Some(until).filter(|until| now < *until);
+        listening.raise_at = Duration::MAX;
+        let (space, vaults) = (self.clone(), vaults.to_vec());
+        self.reach.spawn(async move {
+            for vault in &vaults {
+                space.mark_homes(vault).await;
+            }
+            space.desk.lender.0.lock().raise_at = space.now() + space.staleness() + RAISE_PAUSE;
+        });
     }
 
     async fn read_asks(&self, borrower: DeviceId) -> Result<Vec<(DeviceId, Ask)>> {

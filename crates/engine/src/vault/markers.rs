@@ -21,6 +21,12 @@ impl Space {
         let _ = self.mark_stores(vault, stores, raises).await;
     }
 
+    /// Raises them on the home stores that answer.
+    pub(super) async fn mark_homes(&self, vault: &Kept) {
+        let homes = self.answering(self.top().stratum.homes.iter().copied().collect()).await;
+        let _ = self.mark_stores(vault, homes, true).await;
+    }
+
     /// Looks at the markers before a word. The stores in use must answer. A retired one may be gone.
     pub(super) async fn inspect_for_word(&self, vault: &Kept) -> Result<()> {
         let in_use = self.reach.existing(&self.top().stratum.stores);

@@ -13,7 +13,7 @@ use cranny_format::{
     decode,
     document::UploadId,
     encode,
-    enrolment::{Answer, Request},
+    enrolment::{Answer, OwnLogin, Request},
     envelope::{Place, unwrap, wrap},
     epoch::{Report, Stratum},
     keys::DeviceKeys,
@@ -234,6 +234,11 @@ fn letter() {
 }
 
 #[test]
+fn seat() {
+    check_sealed("2/seat", &laptop().seat(), 1_800_000_000_000_000_u64);
+}
+
+#[test]
 fn report() {
     let place = laptop().pair(&admin().identity()).report(laptop().id(), admin().id());
     let wrapped = wrap(&admin().wrap_key(), place.name, &offer(), &mut rng()).unwrap();
@@ -310,6 +315,9 @@ fn request_and_answer() {
     let request =
         Request { identity, wrap_key, profile: profile(), consent: consent(), ticket: ticket() };
     check_sealed("request", &invite().request(), request);
+    let (id, store) = (Hash::of(TEXT), invite().hint_of("https://example.org/space"));
+    let login = OwnLogin { id, store, can_list: true, can_undelete: false };
+    check_sealed("2/logins", &invite().logins(), vec![login]);
     check_answer("answer", former::welcome());
     check_answer("2/answer", chain::welcome());
 }

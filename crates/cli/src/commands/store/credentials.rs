@@ -144,6 +144,7 @@ async fn spaces_showing(own: &StoreSpec, cx: &Context) -> Result<Vec<StoreSpec>>
 
 /// Checks a credential that this device has begun to use against the spaces that it now opens.
 async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
+    tell_inviters(cx).await?;
     for session in open_spaces(cx).await? {
         cx.catch_up(&session).await?;
     }
@@ -176,6 +177,25 @@ async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
         if is_strong && session.space.stores().iter().any(|store| store.url == own.url) {
             cx.retry(|| session.space.check_logins()).await?;
         }
+    }
+    Ok(())
+}
+
+/// Has each join that is waiting tell its inviter of this device's logins, which opening it does.
+async fn tell_inviters(cx: &Context) -> Result<()> {
+    for slot in cx.slots(None)? {
+        if slot.anchor().is_none_or(|anchor| anchor.joining.is_none()) {
+            continue;
+        }
+        let tell = || async {
+            match cx.device().session(slot.id).await {
+                Err(cranny_device::Error::Engine(error)) if error.is_waiting() => Ok(()),
+                Err(error) if error.is_transient() => Err(error),
+                // A join that has ended needs no telling.
+                _ => Ok(()),
+            }
+        };
+        cx.retry(tell).await?;
     }
     Ok(())
 }

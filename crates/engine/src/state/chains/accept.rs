@@ -229,6 +229,7 @@ impl State {
         written: Option<EpochId>,
     ) {
         if update.settled
+            && !self.chains.is_taking_over
             && update.first_sequence != Some(sequence)
             && sequence > self.chains.bridged
             && !self.may_be_recalled(update, written)
@@ -243,11 +244,7 @@ impl State {
             if let Ok(None) = update.tx.get::<u64>(&Table::Forgotten.key(())) {
                 update.tx.put(Table::Forgotten.key(()), &self.chains.get(self.me).head.sequence);
             }
-            if self.chains.saved < self.chains.get(self.me).head.sequence {
-                self.note_stranded_edits(update);
-                self.chains.strand(&mut update.tx);
-                update.standing_changed = true;
-            }
+            self.strand_queue(update);
             self.chains.set_saved(&mut update.tx, sequence);
             self.doubts.edit(update, |doubts| doubts.is_restored = true);
         }

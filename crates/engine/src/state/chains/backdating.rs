@@ -54,8 +54,17 @@ impl State {
             && self.chains.cursor(self.standing.top.id(), self.me) == 0
     }
 
+    /// Keeps what is queued from counting as saved, since another copy of this disk has gone on.
+    pub fn strand_queue(&mut self, update: &mut Update) {
+        if self.chains.saved < self.chains.get(self.me).head.sequence {
+            self.note_stranded_edits(update);
+            self.chains.strand(&mut update.tx);
+            update.standing_changed = true;
+        }
+    }
+
     /// Notes whether the queued manifests, which this device's forgotten ones are overtaking, hold edits.
-    pub(super) fn note_stranded_edits(&mut self, update: &mut Update) {
+    fn note_stranded_edits(&mut self, update: &mut Update) {
         let edits = |entry: Result<LogEntry>| {
             let Ok(entry) = entry else { return true };
             let manifests = entry.carried.iter().chain([&entry.manifest]);

@@ -54,6 +54,9 @@ pub(crate) struct Chains {
     pub heard: BTreeMap<DeviceId, Duration>,
     /// The home stores that have said in this run where this device's log ends.
     pub homes_heard: BTreeSet<StoreId>,
+    /// Whether this run is taking the seat for the first time. What it finds in its log meanwhile may
+    /// be the last words of the copy that it replaces, or of a self that it has forgotten.
+    pub is_taking_over: bool,
 }
 
 /// The end of one device's chain: its high-water mark.

@@ -13,6 +13,7 @@ mod sleepers;
 mod store_terms;
 mod uploads;
 mod vaults;
+mod versions;
 mod wardens;
 
 use cranny_crack::{Kind, Loot};

@@ -1,0 +1,66 @@
+//! Reading the last entry of each other device's log once more.
+//!
+//! A copy of that device may have replaced it since. A later entry would show the fork, and so would
+//! either copy if it ran on. Failing both, only a reader of the first entry can tell.
+
+use std::cmp::Reverse;
+
+use cranny_format::{DeviceId, checkpoint::Head, encode};
+
+use super::Log;
+use crate::{
+    Batch, Error, Result, Space,
+    reach::Need,
+    state::{State, chains::Chain},
+    tables::{self, Table},
+    tasks::try_concurrently,
+};
+
+/// The most logs in one go. In a larger space those that grew last go first, and the rest in time.
+const ENDS_AT_ONCE: usize = 16;
+
+impl State {
+    /// The log and position of the last entry that has been read of a device's.
+    fn last_entry(&self, device: DeviceId) -> Option<(Log, u64)> {
+        let mut logs = self.chains.cursors.iter().rev();
+        logs.find_map(|(epoch, it)| Some(((*epoch, device), it.get(&device)?.checked_sub(1)?)))
+    }
+}
+
+impl Space {
+    /// Reads again the ends that no copy can overwrite any more. What fails is left for the next call.
+    pub(super) async fn confirm_ends(&self) -> Result<()> {
+        if self.reach.are_homes_short() || !self.is_caught_up() {
+            return Ok(());
+        }
+        let (wall, contest) = (self.wall(), self.contest_time().as_secs());
+        let mut ends = self.with(|state| {
+            let is_due = |(id, chain): &(DeviceId, &Chain)| {
+                *id != self.me
+                    && !state.standing.revoked.contains(id)
+                    && chain.head.sequence > chain.archived
+                    && wall.abs_diff(chain.seen_at) > contest
+            };
+            let due = state.chains.iter().filter(is_due);
+            Vec::from_iter(due.filter_map(|(id, chain)| Some((*chain, state.last_entry(id)?))))
+        });
+        ends.retain(|(chain, ((_, device), _))| {
+            tables::get(&*self.db, &Table::ConfirmedEnd.key(*device)) != Ok(Some(chain.head))
+        });
+        ends.sort_by_key(|(chain, _)| Reverse(chain.seen_at));
+        let reads =
+            ends.into_iter().take(ENDS_AT_ONCE).map(|(chain, (log, position))| async move {
+                self.confirm_end(log, position, chain.head).await.or_else(Error::unless_transient)
+            });
+        try_concurrently(ENDS_AT_ONCE, reads).await.map(drop)
+    }
+
+    async fn confirm_end(&self, log: Log, position: u64, head: Head) -> Result<()> {
+        let mut found = self.read_entry(log, position, Need::Quorum).await?;
+        found.retain(|other| other.entry.manifest.hash() != head.hash);
+        Box::pin(self.accept(found)).await?;
+        // A power cut only has it read once more.
+        let row = (Table::ConfirmedEnd.key(log.1).0, Some(encode(&head)));
+        Ok(self.db.write(Batch::from([row]), false)?)
+    }
+}

@@ -1,0 +1,137 @@
+//! Saving again the files whose content a copy of this device has let go of.
+//!
+//! A copy gives up its twin's reservations, and its view frees chunks that the twin reuses. So before
+//! either side of a fork is carried or counts as saved, such files get a [repack](crate::state::repacks)
+//! from the user's own copies.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    document::{Body, Chunk, Version},
+    enrolment::Role,
+    manifest::Fact,
+};
+
+use super::Draft;
+use crate::{
+    Error, Result, Space, VersionRef,
+    blobs::Transfer,
+    content::{self, Item},
+    state::{State, chains::ManifestRow},
+    tables::{self, Table},
+};
+
+/// Whether a draft says only what saving again needs to, which even a copy that is stopping may.
+pub(super) fn only_saves_again(draft: &Draft) -> bool {
+    draft.closing.is_none()
+        && draft.facts.iter().all(|fact| match fact {
+            Fact::Version(it) => VersionRef { doc: it.doc, id: it.id }.is_repack(),
+            other => matches!(other, Fact::Reserve { .. } | Fact::Upload(_)),
+        })
+}
+
+impl Space {
+    /// Saves again each live file of this device's forked manifests whose content may be gone. One that
+    /// is gone, and is not on this disk either, is noted as lost. Returns whether there is none such.
+    pub(super) async fn save_forked_files_again(&self) -> Result<bool> {
+        if self.with(|state| state.chains.get(self.me).forked == 0) {
+            return Ok(true);
+        }
+        self.read_compactions().await?;
+        // A copy that is stopping cannot wait for new keys, which only it may be able to issue.
+        let may_save = self.with(|state| {
+            state.role(self.me) >= Role::Writer
+                && (!state.local.cloned || state.check_writable().is_ok())
+        });
+        let mut freed = Vec::new();
+        for version in self.exposed_versions()? {
+            if !(may_save && self.save_again(&version).await?) {
+                for blob in chunks_of(&version).flat_map(Chunk::blobs) {
+                    let is_kept = self.upload_row(blob.upload)?.is_kept(blob.index);
+                    freed.extend((!is_kept).then_some(blob));
+                }
+            }
+        }
+        let is_whole = freed.is_empty();
+        self.note_lost(freed).map(|()| is_whole)
+    }
+
+    /// Reads what has been dropped and freed so far, unless the archive is beyond reading.
+    pub(super) async fn read_compactions(&self) -> Result<()> {
+        match Box::pin(self.read_saved()).await {
+            Err(Error::Missing | Error::Format(_)) => Ok(()),
+            read => read,
+        }
+    }
+
+    fn exposed_versions(&self) -> Result<Vec<Version>> {
+        let (forked, mut versions) = (self.with(|it| it.chains.get(self.me).forked), Vec::new());
+        for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(self.me)) {
+            let manifest = row?.signed.unverified()?;
+            if manifest.sequence > forked {
+                break;
+            }
+            for fact in manifest.facts {
+                if let Fact::Version(version) = fact
+                    && self.may_lack_content(&version)?
+                {
+                    versions.push(version);
+                }
+            }
+        }
+        Ok(versions)
+    }
+
+    /// Whether a version is live, and a compaction or a move has had leave to delete some of it.
+    fn may_lack_content(&self, version: &Version) -> Result<bool> {
+        let row = |id| self.version_row(VersionRef { doc: version.doc, id });
+        if !row(version.id)?.is_live() || chunks_of(version).next().is_none() {
+            return Ok(false);
+        }
+        let mut is_exposed = false;
+        for parent in &version.parents {
+            is_exposed |= row(*parent)?.dropped;
+        }
+        for blob in BTreeSet::from_iter(chunks_of(version).flat_map(Chunk::blobs)) {
+            let upload = self.upload_row(blob.upload)?;
+            is_exposed |= upload.released || !upload.is_kept(blob.index);
+        }
+        Ok(is_exposed)
+    }
+
+    /// Uploads a version's bytes anew, and says whether this disk had them.
+    async fn save_again(&self, old: &Version) -> Result<bool> {
+        let (Some(node), Some(content)) = (&old.node, old.content()) else { return Ok(false) };
+        let this = VersionRef { doc: old.doc, id: old.id };
+        for path in [node.path.clone(), self.conflict_name(&node.path, this)?] {
+            let Some(source) = self.local_file(path, content.size()).await else { continue };
+            let (runtime, transfer) = (self.runtime(), Transfer::to_save(self));
+            let item = Item { doc: old.doc, source, reusable: Vec::new() };
+            let mut stored =
+                content::store(&runtime, &self.content_key(), &transfer, vec![item]).await?;
+            let same = stored.contents.remove(0).ok().filter(|new| new.hash == content.hash);
+            let (Some(new), Body::File(_, attributes)) = (same, &node.body) else { continue };
+            let mut repack = Version {
+                id: self.unused_repack_id(old.doc)?,
+                parents: vec![old.id],
+                generation: old.generation.saturating_add(1),
+                ..old.clone()
+            };
+            repack.node.iter_mut().for_each(|it| it.body = Body::File(new.clone(), *attributes));
+            let draft = |state: &State| {
+                transfer.clearance.check(state, self.now())?;
+                transfer.keep(&stored.uploads.iter().map(|upload| upload.id).collect());
+                let uploads = stored.uploads.into_iter().map(Fact::Upload);
+                Ok(Draft::from(Vec::from_iter(uploads.chain([Fact::Version(repack)]))))
+            };
+            self.publish_with(draft, |_, _| Ok(())).await?;
+            self.reach.rare("a file was saved again after a fork");
+            return Ok(true);
+        }
+        Ok(false)
+    }
+}
+
+fn chunks_of(version: &Version) -> impl Iterator<Item = &Chunk> {
+    version.content().into_iter().flat_map(|content| &content.chunks)
+}

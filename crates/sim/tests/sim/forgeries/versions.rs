@@ -1,0 +1,76 @@
+//! A writer signs two versions under one id.
+
+use cranny_engine::VersionRef;
+use cranny_format::{
+    DocPath, VersionId,
+    document::{Body, Node, Version},
+    enrolment::Role,
+    manifest::Fact,
+};
+
+use super::{Forger, revoke_stolen, rng, theft};
+use crate::script::{PAST_THE_PROMISE, STALENESS, sees, team};
+
+fn folder(this: VersionRef, path: &str, parents: &[VersionId]) -> Vec<Fact> {
+    let node = Some(Node { path: DocPath::new(path).unwrap(), body: Body::Folder });
+    let (doc, id, parents) = (this.doc, this.id, parents.to_vec());
+    vec![Fact::Version(Version { doc, id, parents, generation: 1, node })]
+}
+
+#[test]
+fn readers_agree_whichever_of_two_versions_under_one_id_they_read_first() {
+    for [first, second] in [["left", "right"], ["right", "left"]] {
+        theft(async |cluster| {
+            let (admin, [stolen, sleeper]) = team(cluster, [Role::Writer; 2]).await;
+            let old = stolen.write("old", "").await.unwrap();
+            sees(cluster, &sleeper, "old").await;
+            sleeper.crash();
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            let id = VersionId::drawn_by(stolen.id(), &mut rng());
+            let (this, fork) = (VersionRef { id, ..old }, forger.next.clone());
+            let shown = forger.sign(|it| it.facts = folder(this, first, &[]));
+            forger.put_signed(shown.clone(), Vec::new());
+            cluster.world().sleep(STALENESS).await;
+            admin.sync().await.unwrap();
+            admin.crash();
+            // The sleeper finds the other in its place, and only then the first.
+            forger.next = fork;
+            let other = forger.sign(|it| it.facts = folder(this, second, &[old.id]));
+            forger.put_signed(other.clone(), Vec::new());
+            forger.append(Vec::new(), vec![shown, other]).await;
+            for node in [&sleeper, &admin] {
+                node.start();
+                node.opened().await.unwrap();
+                node.sync().await.unwrap();
+            }
+            assert_eq!(admin.entries(), sleeper.entries());
+            assert_eq!([first, second, "old"].iter().filter_map(|it| admin.entry(it)).count(), 1);
+
+            revoke_stolen(&admin, &stolen).await;
+            let joiner = cluster.join(&admin, Role::Writer).await;
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            assert_eq!(joiner.entries(), admin.entries());
+            assert_eq!(sleeper.entries(), admin.entries());
+        });
+    }
+}
+
+/// Whichever takes the id, a thief gains no more by it than by an edit, which can be undone.
+#[test]
+fn a_saved_version_whose_id_a_thief_signs_again_stays_in_the_history() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        let saved = stolen.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        for number in 0..8 {
+            forger.append(folder(saved, &format!("junk {number}"), &[]), Vec::new()).await;
+        }
+        admin.sync().await.unwrap();
+        let (space, doc) = (admin.space(), saved.doc);
+        let shown = space.revision(saved).unwrap().unwrap();
+        let kept = shown.parents.iter().map(|&id| VersionRef { doc, id }).chain([saved]);
+        let is_file = |it: &VersionRef| space.revision(*it).unwrap().unwrap().file.is_some();
+        let plan = kept.into_iter().find(is_file).expect("the file is kept");
+        assert_eq!(admin.call(async |it| it.read(plan).await).await.unwrap(), b"a source");
+    });
+}

@@ -1,0 +1,119 @@
+//! A lender that has been copied, or whose record of a loan the stores have forgotten.
+
+use cranny_engine::{Safeguard, Stage, StoreErrorKind::Unreachable};
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Promise, Rule, Verb, simulate};
+use futures::join;
+
+use super::*;
+use crate::seats::noticing;
+
+fn deafen(cluster: &Cluster, lender: &Node, to: &Node) -> Rule {
+    let ask = keys(lender).pair(&keys(to).identity()).ask(to.id(), lender.id()).name;
+    on(cluster, Action::Fail(Unreachable), (lender, Verb::Get), named([ask]))
+}
+
+/// Each copy hears another borrower, once the new one has begun to lend.
+#[test]
+fn two_copies_of_a_lender_do_not_record_two_loans_at_one_position() {
+    play_needing(Safeguard::LookForTwin, Promise::Revocation, noticing(), async |cluster| {
+        let (admin, [lender, first, near, far]) =
+            two_lenders(cluster, [Admin, ReadOnly, ReadOnly, ReadOnly]).await;
+        admin.crash();
+        cluster.world().sleep(secs(60)).await;
+        let copy = cluster.clone_from(lender.snapshot());
+        copy.opened().await.unwrap();
+        for (deaf, to) in [(&lender, &first), (&lender, &far), (&copy, &near)] {
+            deafen(cluster, deaf, to);
+        }
+        assert!(first.borrow(&[HOARD; 2]).await.lent > 0);
+        let slow = on(cluster, Action::Defer, (&lender, Verb::Put), named(ledger(&lender)));
+        let meanwhile = async {
+            let _ = cluster.world().until(secs(30), || !slow.caught().is_empty()).await;
+            assert!(far.borrow(&[HOARD]).await.lent > 0);
+            slow.release();
+            cluster.world().sleep(secs(1)).await;
+        };
+        join!(near.borrow(&[HOARD]), meanwhile);
+        [&lender, &copy].into_iter().for_each(Node::go_away);
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke(&admin, &far).await;
+        assert_eq!(borrowed(cluster, &far).await, [].into());
+    });
+}
+
+/// The original holds an entry that no store got, at a position that its copy has used since.
+#[test]
+fn a_lender_that_returns_does_not_put_its_unsaved_entries_over_its_copys() {
+    play(noticing(), async |cluster| {
+        let (admin, [lender, reader, stolen]) =
+            two_lenders(cluster, [Admin, ReadOnly, ReadOnly]).await;
+        let _ = [&reader, &stolen].map(|it| deafen(cluster, &admin, it));
+        let (backup, is_entry) = (lender.snapshot(), named(ledger(&lender)));
+        let outage = on(cluster, Action::Fail(Unreachable), (&lender, Verb::Put), is_entry);
+        for _ in 0..3 {
+            assert_eq!(reader.borrow(&[HOARD]).await.lent, 0);
+            lender.start();
+            lender.opened().await.unwrap();
+        }
+        lender.crash();
+        outage.release();
+        cluster.world().sleep(secs(120)).await;
+        let copy = cluster.clone_from(backup);
+        copy.opened().await.unwrap();
+        deafen(cluster, &copy, &reader);
+        assert!(stolen.borrow(&[HOARD; 3]).await.lent > 0);
+        copy.go_away();
+        cluster.world().sleep(secs(60)).await;
+        lender.start();
+        lender.opened().await.unwrap();
+        deafen(cluster, &lender, &stolen);
+        assert!(reader.borrow(&[HOARD; 3]).await.lent > 0);
+        revoke(&admin, &stolen).await;
+        assert_eq!(borrowed(cluster, &stolen).await, [].into());
+    });
+}
+
+/// The second lender lends and goes off, and all stores go back to just before the loan.
+async fn lose_a_loan(cluster: &Cluster, first_sees_it: bool) -> [Node; 3] {
+    let (first, [second, stolen]) = two_lenders(cluster, [Admin, ReadOnly]).await;
+    deafen(cluster, &first, &stolen);
+    if !first_sees_it {
+        first.crash();
+    }
+    let backups = Vec::from_iter(cluster.world().stores().iter().map(|it| it.backup()));
+    assert!(stolen.borrow(&[HOARD]).await.lent > 0);
+    cluster.world().sleep(secs(10)).await;
+    second.go_away();
+    cluster.world().stores().iter().zip(backups).for_each(|(it, backup)| it.restore(backup));
+    cluster.world().sleep(STALENESS).await;
+    if !first_sees_it {
+        first.start();
+        first.opened().await.unwrap();
+    }
+    first.revoke(&stolen).await.unwrap();
+    cluster.world().sleep(secs(300)).await;
+    assert!(!borrowed(cluster, &stolen).await.is_empty());
+    [first, second, stolen]
+}
+
+#[test]
+fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns() {
+    play(setup(), async |cluster| {
+        let [first, second, stolen] = lose_a_loan(cluster, true).await;
+        assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
+        second.revive();
+        first.reach(&stolen, Stage::Done).await;
+        assert!(borrowed(cluster, &stolen).await.is_empty());
+    });
+}
+
+/// The stores and every device that runs are then just as if there had been no loan.
+#[test]
+#[should_panic(expected = "Revocation is broken")]
+fn limit_done_misses_a_loan_that_only_the_stores_and_a_lender_that_is_off_had_seen() {
+    simulate(0, async |world| {
+        _ = lose_a_loan(&Cluster::create(&world, setup()).await, false).await
+    });
+}
