@@ -7,6 +7,7 @@ space deleted it for everyone, and exited 0. The last release moves it back.
 
 **Cause.** `Planner::is_inside` drops the earlier version as ignored, so the present one counts as newer.
 
-**Fix.** None yet.
+**Fix.** An earlier version at an ignored path counts if its document now lies, changed, at a path that is not ignored. So the
+file is moved back. It costs nothing.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name.

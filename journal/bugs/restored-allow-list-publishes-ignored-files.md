@@ -7,6 +7,7 @@ allows to everyone.
 
 **Cause.** `check_whole` pauses only if a line is missing. An added `!` line uncovers files too.
 
-**Fix.** None yet.
+**Fix.** `may_uncover` also counts a `!` rule that is new, or that now follows a rule which outranked it. Such a copy pauses the
+folder until its user saves it again.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name.

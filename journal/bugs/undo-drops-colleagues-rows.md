@@ -9,6 +9,7 @@ before the loss went too. The history still has them.
 **Cause.** The log is judged as a document of its own, and the thief's removal of it still stands. `Rewrite::with_logs` then
 adds the old main file, over whatever is there.
 
-**Fix.** None yet.
+**Fix.** `Rewrite::spare_databases` takes a log out of the plan if it would return alone to a database that has other bytes or
+another log by now. It is named as left alone. Where a log returns alone, planning reads the catalogue once more.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name.

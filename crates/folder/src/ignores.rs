@@ -137,7 +137,6 @@ impl Ignores {
         if last.is_empty() || last == self.text {
             return Ok(());
         }
-        let drops_rule = last.lines().any(|line| self.text.lines().all(|kept| kept != line));
         let path = root.join(IGNORE_FILE);
         let found = fs::metadata(&path).ok();
         let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
@@ -146,8 +145,8 @@ impl Ignores {
             "a program is still writing it"
         } else if self.text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
             "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
-        } else if drops_rule && is_copy {
-            "an older copy has replaced it, and lacks some rules; check it, and save it again"
+        } else if is_copy && may_uncover(&last, &self.text) {
+            "an older copy has replaced it, and lacks some rules or allows more; check it, and save it again"
         } else {
             return Ok(());
         };
@@ -231,6 +230,17 @@ impl Ignores {
     }
 }
 
+/// Whether new rules may send what the old ones kept back: a line is gone, or a `!` rule is new or
+/// now follows a rule that outranked it.
+fn may_uncover(old: &str, new: &str) -> bool {
+    let after = |text, rule| Vec::from_iter(str::lines(text).rev().take_while(|it| *it != rule));
+    let lacks = |text: &str, line| text.lines().all(|it| it != line);
+    old.lines().any(|line| lacks(new, line))
+        || new.lines().filter(|line| line.trim_start().starts_with('!')).any(|rule| {
+            lacks(old, rule) || after(old, rule).iter().any(|it| !after(new, rule).contains(it))
+        })
+}
+
 /// The rules that were last in force, if the folder has no file for them.
 pub fn missing(index: &Index, root: &Path) -> Result<Option<String>> {
     let found = fs::symlink_metadata(root.join(IGNORE_FILE));
@@ -307,6 +317,15 @@ mod tests {
         let root = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink("unmounted", root.path().join(IGNORE_FILE)).unwrap();
         assert!(Ignores::load(root.path()).is_err());
+    }
+
+    #[test]
+    fn rules_uncover_by_what_they_lack_or_allow() {
+        for (new, uncovers) in
+            [("*\n!a\nb\nc", false), ("*\n!a", true), ("*\n!a\nb\n!c", true), ("*\nb\n!a", true)]
+        {
+            assert_eq!(may_uncover("*\n!a\nb", new), uncovers, "{new}");
+        }
     }
 
     #[test]

@@ -67,6 +67,28 @@ impl Rewrite {
         Ok(all)
     }
 
+    /// Takes out the logs that would return alone to a database that has other rows by now, and
+    /// gives their paths. [`Self::with_logs`] would put their main files back over those rows.
+    pub(crate) fn spare_databases(space: &Space, all: &mut Vec<Self>) -> Result<Vec<DocPath>> {
+        let paths: HashSet<_> = all.iter().map(|one| &one.path).collect();
+        let alone = Vec::from_iter(all.iter().filter(|one| !paths.contains(&one.knot())));
+        let kept = kept_beside(space, alone.iter().flat_map(|one| &one.like))?;
+        let mut spared = Vec::new();
+        for one in alone {
+            let main = one.knot();
+            let Some((log, now)) = one.like.as_ref().zip(space.entry(&main)?) else { continue };
+            let mut mains = kept.get(&main).into_iter().flatten();
+            let Some(then) = mains.find(|it| were_together(log, it)) else { continue };
+            if then.file.map(|it| it.hash) != now.file.map(|it| it.hash)
+                || space.partners(now.version)?.iter().any(|it| !one.base.contains(it))
+            {
+                spared.push(one.path.clone());
+            }
+        }
+        all.retain(|one| !spared.contains(&one.path));
+        Ok(spared)
+    }
+
     fn replacing(space: &Space, path: DocPath, like: Option<Revision>) -> Result<Self> {
         let base = space.entry(&path)?.map(|it| [&[it.version], &it.twins[..]].concat());
         Ok(Self { base: base.unwrap_or_default(), path, like })

@@ -173,6 +173,12 @@ impl Suspects {
             }
         })?;
         failure.map_or(Ok(()), Err)?;
+        let spared = Rewrite::spare_databases(space, &mut rewrites)?;
+        for one in exposure.changed.iter_mut().filter(|one| one.fate == Fate::Standing) {
+            if one.before.as_ref().is_some_and(|path| spared.contains(path)) {
+                one.fate = Fate::BuiltOn;
+            }
+        }
         exposure.enrolled = enrolled.into_iter().collect();
         exposure.could_hold.sort();
         // A deletion is plain to see, and a quiet edit is not.

@@ -115,10 +115,12 @@ impl Planner<'_> {
             |one: &Revision, all: &[&Revision]| all.iter().any(|it| shape(it) == shape(one));
         let (mut files, deletions): (Vec<_>, Vec<_>) = now().partition(|one| one.path.is_some());
         let all_files = files.clone();
-        let mut lacking = Vec::from_iter(
-            then.iter().copied().filter(|old| self.is_inside(old) && !is_among(old, &files)),
-        );
         files.retain(|one| self.is_inside(one) && !is_among(one, then));
+        // What has left an ignored path is not spared, and goes back there.
+        let counts = |old| self.is_inside(old) || self.is_in_scope(old) && !files.is_empty();
+        let mut lacking = Vec::from_iter(
+            then.iter().copied().filter(|old| counts(old) && !is_among(old, &all_files)),
+        );
         // Each takes the place of what has its name, before any takes a file back from elsewhere.
         lacking.sort_by_key(|old| !files.iter().any(|one| one.path == old.path));
         let mut rewrites = Vec::new();
