@@ -7,6 +7,8 @@ saved with the newer main file, and the colleague's last row was gone everywhere
 
 **Cause.** `examine_whole` leaves databases out, and their own plan waits only while the main file is open.
 
-**Fix.** None yet.
+**Fix.** `examine_whole` judges each file of a database as it does a plain one, and the whole waits if any part does.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** For a day after a restore, a changed database is saved one clock tick later.
+
+**Tests.** The case of this name, which failed before the fix.

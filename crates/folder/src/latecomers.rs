@@ -20,7 +20,7 @@ use crate::{
     Result,
     adoption::{Likeness, TIME_TOLERANCE_NS, has_time_of},
     disk::{Local, Stamp, Tree, Trouble},
-    examine::{Examiner, Finding},
+    examine::{Case, Examiner, Finding},
     folder::Shared,
     ignores::{self, Ignores},
     index::Index,
@@ -146,15 +146,16 @@ impl Examiner<'_> {
         let (mut unfinished, mut open) = (HashSet::new(), HashMap::new());
         for finding in &findings {
             let Finding::Case(case) = finding else { continue };
-            let is_saved = case.step == Step::Save && case.database.is_none();
-            let Some(stamp) = case.facts.stamp().filter(|it| is_saved && restore.spans(it)) else {
-                continue;
-            };
-            if (began_ns - TICK_NS..=now_ns()).contains(&stamp.changed_ns) {
-                // It may have become whole after the latecomers were looked for.
-                unfinished.insert(case.path.clone());
-            } else if self.tree.is_being_written(&case.path) {
-                open.insert(&case.path, stamp.size);
+            for part in case.with_logs().filter(|part| part.step == Step::Save) {
+                let Some(stamp) = part.facts.stamp().filter(|it| restore.spans(it)) else {
+                    continue;
+                };
+                if (began_ns - TICK_NS..=now_ns()).contains(&stamp.changed_ns) {
+                    // It may have become whole after the latecomers were looked for.
+                    unfinished.insert(part.path.clone());
+                } else if self.tree.is_being_written(&part.path) {
+                    open.insert(&part.path, stamp.size);
+                }
             }
         }
         if !open.is_empty() {
@@ -167,12 +168,15 @@ impl Examiner<'_> {
                 }
             })?;
         }
-        for finding in &mut findings {
-            if let Finding::Case(case) = finding
-                && let Some(path) = unfinished.take(&case.path)
-            {
-                *finding = Finding::Trouble(path, Trouble::Changed);
-            }
+        // A database waits with its logs.
+        let is_unfinished = |finding: &mut Finding| match finding {
+            Finding::Case(case) => case.with_logs().any(|part| unfinished.contains(&part.path)),
+            _ => false,
+        };
+        for finding in Vec::from_iter(findings.extract_if(.., is_unfinished)) {
+            let Finding::Case(case) = finding else { continue };
+            let waits = |part: &Case| Finding::Trouble(part.path.clone(), Trouble::Changed);
+            findings.extend(case.with_logs().map(waits));
         }
         self.doubt_halves(&restore, &mut findings)?;
         Ok(findings)
