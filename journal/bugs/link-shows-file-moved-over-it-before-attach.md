@@ -8,6 +8,9 @@ before the next sync, and the link gave the private text. The last release does 
 **Cause.** `adoption::begin` drops the record of the missing file and keeps that of the shared one, so the move passes for an
 edit.
 
-**Fix.** None yet.
+**Fix.** The record of a missing file is kept if that very file lies at another recorded path, so the move is seen as usual.
+If an editor has saved it since, or the folder came from another disk, no inode ties the two, and it still passes for an edit.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** None.
+
+**Tests.** The case of this name.

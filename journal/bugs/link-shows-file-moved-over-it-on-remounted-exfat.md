@@ -8,6 +8,9 @@ before the next sync. The link gave the private text.
 **Cause.** `part_replaced` trusts `is_same_file`, though the driver numbers files afresh at each mount and keeps no time of
 birth.
 
-**Fix.** None yet.
+**Fix.** An equal inode proves an edit only on a disk that keeps times of birth. Elsewhere the file at a linked path is compared
+with those that have vanished, as after an editor's save.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** On such disks that comparison now judges edits in place too, so `deleting-another-file-ends-link` can strike those.
+
+**Tests.** The case of this name.

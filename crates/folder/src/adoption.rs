@@ -137,10 +137,12 @@ pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: boo
     let (index, mut doubted) = (Index(space.db()), Vec::new());
     // In a folder of the index's age, times count unless copying has plainly lost them.
     let mut has_times = keeps_edits;
+    let (mut missing, mut arrived) = (Vec::new(), HashSet::new());
     index.each(None, |path, record| match (tree.look(&path), record.file) {
         (Local::File(stamp), Some(copy)) if stamp == copy.stamp => {}
         (Local::Folder { .. }, None) => {}
         (Local::File(stamp), Some(copy)) if keeps_edits => {
+            arrived.insert(stamp.id());
             // Only the recorded bytes need no time: a user may write earlier ones on purpose.
             let history = space.history(record.version.doc).unwrap_or_default();
             let files = history.iter().filter_map(|one| one.file);
@@ -154,8 +156,11 @@ pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: boo
                 doubted.extend(like.iter().any(|file| Some(file.hash) == hash).then_some(path));
             }
         }
+        (Local::Absent, Some(copy)) => missing.push((path, copy.stamp.id())),
         _ => doubted.push(path),
     })?;
+    // A file that lies at another's path bears out its own record, and is no edit of the other.
+    doubted.extend(missing.into_iter().filter(|(_, id)| !arrived.contains(id)).map(|it| it.0));
     latecomers::expect(space, tree)?;
     // The age that it has may be that of other copies too, which the kept records do not describe.
     let age = age::draw(tree.dating().unwrap_or_default().age);

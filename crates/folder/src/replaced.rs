@@ -39,8 +39,9 @@ impl Shared {
             let is_another = match mover.and_then(|it| Some((&it.path, it.facts.record.as_ref()?)))
             {
                 Some((from, mover)) => !self.is_side_of(from, mover, record),
-                None if stamp.is_same_file(&copy.stamp) => false,
-                None if stamp.predates(&copy.stamp) => true,
+                // A disk without times of birth may give a file's number to another at each mount.
+                None if stamp.born_ns != 0 && stamp.is_same_file(&copy.stamp) => false,
+                None if !stamp.is_same_file(&copy.stamp) && stamp.predates(&copy.stamp) => true,
                 None if linked.contains(&record.version.doc) => {
                     let gone = self.unexplained(&moved);
                     let records = gone.iter().filter_map(|it| self.index.record(it).ok()?);
