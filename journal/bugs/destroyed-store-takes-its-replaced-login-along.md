@@ -8,8 +8,9 @@ its server. After `store destroyed` for the old path, a revocation says `done`, 
 **Cause.** `carry` in `credentials.rs` drops every strong and dormant credential of a destroyed store. `leftover_credentials` then
 has only that store's last one to try on the server's other stores.
 
-**Fix.** None yet.
+**Fix.** `carry` keeps a destroyed store's replaced credentials as dormant ones, which each revocation tries on the stores of
+that server.
 
-**Cost.** None yet.
+**Cost.** They stay in every later epoch, and each revocation tries them.
 
-**Tests.** The case `destroyed-store-takes-its-replaced-login-along`, which is expected to fail.
+**Tests.** The case `destroyed-store-takes-its-replaced-login-along`.

@@ -9,8 +9,9 @@ lists the store.
 **Cause.** A dormant credential is kept only in the newest epoch, under an id that is no store's. The last release's `carry` does
 not pass over it, but drops it, since it keeps only those of known stores. It lists none for its own `store credential` either.
 
-**Fix.** None yet.
+**Fix.** A device remembers each dormant credential that another admin's epoch leaves out or replaces unlisted. It tries those,
+and its own next epoch lists them again.
 
-**Cost.** None yet.
+**Cost.** A credential that another admin saw refused is tried once more. An admin that joins after the loss cannot know of it.
 
-**Tests.** The case `earlier-admin-forgets-replaced-login`, which is expected to fail.
+**Tests.** The case `earlier-admin-forgets-replaced-login`.

@@ -9,8 +9,9 @@ laptop is revoked, and the admin then runs `store credential --per-device` and c
 **Cause.** `carry` in `credentials.rs` lists the new, empty credential as denied to every excluded device, as it would a new
 secret. `outstanding_credentials` takes that for the cancellation of the device's own login, which its note had announced.
 
-**Fix.** None yet.
+**Fix.** A login that a device has announced is waited for until `store cancelled`, whatever an epoch lists as denied
+(`strong_logins`).
 
-**Cost.** None yet.
+**Cost.** If only an admin of an earlier release has confirmed the cancellation, it must be confirmed again.
 
-**Tests.** The case `going-per-device-forgives-own-login`, which is expected to fail.
+**Tests.** The case `going-per-device-forgives-own-login`.

@@ -8,8 +8,9 @@ new computer `recover` is refused by that store, and asks whether it is gone for
 **Cause.** `check` in `recover.rs` repeats only `try_kit` without the device's logins, and that reads, for which one home of two
 is enough. `try_kits_homes`, which needs both, runs with the logins.
 
-**Fix.** None yet.
+**Fix.** The check repeats both tests without the device's logins. `recover` also tells a store that refuses the device from one
+that does not answer, and names `store login`.
 
-**Cost.** None yet.
+**Cost.** A few more requests in the check.
 
-**Tests.** The case `kit-check-borrows-a-login-for-writing`, which is expected to fail.
+**Tests.** The case `kit-check-borrows-a-login-for-writing`.

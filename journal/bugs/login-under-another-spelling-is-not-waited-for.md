@@ -8,8 +8,10 @@ its revocation will wait for that login, which can list. It joins without a warn
 **Cause.** Own logins are keyed by the exact URL. `store login` takes the space's spelling only if the device is in the space
 already. Afterwards `own_login` finds none, so nothing is noted, and the login stays in the device file.
 
-**Fix.** None yet.
+**Fix.** A device tries each login that it was given for any URL on a store's server on that store, and announces those that are
+let in.
 
-**Cost.** None yet.
+**Cost.** One trial for each such login and store, which may be a failed login. The device still does not use it under the other
+URL, and a sponsor does not note it before the device's first sync.
 
-**Tests.** The case `login-under-another-spelling-is-not-waited-for`, which is expected to fail.
+**Tests.** The case `login-under-another-spelling-is-not-waited-for`.

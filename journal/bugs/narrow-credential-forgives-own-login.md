@@ -9,8 +9,10 @@ laptop's login lists the store.
 **Cause.** `strong_login` in `state/store_notes.rs` goes by the store's present `can_list` and `can_undelete`. `store credential`
 sets those to what the new credential can do, so nothing remembers that the own login counted as strong.
 
-**Fix.** None yet.
+**Fix.** Before `store credential` replaces a credential, the admin notes in its log each own login that counts as strong on
+that store.
 
-**Cost.** None yet.
+**Cost.** One note for each such login. A login that the admin has not yet heard of, or a replacement by an earlier release,
+gets none.
 
-**Tests.** The case `narrow-credential-forgives-own-login`, which is expected to fail.
+**Tests.** The case `narrow-credential-forgives-own-login`.

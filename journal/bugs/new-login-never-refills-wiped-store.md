@@ -10,7 +10,9 @@ advice is to sync another device, and there is none.
 credential and no earlier login of this device's, none can, and the user cannot say that the place is right. It came with the
 guard on writes through a login.
 
-**Fix.** None yet.
+**Fix.** None yet, and none was tried. A wiped store and another user's empty folder give the same answers, so trusting the login
+unasked would bring back the false `done` of `login-before-join-sees-another-folder`. It needs a way for the user to say that
+the place is right. The error now names a way round: add another path, and declare the store destroyed.
 
 **Cost.** None yet.
 

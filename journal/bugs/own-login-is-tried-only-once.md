@@ -8,8 +8,9 @@ wait for it. None does.
 **Cause.** `check_logins` in `own_logins.rs` passes over a login that has the row `PowersTold`, which is kept for good. What
 `store login` has just found is not noted, and the device never tries the login again.
 
-**Fix.** None yet.
+**Fix.** `store login` notes what its own probe has found (`note_login`). A device's own trial is also made up to three times
+before an open answer counts as "can".
 
-**Cost.** None yet.
+**Cost.** None. A login that gains a power is still noticed only by `store login`, or through the shared credential.
 
-**Tests.** The case `own-login-is-tried-only-once`, which is expected to fail.
+**Tests.** The case `own-login-is-tried-only-once`.

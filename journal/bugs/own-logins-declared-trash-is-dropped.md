@@ -8,8 +8,8 @@ revocation waits for the login.
 **Cause.** `login` in `store/credentials.rs` swaps the typed URL for the space's, and the probe reads the option from the URL.
 `tell_of` also notes only what a trial shows.
 
-**Fix.** None yet.
+**Fix.** `store login` keeps the declaration, and notes it in each space that has the store.
 
-**Cost.** None yet.
+**Cost.** None.
 
-**Tests.** The case `own-logins-declared-trash-is-dropped`, which is expected to fail.
+**Tests.** The case `own-logins-declared-trash-is-dropped`.

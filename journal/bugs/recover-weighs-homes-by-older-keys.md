@@ -9,8 +9,8 @@ wait, and advises declaring the store gone. `recover` then succeeds without a qu
 by the first. While an older epoch's commit is still there, a recovery looks for that epoch's marker. So it does not discount a
 home that went back to that time either.
 
-**Fix.** None yet.
+**Fix.** A recovery weighs the homes again once it has read as far as the newest keys.
 
-**Cost.** None yet.
+**Cost.** With one home dead and another without the newest marker, a recovery now waits or asks, as the check says.
 
-**Tests.** The case `recover-weighs-homes-by-older-keys`, which is expected to fail.
+**Tests.** The case `recover-weighs-homes-by-older-keys`.

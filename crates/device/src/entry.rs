@@ -46,10 +46,11 @@ impl Device {
         Ok(Space::try_kits_homes(self.env_of_no_space(), kit).await?)
     }
 
-    /// [`Self::try_kit`] as on a new device, which has none of this one's logins.
+    /// [`Self::try_kits_homes`] and [`Self::try_kit`] as on a new device, which has none of this one's logins.
     pub async fn try_kit_alone(&self, kit: &Kit) -> Result<Option<EpochId>> {
         let mut env = self.env_of_no_space();
         env.own_credentials.clear();
+        Space::try_kits_homes(env.clone(), kit).await?;
         Ok(Space::try_kit(env, kit).await?)
     }
 

@@ -99,7 +99,7 @@ impl From<&Outstanding> for Credential {
 
 /// The id under which a store's dormant credentials are listed, and back. It is no store's, so earlier
 /// releases pass over them.
-fn dormant(store: StoreId) -> StoreId {
+pub(crate) fn dormant(store: StoreId) -> StoreId {
     StoreId(store.0.map(|byte| !byte))
 }
 
@@ -137,7 +137,17 @@ pub(crate) fn carry(
     earlier.retain(|old| after.iter().any(|s| is_of(s, old.store) && s.credential != old.secret));
     earlier.extend(present);
     let is_destroyed = |id| after.iter().any(|s| is_of(s, id) && s.state == StoreState::Destroyed);
-    earlier.retain(|credential| !is_destroyed(credential.store));
+    // What opened a destroyed store may open another on its server.
+    let (gone, mut earlier): (Vec<_>, Vec<_>) =
+        earlier.into_iter().partition(|credential| is_destroyed(credential.store));
+    for StrongCredential { store, secret, .. } in gone {
+        let Some(spec) = after.iter().find(|it| is_of(it, store)) else { continue };
+        let (store, denied) = (dormant(spec.id), BTreeSet::new());
+        let old = StrongCredential { store, secret, can_undelete: false, denied };
+        if !old.secret.is_empty() && old.secret != spec.credential && !earlier.contains(&old) {
+            earlier.push(old);
+        }
+    }
     earlier
 }
 
@@ -173,14 +183,16 @@ impl State {
 
     /// What one of these devices may still use, most pressing first.
     pub fn outstanding_credentials(&self, devices: &[DeviceId]) -> Vec<Outstanding> {
-        let strata = || self.live_epochs().map(|id| &self.epochs.strata[&id]);
+        let logins = self.strong_logins(devices);
         let outstanding =
             |credential: StrongCredential| {
                 let store = self.standing.stores.get(&credential.store)?.clone();
                 let is_held = devices.iter().any(|device| !credential.denied.contains(device));
-                // A store that has been drained has nothing left to list.
-                let matters =
-                    credential.can_undelete || strata().any(|s| s.stores.contains(&store.id));
+                // A store that has been drained has nothing left to list. But a device's own login
+                // may list another, and nobody can try that.
+                let is_own = credential.secret.is_empty()
+                    && logins.iter().any(|(_, login)| login.store == store.id);
+                let matters = is_own || credential.can_undelete || self.is_live_store(store.id);
                 // A pickup may be older than the present homes.
                 let was_home = self.epochs.strata.values().any(|s| s.homes.contains(&store.id));
                 let delays =
@@ -189,16 +201,13 @@ impl State {
                     .then_some(Outstanding { store, credential, delays })
             };
         let mut all = self.strong_credentials();
-        for (device, store) in self.own_logins(devices) {
-            let is_own = |it: &StrongCredential| it.store == store.id && it.secret.is_empty();
-            let is_cancelled = self.local.cancellations.confirmed.contains(&(store.id, device))
-                || all.iter().any(|it| is_own(it) && it.denied.contains(&device));
-            let Some(login) = self.strong_login(device, store).filter(|_| !is_cancelled) else {
-                continue;
-            };
-            match all.iter_mut().find(|it| is_own(it)) {
-                Some(known) => known.can_undelete |= login.can_undelete,
-                None => all.push(login),
+        for (device, login) in &logins {
+            match all.iter_mut().find(|it| it.store == login.store && it.secret.is_empty()) {
+                Some(known) => {
+                    known.can_undelete |= login.can_undelete;
+                    known.denied.remove(device);
+                }
+                None => all.push(login.clone()),
             }
         }
         let mut all: Vec<_> = all.into_iter().filter_map(outstanding).collect();
@@ -206,11 +215,25 @@ impl State {
         all
     }
 
+    /// These devices' own logins that can list or undelete. Only a user's word ends the wait for one.
+    pub fn strong_logins(&self, devices: &[DeviceId]) -> Vec<(DeviceId, StrongCredential)> {
+        let confirmed = &self.local.cancellations.confirmed;
+        let logins = self.own_logins(devices).into_iter();
+        let open = logins.filter(|(device, store)| !confirmed.contains(&(store.id, *device)));
+        open.filter_map(|(device, store)| Some((device, self.strong_login(device, store)?)))
+            .collect()
+    }
+
     /// The stores for which each of these devices has said that it has a login of its own.
     fn own_logins(&self, devices: &[DeviceId]) -> Vec<(DeviceId, &StoreSpec)> {
         let stores = self.standing.stores.values();
         let pairs = stores.flat_map(|store| devices.iter().map(move |device| (*device, store)));
         pairs.filter(|(id, store)| self.has_login(*id, store.id, None)).collect()
+    }
+
+    /// Whether some epoch that is not emptied keeps objects on a store.
+    pub fn is_live_store(&self, store: StoreId) -> bool {
+        self.live_epochs().any(|id| self.epochs.strata[&id].stores.contains(&store))
     }
 
     /// The dormant credentials that may still work, each with its store.
@@ -251,7 +274,7 @@ impl State {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
         let newest = self.authority.own.epoch.iter().chain([&self.standing.top]);
         let listed = newest.flat_map(|epoch| &epoch.strong_credentials);
-        for credential in listed.chain(self.credentials_in_doubt()) {
+        for credential in listed.chain(self.credentials_in_doubt()).chain(self.dormant_left_out()) {
             let entry = merged.entry((credential.store, &credential.secret));
             let known = entry.or_insert_with(|| credential.clone());
             known.can_undelete |= credential.can_undelete;
@@ -304,7 +327,10 @@ impl Space {
     /// It counts here at once, and an admin's next pass tells the others. It is refused for a
     /// shared credential, which can be tested instead, and while anyone can list the store.
     pub async fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
-        if let Some(store) = self.reach.spec(store) {
+        // A store that is out of use may be gone, and has nothing to list.
+        let is_live = self.with(|state| state.is_live_store(store));
+        let in_use = |it: &StoreSpec| is_live && it.state != StoreState::Destroyed;
+        if let Some(store) = self.reach.spec(store).filter(in_use) {
             self.require_closed(&store).await?;
         }
         let told = self.update(|state, update| {
@@ -329,6 +355,19 @@ impl Space {
             Ok(if as_admin { holders } else { Vec::new() })
         })?;
         told.into_iter().try_for_each(|id| self.note_of_store(Note(store, Word::Cancelled(id))))
+    }
+
+    /// Notes which own logins count as strong on a store now. An admin calls this before it replaces the
+    /// shared credential, whose successor says nothing of them.
+    pub fn note_strong_logins(&self, store: StoreId) -> Result<()> {
+        let logins = self.with(|state| match state.is_acting_admin() {
+            true => state.strong_logins(&Vec::from_iter(state.roster.devices.keys().copied())),
+            false => Vec::new(),
+        });
+        logins.into_iter().filter(|(_, it)| it.store == store).try_for_each(|(device, login)| {
+            let power = if login.can_undelete { Power::Undelete } else { Power::List };
+            self.note_of_store(Note(store, Word::JoinersLogin(device, Some(power))))
+        })
     }
 
     /// Takes an admin's word that a store can undelete, for good and under any credential. The caller

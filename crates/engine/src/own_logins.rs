@@ -25,13 +25,18 @@ pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
 
 const ELSEWHERE: &str = "this device's own login shows nothing of the space, as if the server gave it \
     another folder; run `cranny store login URL` with one for the same folder, or with `--forget`. If \
-    the store was wiped, sync another device first";
+    the store was wiped, sync another device first. With none left, `cranny store add` another path, and \
+    declare this one destroyed";
+
+/// How often a power is tried before an open answer counts as "can". No note is taken back.
+const TRIALS_MAX: usize = 3;
 
 /// What has been found of a login.
 #[derive(Clone, Copy)]
 enum Finding {
     ShowsSpace = 1,
     PowersTold,
+    SpareTold,
 }
 
 /// For each store, the turn at checking its login, and until when it counts as another place.
@@ -72,7 +77,60 @@ impl Space {
             checked =
                 join_all(logins.iter().map(|it| self.tell_of(it.id))).await.into_iter().collect();
         }
+        for (given, there) in self.untried_spare_logins()? {
+            checked = checked.and(self.tell_of_spare(&given, &there).await);
+        }
         checked.and(self.save_notes().await)
+    }
+
+    /// Notes what a probe has just found of this device's own login, or what its user has declared.
+    pub fn note_login(&self, own: &StoreSpec) -> Result<()> {
+        let words = [
+            (true, Word::HasLogin),
+            (own.can_list, Word::LoginLists),
+            (own.can_undelete, Word::LoginUndeletes),
+        ];
+        let mut words = words.into_iter().filter(|(holds, _)| *holds);
+        words.try_for_each(|(_, word)| self.note_of_store(Note(own.id, word)))
+    }
+
+    /// The logins that were given for another URL on a store's server, each with that store under it.
+    /// The device does not use them there, but a thief can.
+    fn untried_spare_logins(&self) -> Result<Vec<(String, StoreSpec)>> {
+        let env = &self.reach.env;
+        let mut untried = Vec::new();
+        if env.own_credentials.is_empty() {
+            return Ok(untried);
+        }
+        for store in self.stores().into_iter().filter(|it| it.state == StoreState::Active) {
+            for (url, credential) in &env.own_credentials {
+                let there = StoreSpec { credential: credential.clone(), ..store.clone() };
+                let given = StoreSpec { url: url.clone(), ..there.clone() };
+                if ![&store, &store.with_own(&env.own_credentials)].contains(&&there)
+                    && env.connector.share_logins(&given, &store)
+                    && !self.has_found(Finding::SpareTold, &there)?
+                {
+                    untried.push((given.url, there));
+                }
+            }
+        }
+        Ok(untried)
+    }
+
+    /// Notes such a login if the store lets it in.
+    async fn tell_of_spare(&self, given: &str, there: &StoreSpec) -> Result<()> {
+        if self.require_working(there).await.is_err() {
+            return Ok(());
+        }
+        if !self.is_turned_away(there).await? {
+            self.note_of_store(Note(there.id, Word::HasLogin))?;
+            self.tell_of_powers(there).await?;
+            if given.split(['?', '&']).any(|option| option == "undelete=yes") {
+                self.note_of_store(Note(there.id, Word::LoginUndeletes))?;
+            }
+        }
+        self.require_working(there).await?;
+        self.record_finding(Finding::SpareTold, there)
     }
 
     /// Whether [`Self::check_logins`] has something left to do.
@@ -83,7 +141,7 @@ impl Space {
                 return Ok(true);
             }
         }
-        self.has_unstated_notes()
+        Ok(!self.untried_spare_logins()?.is_empty() || self.has_unstated_notes()?)
     }
 
     /// Has every put and delete wait for [`Self::require_right_place`].
@@ -116,9 +174,7 @@ impl Space {
     async fn require_right_place(&self, store: StoreId) -> Result<()> {
         let Some(own) = self.own_login(store) else { return Ok(()) };
         // A store that is emptied has no sign of the space left, and nothing of worth either.
-        let is_live = self.with(|state| {
-            state.live_epochs().any(|id| state.epochs.strata[&id].stores.contains(&store))
-        });
+        let is_live = self.with(|state| state.is_live_store(store));
         if !is_live || self.is_known_place(&own)? {
             return Ok(());
         }
@@ -147,18 +203,30 @@ impl Space {
             }
             _ => error,
         })?;
-        let client = self.reach.env.connector.connect(&own);
+        self.tell_of_powers(&own).await?;
+        self.record_finding(Finding::PowersTold, &own)
+    }
+
+    async fn tell_of_powers(&self, own: &StoreSpec) -> Result<()> {
+        let client = self.reach.env.connector.connect(own);
         for (power, word) in
             [(Power::List, Word::LoginLists), (Power::Undelete, Word::LoginUndeletes)]
         {
-            let trial = async { Ok(client.grants(power, Traffic::Control).await) };
             // As in the probe, only a plain refusal counts as "cannot".
-            if self.reach.under_lease(trial).await? != Ok(false) {
-                self.require_working(&own).await?;
-                self.note_of_store(Note(store, word))?;
+            let mut has_it = true;
+            for _ in 0..TRIALS_MAX {
+                let trial = async { Ok(client.grants(power, Traffic::Control).await) };
+                if let Ok(answer) = self.reach.under_lease(trial).await? {
+                    has_it = answer;
+                    break;
+                }
+                self.require_working(own).await?;
+            }
+            if has_it {
+                self.note_of_store(Note(own.id, word))?;
             }
         }
-        self.record_finding(Finding::PowersTold, &own)
+        Ok(())
     }
 
     fn has_found(&self, finding: Finding, spec: &StoreSpec) -> Result<bool> {

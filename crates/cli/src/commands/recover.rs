@@ -20,6 +20,8 @@ use crate::{
 const FETCH_ALL: &str = "Download every file to this computer? On a borrowed one, say no: names are \
                          enough to revoke a device, and `cranny follow` fetches files later.";
 
+const IF_REFUSED: &str = "If it only needs another login, run `cranny store login URL` first.";
+
 const IF_GONE: &str = "If that store is gone for good, run `cranny recover` in a terminal, with no \
                        --timeout, and say so when it asks.";
 
@@ -105,12 +107,20 @@ async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) ->
                 Ok(session) => return Ok(session),
                 Err(failure) => if_outdated(failure),
             };
-        let leaves_a_home = |url: &String| {
+        let leaves_a_home = |(url, _): &(String, _)| {
             kit.signpost.homes.iter().any(|home| home.url != *url && !destroyed.contains(&home.url))
         };
-        let Some(url) = out.into_inner().filter(leaves_a_home) else { return Err(failure.into()) };
+        let Some((url, kind)) = out.into_inner().filter(leaves_a_home) else {
+            return Err(failure.into());
+        };
+        let (failure, trouble) = match kind {
+            StoreErrorKind::Refused => {
+                (failure.and_hint(IF_REFUSED.into()), format!("refuses this device. {IF_REFUSED}"))
+            }
+            _ => (failure, "does not answer.".to_owned()),
+        };
         let question = format!(
-            "{} does not answer. To go on without it cannot be undone. Is everything on it gone for good?",
+            "{} {trouble} To go on without it cannot be undone. Is everything on it gone for good?",
             words::safe(&url)
         );
         if cx.timeout().is_some() || !cx.is_told_yes(&question).await? {
@@ -120,12 +130,12 @@ async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) ->
     }
 }
 
-fn unreachable_store(error: &cranny_device::Error) -> Option<String> {
+fn unreachable_store(error: &cranny_device::Error) -> Option<(String, StoreErrorKind)> {
     match error {
         cranny_device::Error::Engine(Error::Unavailable { url, cause })
             if matches!(cause.kind, StoreErrorKind::Unreachable | StoreErrorKind::Refused) =>
         {
-            Some(url.clone())
+            Some((url.clone(), cause.kind))
         }
         _ => None,
     }

@@ -114,9 +114,14 @@ impl Space {
         for store in written_off(&as_kit.top().stores) {
             as_kit.set_store(store)?;
         }
-        weigh_homes(&reach, &as_kit.top()).await?;
+        let first = as_kit.top();
+        weigh_homes(&reach, &first).await?;
         as_kit.read_as_kit().await?;
         let top = as_kit.top();
+        // A home that went back to the time of the first keys has their marker.
+        if top.id() != first.id() {
+            weigh_homes(&reach, &top).await?;
+        }
         let homes = reach.existing(&top.stratum.homes).into_iter();
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;

@@ -6,7 +6,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, epoch::StoreSpec};
+use cranny_format::{
+    Name, StoreId,
+    epoch::{StoreSpec, StoreState},
+};
 
 use crate::{Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic};
 
@@ -60,6 +63,9 @@ impl Space {
         powers: &[Power],
     ) -> Result<()> {
         let Some(store) = self.reach.spec(store) else { return Ok(()) };
+        if powers.contains(&Power::List) {
+            self.require_no_own_leftover(&store)?;
+        }
         let (mut leftovers, dormant) =
             self.with(|state| (state.leftover_credentials(), state.dormant_credentials()));
         leftovers.retain(|it| it.id != store.id);
@@ -89,6 +95,24 @@ impl Space {
             ));
         }
         Ok(())
+    }
+
+    /// Fails while a revoked device has a strong login of its own for a destroyed store on `store`'s server.
+    fn require_no_own_leftover(&self, store: &StoreSpec) -> Result<()> {
+        let logins = self.with(|state| {
+            state.strong_logins(&Vec::from_iter(state.standing.revoked.iter().copied()))
+        });
+        let left = self.stores().into_iter().find(|old| {
+            old.state == StoreState::Destroyed
+                && logins.iter().any(|(_, login)| login.store == old.id)
+                && self.reach.env.connector.share_logins(old, store)
+        });
+        let Some(StoreSpec { url, .. }) = left else { return Ok(()) };
+        let message = format!(
+            "a revoked device's own login for {url} may list it; cancel that one, and have an admin \
+             run `cranny store cancelled FOLDER {url} DEVICE`"
+        );
+        Err(too_open(store, message))
     }
 
     /// The first of `powers` that `old`'s credential has on `store`.
@@ -141,7 +165,7 @@ impl Space {
     }
 
     /// Whether the store refuses this credential a get, or a put where it serves gets to anyone.
-    async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
+    pub(crate) async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
         let (name, connector) = (Name::random(&mut self.rng()), &self.reach.env.connector);
         let client = connector.connect_afresh(old);
         let trial = async {

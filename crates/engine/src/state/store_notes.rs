@@ -36,6 +36,7 @@ pub(crate) enum Word {
     /// That login can undelete.
     LoginUndeletes,
     /// A device that the author has sponsored came with a login of its own, which has this power.
+    /// An admin says it too, of a login that had the power by a shared credential that it replaces.
     JoinersLogin(DeviceId, Option<Power>),
     /// An admin's user says that this revoked device's own login is cancelled.
     Cancelled(DeviceId),
@@ -118,7 +119,7 @@ impl State {
         self.admins_that_noted(Note(store, Word::Undeletes)).next().is_some()
     }
 
-    /// Whether a device or its sponsor has said that it has a login of its own, with this power if any.
+    /// Whether a device, its sponsor or an admin has said that it has a login of its own, with this power if any.
     pub fn has_login(&self, device: DeviceId, store: StoreId, power: Option<Power>) -> bool {
         let own = match power {
             None => Word::HasLogin,
@@ -127,7 +128,10 @@ impl State {
         };
         let says = |author, word| self.store_notes.has(author, Note(store, word));
         let sponsor = self.roster.devices.get(&device).and_then(|it| it.sponsor);
-        says(device, own) || sponsor.is_some_and(|it| says(it, Word::JoinersLogin(device, power)))
+        let others = Word::JoinersLogin(device, power);
+        says(device, own)
+            || sponsor.is_some_and(|it| says(it, others))
+            || self.admins_that_noted(Note(store, others)).next().is_some()
     }
 
     /// A device's own login for a store, if it can list or undelete and is not known to be cancelled.

@@ -11,6 +11,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, local::Local};
+use crate::credentials::{carry, dormant};
 
 /// Terms that were stricter before other admins' rotations.
 #[derive(Clone, Serialize, Deserialize)]
@@ -56,6 +57,12 @@ impl State {
         })
     }
 
+    /// The dormant credentials that other admins' epochs have left out, as earlier releases do unasked.
+    pub fn dormant_left_out(&self) -> impl Iterator<Item = &StrongCredential> {
+        let all = self.doubts.eased.iter().flat_map(|eased| &eased.credentials);
+        all.filter(|it| self.standing.stores.contains_key(&dormant(it.store)))
+    }
+
     /// Remembers what a new epoch has eased. One of this admin's own has put right all that it doubted.
     pub(super) fn note_eased(&mut self, update: &mut Update, before: &Epoch, after: &Epoch) {
         if after.issuer == self.me && !self.doubts.eased.is_empty() {
@@ -74,6 +81,12 @@ impl State {
         };
         let (mut stores, mut credentials) =
             (before.stores.clone(), before.strong_credentials.clone());
+        // An earlier release does not list what it replaces itself either.
+        let replaced = carry(credentials.clone(), &stores, &after.stores, &BTreeSet::new());
+        let is_dormant = |it: &StrongCredential| stores.iter().any(|s| dormant(s.id) == it.store);
+        let replaced =
+            replaced.into_iter().filter(|it| is_dormant(it) && !credentials.contains(it));
+        credentials.extend(Vec::from_iter(replaced));
         stores.retain(|old| !is_kept(old));
         credentials.retain(|old| !is_tracked(old));
         let later = self.authority.own.chain.chain().records().rev();

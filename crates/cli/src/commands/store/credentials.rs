@@ -85,6 +85,7 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
         );
         return Ok(());
     }
+    session.space.note_strong_logins(old.id)?;
     restate(&session, new, cx).await?;
     let step = cancellation_step(&old.url, &old.credential);
     cx.say(
@@ -108,7 +109,9 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
     // Credentials are looked up by the URL as the space spells it, options and all.
     let known = super::stores_in_use(cx).await?.into_iter().find(|store| store.id == typed.id);
     let url = known.map_or(typed.url.clone(), |store| store.url);
-    let own = try_store(StoreSpec { url, ..typed }, None, Age::InUse, cx).await?;
+    let has_trash = typed.can_undelete;
+    let mut own = try_store(StoreSpec { url, ..typed }, None, Age::InUse, cx).await?;
+    own.can_undelete |= has_trash;
     // A space that opens without it is asked before anything uses it.
     spaces_showing(&own, cx).await?;
     let earlier = cx.device().own_credentials()?.remove(&own.url);
@@ -174,7 +177,8 @@ async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
     }
     for session in open_spaces(cx).await? {
         // The admins must be able to know of a strong one before this device keeps it.
-        if is_strong && session.space.stores().iter().any(|store| store.url == own.url) {
+        if is_strong && session.space.stores().iter().any(|store| store.id == own.id) {
+            session.space.note_login(own)?;
             cx.retry(|| session.space.check_logins()).await?;
         }
     }
