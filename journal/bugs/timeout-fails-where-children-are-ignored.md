@@ -1,0 +1,12 @@
+# timeout-fails-where-children-are-ignored
+
+**Found by.** A tester of recent fixes, a model.
+
+**How it showed.** A `sync` that had finished, and one in an outage, both exited 1 with "No child processes".
+
+**Cause.** platform/front.rs `split` learns the exit status from `waitpid`, which fails where SIGCHLD is ignored. It is new with
+the front.
+
+**Fix.** None yet. Resetting the signal before the fork would do.
+
+**Tests.** In `tests/cases`: `timeout-fails-where-children-are-ignored`.
