@@ -1,6 +1,7 @@
 //! A store that serves fewer requests than its devices would send.
 
 use std::{
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -144,10 +145,21 @@ async fn deliver(world: &World, writer: &Node, readers: &[Node], path: String) -
     world.now() - saved
 }
 
-/// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.
 #[test]
 fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
-    for seed in 1..=4 {
+    save_and_cut_off(1..=4, 165);
+}
+
+/// A known issue, which `journal/bugs/revocation-on-a-rationed-store-makes-news-late.md` describes.
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late() {
+    save_and_cut_off(1..=12, 70);
+}
+
+/// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.
+fn save_and_cut_off(seeds: RangeInclusive<u64>, revoke_after_s: u64) {
+    for seed in seeds {
         simulate(seed, async |world| {
             let (cluster, limit) = on_one_store(&world, secs(3)).await;
             let (admin, [lost, writers @ ..]) = team(&cluster, [Writer; 7]).await;
@@ -159,14 +171,15 @@ fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
                 deliver(&world, writer, &readers, format!("note-{turn}")).await
             });
             let cut_off = async {
-                world.sleep(secs(165 + seed)).await;
+                world.sleep(secs(revoke_after_s + seed)).await;
                 let asked = world.now();
                 admin.revoke(&lost).await.unwrap();
                 admin.reach(&lost, Stage::CutOff).await;
                 world.now() - asked
             };
             let (waits, cut_off) = tokio::join!(biased; join_all(saves), cut_off);
-            assert!(waits.iter().all(|wait| *wait <= secs(30)), "seed {seed}: {waits:.0?}");
+            let is_prompt = waits.iter().all(|wait| *wait <= secs(30));
+            assert!(is_prompt, "Delivery is broken with seed {seed}: {waits:.0?}");
             assert!(cut_off <= secs(15), "seed {seed}: cut off after {cut_off:.1?}");
             admin.reach(&lost, Stage::Done).await;
         });

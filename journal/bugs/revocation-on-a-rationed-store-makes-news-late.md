@@ -1,0 +1,43 @@
+# A revocation on a rationed store makes news late
+
+**Found by.** The replay `rationed-store`: eight devices on one store that serves ten requests a second. **It is not fixed.**
+
+**How it showed.** 16 and 28 files were late on two seeds with the real program, and the worst took 58 s.
+
+**Cause.** Saves and news take about seven of the ten requests, and a revocation adds some 250 within a minute. A refusal
+pauses a whole device, so ranking its own requests does nothing for another's. Then:
+
+- Read-backs, the look for lost log ends and the closing went on as urgently as news, and took a seventh of the allowance.
+- A late board had seven readers ask for it and for the bell every 4 s, which kept the sweeper from putting it.
+- Refusals with a few answers between them did not count as a shortage, although each cost a pause.
+- If the sweeper was the revoked device, no board said so, and the others waited for it for 25 s.
+
+**Attempt.** While sweeps are shared, moves and upkeep wait before each step. Readers ask for the bell less, the
+sweeper seldom reads its own board, a refused poll comes back sooner, and whoever revokes the sweeper takes its place.
+
+**Measured.** A temporary harness ran a prototype on virtual time, with the real store client and that trace's pattern of saves.
+Its jitter is not seeded, and runs of one setting differed by about a third. These are late files in 60 runs.
+
+| prototype | late |
+|---|---|
+| before (924 in 48 runs) | about 1,150 |
+| every change | 109 to 178, in half of the runs |
+| less: saves wait | 260 |
+| less: upkeep waits | 238 |
+| less: no hedging or repeats among pauses | 266 |
+| less: pauses count as a shortage | 217 |
+| less: fewer looks at the bell | 205 |
+
+Holding a save back moves the wait in front of the acknowledgement, and took the mean save from 5.5 to 8.2 s. So the real program was
+tried without that, once on each of the two seeds. Late files went from 16 to 0, and from 28 to 28. But on the second seed `cut off` went from
+29 to 42 s, which breaks a weightier promise. Polls that come back sooner may take the revoker's requests, or it may be chance. That was
+not settled, so **none of it is in the product**.
+
+These did not help: a sweeper that watches for new keys, more urgent sweeps, slower retries for saves, and a shorter watch of
+the old logs. Trickling the rotation left 18 late in 48 runs, but every save then waited 25 s on average, and the new keys a minute.
+
+**Why that is not enough.** A change of keys costs each device about eight requests in a row before it can read any news, and all
+need them in the same seconds. One that is refused several times running passes 30 s. A fix probably needs a cheaper change of keys, or
+turns that devices agree on. The storm of 2,000 devices uses relays, which none of this touches, and it was not tried again.
+
+**Test.** `limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late`.
