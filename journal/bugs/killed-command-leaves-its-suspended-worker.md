@@ -1,0 +1,13 @@
+# killed-command-leaves-its-suspended-worker
+
+**Found by.** A tester of recent fixes, a model.
+
+**How it showed.** After a supervisor killed a suspended `run --timeout`, the next `sync` exited 75 and named a process that
+nobody had started.
+
+**Cause.** platform/front.rs `die_with_front` is a thread of the worker, which cannot run while that is suspended. It is new with
+the front.
+
+**Fix.** None yet. A parent-death signal that `release` clears would not need to run.
+
+**Tests.** In `tests/cases`: `killed-command-leaves-its-suspended-worker`.
