@@ -1,0 +1,12 @@
+# A login for another URL was told only at the next sync
+
+**Found by.** The tester of the last fixes, a model.
+
+**How it showed.** `store login` took a listing login for one space's store, and exited 0. The laptop was lost before its next
+sync. Another space on that server said `done`, while the login listed its objects.
+
+**Cause.** `vet` calls `check_logins` only for spaces that have that very store, and only if the login is strong there.
+
+**Fix.** None yet.
+
+**Tests.** The case of this name, which is expected to fail.
