@@ -8,15 +8,11 @@ killed. The half replaced the newer version for everyone, which is left only in 
 **Cause.** Once closed, the half has a new time and matches no version, just like an edit.
 
 **Fix.** folder/halves.rs. While a restore may go on, a changed file is compared with the longer versions at its path that
-a backup may hold. If it is the beginning of one:
+a backup may hold. If it is the beginning of one, the brake on overwriting holds it until `deletions --confirm` or `--undo`. The
+exception is a file that continues or shortens the one that was there, and ends with a line off a 512-byte boundary, as after
+the deletion of a last paragraph.
 
-| it also continues or shortens the file that was there | it ends with a line, and not on a 512-byte boundary | so it is |
-|---|---|---|
-| no | no | a half, and is fetched again; held instead if its user has saved it since the restore |
-| yes | yes | an edit, such as the deletion of a last paragraph |
-| otherwise, or if it is empty | | held by the brake on overwriting, until `deletions --confirm` or `--undo` |
-
-Fetching every such file again was rejected, since that undoes a user's cut.
+Fetching the likeliest halves again unasked was built, and [erased an edit](edit-that-begins-an-old-version-is-erased.md).
 
 **Cost.** For a day after a restore, saving a file that is shorter than earlier versions first downloads those, up to 64,
 each until it differs. Emptying a file or cutting it in mid-line then needs `deletions --confirm`.

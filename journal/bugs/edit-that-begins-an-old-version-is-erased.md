@@ -8,6 +8,8 @@ exited 0 and put the later version in its place. Her text was nowhere.
 **Cause.** folder/halves.rs `Beginning::verdict` calls such a file a half, which is fetched over with no copy. It is new with the
 fix of `broken-off-restore-leaves-everyone-half-a-file`.
 
-**Fix.** None yet. Holding it like a doubtful one, or keeping a conflict copy, would lose nothing.
+**Fix.** No such file is fetched over any more. It is held like every doubtful one, until `deletions --confirm` or `--undo`.
 
-**Tests.** In `tests/cases`: `edit-that-begins-an-old-version-is-erased`.
+**Cost.** After a killed restore, the user has to say `deletions --undo`.
+
+**Tests.** The case of this name, which failed before the fix.

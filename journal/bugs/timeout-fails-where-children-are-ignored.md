@@ -7,6 +7,8 @@
 **Cause.** platform/front.rs `split` learns the exit status from `waitpid`, which fails where SIGCHLD is ignored. It is new with
 the front.
 
-**Fix.** None yet. Resetting the signal before the fork would do.
+**Fix.** The signal is reset before the fork.
 
-**Tests.** In `tests/cases`: `timeout-fails-where-children-are-ignored`.
+**Cost.** None.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -32,7 +32,13 @@ def check() -> str:
             run("cp", "-a", backup / "report.txt", ana.folder)
         else:
             ana.write("report.txt", b"the firs")
+        ana.attempt("sync", "--timeout", "20s")
+        ben.do("sync")
+        rig.expect(ben.tree() == wanted, f"ben had {wanted}, and now has {ben.tree()}")
+        if not CONTROL:
+            # Only she knows that it is no edit.
+            ana.do("deletions", ana.folder, "--undo")
         world.settle(ana, ben)
-        figure = f"ben had {wanted}, and now has {ben.tree()}"
-        rig.expect(ben.tree() == wanted, figure)
+        figure = f"ben had {wanted}; now he has {ben.tree()}, and ana {ana.tree()}"
+        rig.expect(ben.tree() == wanted == ana.tree(), figure)
         return figure

@@ -12,7 +12,7 @@ use crate::{
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     doubles::Holder,
     folder::Shared,
-    halves::{self, Comparison},
+    halves::Comparison,
     ignores::Ignores,
     index::{Edit, Record},
     job::Meter,
@@ -159,8 +159,7 @@ impl Examiner<'_> {
                 verdict => verdict == Verdict::Remnant,
             };
             let state = self.shared.state.lock();
-            facts.remnant |= state.overwrites.is_undone(path, stamp)
-                || state.half(path, stamp) == Some(halves::Verdict::Half);
+            facts.remnant |= state.overwrites.is_undone(path, stamp);
         }
         if let Some(record) = &facts.record
             && !facts.entry.as_ref().is_some_and(|entry| record.is_shown_by(entry))

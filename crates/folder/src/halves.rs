@@ -39,9 +39,7 @@ const BLOCK_BYTES: u64 = 512;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     Edit,
-    /// The space's version takes its place.
-    Half,
-    /// It may be either, so its user decides.
+    /// It may be an edit or a half, so its user decides.
     Doubtful,
     /// An earlier run held it. That does for counting.
     WasHeld,
@@ -54,27 +52,6 @@ pub struct Comparison {
     older: Vec<VersionRef>,
     /// The version that it replaces on this disk.
     base: Option<VersionRef>,
-    /// Whether its user has saved it since the restore.
-    is_worked_on: bool,
-}
-
-/// What a comparison has found of a file that begins an older version.
-#[derive(Clone, Copy)]
-struct Beginning {
-    /// Whether cutting or extending the end of its base gives the same bytes.
-    follows_base: bool,
-    ends_with_line: bool,
-    is_worked_on: bool,
-}
-
-impl Beginning {
-    fn verdict(self) -> Verdict {
-        match (self.follows_base, self.ends_with_line) {
-            (true, true) => Verdict::Edit,
-            (false, false) if !self.is_worked_on => Verdict::Half,
-            _ => Verdict::Doubtful,
-        }
-    }
 }
 
 impl State {
@@ -126,10 +103,7 @@ impl Examiner<'_> {
             let older = older.into_iter().take(VERSIONS_MAX).map(|(_, version)| version).collect();
             let base = case.facts.record.as_ref().filter(|it| it.file.is_some());
             let base = base.map(|record| record.version);
-            let saved = base.map(|it| self.shared.space.revision(it)).transpose()?.flatten();
-            let is_worked_on = saved.is_some_and(|it| restore.precedes(&it, self.shared.device));
-            findings[at] =
-                Finding::Uncompared(Comparison { path, stamp, older, base, is_worked_on });
+            findings[at] = Finding::Uncompared(Comparison { path, stamp, older, base });
         }
         Ok(())
     }
@@ -204,7 +178,8 @@ impl Comparison {
         let ends_with_line =
             !ends_with_block && begun.any(|at| overlaps[at].ends_line.load(Relaxed));
         let follows_base = agreements[..bases].iter().any(|it| *it != Some(false));
-        Ok(Beginning { follows_base, ends_with_line, is_worked_on: self.is_worked_on }.verdict())
+        // Deleting a last paragraph looks like this. Nothing else tells a half from an edit for sure.
+        Ok(if follows_base && ends_with_line { Verdict::Edit } else { Verdict::Doubtful })
     }
 }
 

@@ -54,6 +54,8 @@ pub fn split() -> io::Result<Side> {
     let mut inherited = numbers_in("/proc/self/fd");
     inherited.retain(|fd| fs::symlink_metadata(format!("/proc/self/fd/{fd}")).is_ok());
     let (front, worker) = UnixStream::pair()?;
+    // SAFETY: no handler is set. An inherited `SIG_IGN` would discard the worker's exit status.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     // SAFETY: there is one thread, so the copy has no lock that is held.
     let Some(child) = Pid::from_raw(match unsafe { libc::fork() } {
         ..0 => return Ok(Side::Worker),
