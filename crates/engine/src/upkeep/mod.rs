@@ -248,7 +248,8 @@ impl Space {
         self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.review_appointments()?;
-        self.work_while(|| self.owes_work()).await
+        self.work_while(|| self.owes_work()).await?;
+        self.vacate_stores().await
     }
 
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
