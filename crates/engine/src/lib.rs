@@ -56,7 +56,7 @@ mod warning;
 pub use api::*;
 pub use cranny_protocol::revocation::{Blocker, Remedy, Stage};
 pub use credentials::Outstanding;
-pub use entry::{EarlierPickups, Elsewhere, Hindrance, OtherSpaces, RevokedEntry};
+pub use entry::{Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, RevokedEntry};
 pub use env::*;
 pub use error::{Error, Result};
 pub use links::open_link;

@@ -76,6 +76,8 @@ pub struct Inner {
     pub(crate) sponsor: Sponsor,
     /// Held while this device moves its pickup, or destroys its earlier ones.
     pub(crate) pickup_turn: tokio::sync::Mutex<()>,
+    /// How many [`Departure`](crate::Departure)s there are.
+    pub(crate) departures: std::sync::atomic::AtomicUsize,
     pub(crate) admin: Admin,
     pub(crate) revoker: Revoker,
     pub(crate) credential_tests: CredentialTests,
@@ -152,6 +154,7 @@ impl Space {
             claims: Claims::default(),
             sponsor: Sponsor::default(),
             pickup_turn: Default::default(),
+            departures: Default::default(),
             admin: Admin::default(),
             revoker: Revoker::default(),
             credential_tests: CredentialTests::default(),

@@ -150,6 +150,11 @@ impl Ticket {
         Place::derive(&self.seed, "slow flag", &())
     }
 
+    /// Present while the device is about to leave, and once it has.
+    pub fn departure(&self) -> Place {
+        Place::derive(&self.seed, "departure", &())
+    }
+
     /// The notice that tells the device that it is revoked.
     pub fn notice(&self) -> Place {
         Place::derive(&self.seed, "notice", &())

@@ -55,6 +55,11 @@ async fn leave(args: &Args, cx: &Context) -> Result<()> {
         };
         cx.confirm(&format!("Stop syncing {folder}? {way_back}")).await?;
     }
+    let _departure =
+        match cx.device().open_session(slot.id).filter(|_| slot.is_in_use() && !args.force) {
+            Some(session) => Some(super::travel::depart(&session, false, cx).await?),
+            None => None,
+        };
     match cx.retry(|| cx.device().leave(slot.id)).await {
         Err(failure) if args.force => {
             cx.device().abandon(slot.id).await?;

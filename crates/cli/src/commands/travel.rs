@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::Result;
 use cranny_device::{Leftover, Session, Slot, resolve};
-use cranny_engine::{EarlierPickups, Hindrance, Stage};
+use cranny_engine::{Departure, EarlierPickups, Hindrance, Stage};
 use cranny_folder::{Cleared, Folder};
 use cranny_format::DeviceId;
 use serde_json::json;
@@ -81,7 +81,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             let is_resumed = leftover_at(folder, cx)?.is_some();
             let removed = match slots.get(index) {
                 Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
-                Some(slot) => leave(slot, cx).await?,
+                Some(slot) => leave(slot, args.force, cx).await?,
                 None => 0,
             };
             finish(folder, removed, is_resumed, &args, cx).await
@@ -232,10 +232,12 @@ fn suggest_offline(failure: Failure) -> Failure {
 }
 
 /// Removes a space's files if it is syncing, and then its keys. Returns how many files that was.
-async fn leave(slot: &Slot, cx: &Context) -> Result<u64, Failure> {
+async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<u64, Failure> {
     let (mut removed, shut) = (0, || cx.device().begin_journey(slot));
+    let mut _departure = None;
     if slot.is_in_use() {
         let session = cx.open(slot).await?;
+        _departure = Some(depart(&session, force, cx).await?);
         let clearing = cx.retry(|| session.folder.clear_for_travel(shut));
         removed = cx.showing(|| "Checking that every file is stored".to_owned(), clearing).await?;
     } else {
@@ -372,6 +374,20 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// Tells the other devices that this one leaves, and refuses if the last that it counted on does too.
+pub async fn depart(session: &Session, force: bool, cx: &Context) -> Result<Departure, Failure> {
+    let departure = cx.retry(|| session.space.announce_departure()).await?;
+    if force || cx.retry(|| session.space.has_way_back()).await? {
+        return Ok(departure);
+    }
+    let _ = cx.within(departure.withdraw()).await;
+    let folder = words::path(session.root());
+    Err(Failure::error(format!(
+        "the device that could let this one back into {folder} is leaving too"
+    ))
+    .hint("Let one of them stay, or add --force if you have the kit."))
+}
+
 /// Refuses to strand a revocation, or to leave with no way back.
 pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
     let folder = words::path(session.root());
@@ -390,7 +406,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
         Some(Hindrance::NoWayBack) => Failure::error(format!(
             "no other device could let this one back into {folder} in its present role"
         ))
-        .hint("Nothing was removed. Pair a device that stays behind, or add --force if you have the kit."),
+        .hint("Nothing was removed. Pair a device that stays behind, sync one whose `travel` was stopped, or add --force if you have the kit."),
     };
     Err(failure.into())
 }

@@ -71,11 +71,19 @@ impl Space {
             Err(Error::Unavailable { .. }) => return Ok(Some(Hindrance::StoreOut)),
             reached => reached?,
         };
+        Ok((!self.has_way_back().await?).then_some(Hindrance::NoWayBack))
+    }
+
+    /// Whether a device that could let this one back in has keys, and is not leaving too.
+    pub async fn has_way_back(&self) -> Result<bool> {
         let devices = self.devices();
         let me = devices.iter().find(|device| device.id == self.me);
-        let sponsors = devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me)));
-        let has_way_back = self.any_has_keys(sponsors.map(|other| other.id).collect()).await?;
-        Ok((!has_way_back).then_some(Hindrance::NoWayBack))
+        for other in devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me))) {
+            if !self.is_departing(other.id).await? && !self.has_left(other.id).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only

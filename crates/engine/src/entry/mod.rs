@@ -2,6 +2,7 @@
 //! it leaves one.
 
 mod create;
+mod departure;
 mod gate;
 mod join;
 mod leave;
@@ -13,6 +14,7 @@ mod retired;
 mod room;
 mod sponsor;
 
+pub use departure::Departure;
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub(crate) use sponsor::Sponsor;

@@ -1,5 +1,7 @@
 //! Objects that this device put and that nobody else knows to delete.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
@@ -184,6 +186,9 @@ impl Space {
 
     /// Deletes what is due. A store that is out keeps its objects on the list.
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
+        if self.departures.load(Relaxed) > 0 {
+            return Ok(Next::Idle);
+        }
         let rows = tables::values::<Row>(&self.db, Table::Litter.key(()));
         let mut due = rows.collect::<Result<Vec<_>>>()?;
         let mut waits_for_save = false;
