@@ -8,6 +8,8 @@ said `offline`.
 **Cause.** engine/upkeep/mod.rs `owes_work` makes every admin owe the closing, and revocation/drain.rs lets it take over only
 after its turn, which is counted from the start of the process. It is new with closing older epochs at a sync.
 
-**Fix.** None yet.
+**Fix.** Only the admin that issued the newest epoch closes it for no other reason.
 
-**Tests.** In `tests/cases`: `later-admins-sync-waits-for-its-turn-every-time`.
+**Cost.** If that admin is stopped first and stays away, pickups move only once another admin runs `cranny run` or changes the keys.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -8,7 +8,7 @@
 **Cause.** `retire_pickups` waits until no older epoch is open. An admin's `sync` leaves up to three open, and cannot know that a
 member is waiting.
 
-**Fix.** An admin's `sync` closes every older epoch, unless a store is out and the rotation moves nothing. Pickups then move at
+**Fix.** The `sync` of the admin that issued the newest epoch closes every older one, unless a store is out and the rotation moves nothing. Pickups then move at
 each device's next `sync`.
 
 **Cost.** An admin's `sync` or command after any change of keys also closes the older epoch, which takes a drain.

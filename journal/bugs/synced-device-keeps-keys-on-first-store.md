@@ -8,7 +8,7 @@ the laptop could never open the space again.
 **Cause.** A pickup moves only while no older epoch is open. An admin's `sync` closes those for `has_former_homes`, which does not
 count a set of homes that has grown. `PickupLeftBehind` has the same gap.
 
-**Fix.** An admin's `sync` closes every older epoch, unless a store is out and the rotation moves nothing. Pickups then move at
+**Fix.** The `sync` of the admin that issued the newest epoch closes every older one, unless a store is out and the rotation moves nothing. Pickups then move at
 each device's next `sync`.
 
 **Cost.** An admin's `sync` or command after any change of keys also closes the older epoch, which takes a drain.

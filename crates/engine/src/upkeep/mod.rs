@@ -306,8 +306,8 @@ impl Space {
             };
             let is_first = state.admin_rank() == 0;
             // No pickup moves while an older epoch is open, and nobody knows who is waiting to move one.
-            // So only an outage lets a rotation that moves nothing stay open.
-            let urgent = are_all_up
+            // So its issuer closes even a rotation that moves nothing. Others would have to wait their turn.
+            let urgent = is_first && are_all_up
                 || state.owes_move()
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
