@@ -8,6 +8,9 @@ size. The link said for good that the report was deleted. The last release follo
 **Cause.** Since 69ec27f6, `part_replaced` trusts no inode on a disk without times of birth, even within one mount. So every edit
 of a linked file there goes to `is_more_like`, where sizes decide if no bytes are in common.
 
+Four appended bytes end a link too, if a file in another folder is deleted within the same second, probably by way of
+`left_at_once`. The case does not show that.
+
 **Fix.** None yet.
 
 **Tests.** The case of this name, which is expected to fail.
