@@ -8,6 +8,8 @@
 **Cause.** engine/logs/seat.rs `contest_seat` reads its mark back after 2S + 3 s and finds the device's own earlier one. It takes that
 for a loss of the seat, puts a higher mark, and so is one behind for ever.
 
-**Fix.** None yet. On finding a lower mark it could wait longer each time.
+**Fix.** Each time that a run finds a lower mark than its own, it doubles its wait, up to 64 times the first.
 
-**Tests.** In `tests/cases`: `rebooted-device-never-saves-on-stale-stores`.
+**Cost.** A copy whose mark a twin has overwritten with a lower one waits longer too.
+
+**Tests.** The case of this name, which failed before the fix.

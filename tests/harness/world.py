@@ -193,6 +193,16 @@ class Connection(asyncio.Protocol):
             self.transport.write(b"HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s" % (status, headers, len(body), body))
 
 
+def forks_of(pid: int) -> list[int]:
+    """The children of a process that run the same program."""
+    try:
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        name = Path(f"/proc/{pid}/comm").read_text()
+        return [int(child) for child in children if Path(f"/proc/{child}/comm").read_text() == name]
+    except (FileNotFoundError, ProcessLookupError):
+        return []
+
+
 class Device:
     """One machine: a home, a folder, a door, and the processes that run there."""
 
@@ -270,7 +280,12 @@ class Device:
 
     def signal(self, which: int) -> None:
         for process in list(self.processes):
+            # A command with `--timeout` works in a child, and cannot pass these two signals on.
+            workers = forks_of(process.pid) if which in (signal.SIGSTOP, signal.SIGKILL) and process.poll() is None else []
             process.send_signal(which)
+            for worker in workers:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(worker, which)
 
     def kill(self) -> None:
         with self.lock:

@@ -31,6 +31,9 @@ pub(crate) enum Seat {
     Left,
 }
 
+/// How often the wait for a mark to show is doubled at most.
+const DOUBLINGS_MAX: u32 = 6;
+
 /// What one run keeps about the seat.
 #[derive(Default)]
 pub(crate) struct Seating {
@@ -44,6 +47,8 @@ pub(crate) struct Seating {
     yields_until: Mutex<Option<Duration>>,
     /// The mark of the latest that it has waited for.
     rival: Mutex<Option<u64>>,
+    /// How often this run's mark has given way to a lower one, as on stores that are staler than declared.
+    setbacks: Mutex<u32>,
     /// Whether it was taken in this run, and the log does not show that yet.
     is_unclaimed: Mutex<bool>,
 }
@@ -157,12 +162,14 @@ impl Space {
             self.put_mark().await?;
         }
         let Some(marked_at) = *seating.marked_at.lock() else { return Ok(()) };
-        self.clock().sleep_until(marked_at + self.contest_time()).await;
+        let wait = self.contest_time() * (1 << (*seating.setbacks.lock()).min(DOUBLINGS_MAX));
+        self.clock().sleep_until(marked_at + wait).await;
         self.read_own_back().await?;
         self.read_own_log_on().await?;
         let (sent, mine, latest) = (self.now(), self.own_mark()?, self.latest_mark().await?);
         (*seating.marked_at.lock(), self.state.lock().chains.is_taking_over) = (None, false);
         if latest.is_some_and(|latest| latest != mine) {
+            *seating.setbacks.lock() += u32::from(latest < Some(mine));
             return self.lose_seat(latest.filter(|latest| *latest > mine));
         }
         (*seating.seen_at.lock(), *seating.is_unclaimed.lock()) = (Some(sent), true);
