@@ -10,7 +10,7 @@ use std::{
 use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
-    DeviceId, DocId, DocPath, MemberId, Name,
+    DeviceId, DocPath, MemberId, Name,
     code::Kit,
     epoch::EpochId,
     keys::DeviceKeys,
@@ -55,8 +55,9 @@ pub(crate) struct History {
     pub ghosts: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
-    /// The links that sharers were given, until a device reports them ended.
-    pub links: BTreeMap<LinkId, (DocId, Link)>,
+    /// The links that sharers were given, each with the version that its sharer last chose, until a
+    /// device reports them ended.
+    pub links: BTreeMap<LinkId, (VersionRef, Link)>,
     /// The link that each of these names belongs to.
     pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.

@@ -12,10 +12,10 @@ use crate::promises;
 impl Node {
     /// Makes a link to what the device shows at `path`.
     pub async fn share(&self, path: &str) -> Result<Link> {
-        let doc = self.entry(path).ok_or(Error::Missing)?.version.doc;
-        let link = self.call(async |space| space.share(doc).await).await?;
+        let shared = self.entry(path).ok_or(Error::Missing)?.version;
+        let link = self.call(async |space| space.share(shared.doc).await).await?;
         let (id, mut history) = (link.signer.id(), self.history());
-        history.links.insert(id, (doc, link.clone()));
+        history.links.insert(id, (shared, link.clone()));
         history.link_names.extend(link.key.places().map(|place| (place.name, id)));
         Ok(link)
     }

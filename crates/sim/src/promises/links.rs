@@ -3,15 +3,15 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_crack::{Kind, Served};
-use cranny_engine::{Error, LinkInfo, LinkStage, Result, Revision, Space};
-use cranny_format::{DocId, link::Link};
+use cranny_engine::{Error, LinkInfo, LinkStage, Result, Revision, Space, VersionRef};
+use cranny_format::{VersionId, link::Link};
 
 use super::{
     Excuse, demand, judge,
     leftovers::{Moment, excuse_for},
     limits::may_be_destroyed,
 };
-use crate::{Cluster, Node, records::Claim};
+use crate::{Cluster, Node, cluster::history::History, records::Claim};
 
 /// Far longer than the last keeper in a healthy world waits for its turn.
 const RENEWAL_TIME_MAX: Duration = Duration::from_secs(300);
@@ -51,7 +51,9 @@ pub(crate) fn check_reports(node: &Node, space: &Space) {
 /// Checks that what a link gave is some version of its document.
 pub(crate) fn check_opened(cluster: &Cluster, link: &Link, answer: &Result<Vec<u8>>) {
     let history = cluster.history();
-    let (Some((doc, _)), Ok(bytes)) = (history.links.get(&link.signer.id()), answer) else {
+    let (Some((VersionRef { doc, .. }, _)), Ok(bytes)) =
+        (history.links.get(&link.signer.id()), answer)
+    else {
         return;
     };
     let mut versions = history.writes.iter().filter(|(version, _)| version.doc == *doc);
@@ -64,14 +66,14 @@ pub(crate) fn check_opened(cluster: &Cluster, link: &Link, answer: &Result<Vec<u
 pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
     let deadline = cluster.world().now() + RENEWAL_TIME_MAX;
     let links: Vec<_> = cluster.history().links.values().cloned().collect();
-    for (doc, link) in links {
-        while !is_settled(cluster, witness, doc, &link).await {
+    for (shared, link) in links {
+        while !is_settled(cluster, witness, shared, &link).await {
             let (links, excuse) = (witness.space().links(), may_be_spoiled(witness, &link));
             let is_ending =
                 |it: &LinkInfo| it.id == link.signer.id() && it.stage == LinkStage::Ending;
             let excuse = excuse.filter(|_| !links.iter().any(is_ending));
             if excuse.is_some() || cluster.world().now() >= deadline {
-                judge!(Progress, witness, false, excuse, "a link of {doc:?} lags: {links:?}");
+                judge!(Progress, witness, false, excuse, "a link of {shared:?} lags: {links:?}");
                 break;
             }
             cluster.world().sleep(LOOK_EVERY).await;
@@ -82,7 +84,7 @@ pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
 /// What spoiled a link's copy, hid its record, or destroyed the content that it is to show.
 fn may_be_spoiled(witness: &Node, link: &Link) -> Option<Excuse> {
     let (history, id) = (witness.history(), link.signer.id());
-    let (harm, doc) = (history.harm(witness.world()), history.links.get(&id)?.0);
+    let (harm, doc) = (history.harm(witness.world()), history.links.get(&id)?.0.doc);
     let mut names = link.key.places().map(|place| place.name);
     let mut versions = history.writes.keys().filter(|version| version.doc == doc);
     (names.any(|name| harm.is_touched(name)).then_some(Excuse::ThiefTouched))
@@ -92,7 +94,7 @@ fn may_be_spoiled(witness: &Node, link: &Link) -> Option<Excuse> {
         })
 }
 
-async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) -> bool {
+async fn is_settled(cluster: &Cluster, witness: &Node, shared: VersionRef, link: &Link) -> bool {
     let space = witness.space();
     let stage =
         space.links().into_iter().find(|info| info.id == link.signer.id()).map(|it| it.stage);
@@ -101,29 +103,41 @@ async fn is_settled(cluster: &Cluster, witness: &Node, doc: DocId, link: &Link) 
         Some(LinkStage::Ending) => false,
         None => false,
         Some(LinkStage::Open) => {
-            let history = space.history(doc).unwrap_or_default();
+            let history = space.history(shared.doc).unwrap_or_default();
             let files = history.iter().filter(|revision| revision.live && revision.file.is_some());
             let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
             match cluster.open_link(link).await {
                 Ok(bytes) => files.iter().any(|file| **file == bytes),
-                Err(Error::Invalid(_)) if has_deleted_file(&history) => true,
+                Err(Error::Invalid(why)) if why.contains("has been deleted") => {
+                    files.is_empty() || has_deleted_file(&cluster.history(), &history, shared)
+                }
                 Err(_) => files.is_empty(),
             }
         }
     }
 }
 
-/// Whether one of a document's files is deleted, and those that are left neither have its name nor
-/// were made from it. A link to that one must not show them.
-fn has_deleted_file(history: &[Revision]) -> bool {
+/// Whether the file that was shared is deleted, and those of its document that are left neither have
+/// its name nor were made from it. Its link must not show them.
+fn has_deleted_file(record: &History, history: &[Revision], shared: VersionRef) -> bool {
+    // Compaction may have taken the versions in between.
+    let later = record.writes.contains_key(&shared).then(|| record.descendants(shared));
+    let later = later.into_iter().flatten().filter(|it| it.doc == shared.doc);
+    let followed = with_heirs(history, later.chain([shared]).map(|it| it.id).collect());
     let ends = history.iter().filter(|it| it.live && it.path.is_none()).flat_map(|it| &it.parents);
+    let ends = ends.filter(|id| followed.contains(id));
     ends.filter_map(|id| history.iter().find(|it| it.version.id == *id)).any(|last| {
-        // A history lists each version before its parents.
-        let mut line = BTreeSet::from([last.version.id]);
-        for heir in history.iter().rev() {
-            line.extend(heir.parents.iter().any(|it| line.contains(it)).then_some(heir.version.id));
-        }
+        let line = with_heirs(history, BTreeSet::from([last.version.id]));
         let mut left = history.iter().filter(|it| it.live && it.file.is_some());
         last.file.is_some() && left.all(|it| it.path != last.path && !line.contains(&it.version.id))
     })
+}
+
+/// These versions, and all that descend from them.
+fn with_heirs(history: &[Revision], mut line: BTreeSet<VersionId>) -> BTreeSet<VersionId> {
+    // A history lists each version before its parents.
+    for heir in history.iter().rev() {
+        line.extend(heir.parents.iter().any(|it| line.contains(it)).then_some(heir.version.id));
+    }
+    line
 }

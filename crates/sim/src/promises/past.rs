@@ -84,6 +84,8 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
     };
     let is_theirs =
         |author: DeviceId| history.descends_from(author, suspects.device) || is_puppet(author);
+    let since_here = space.reckon(suspects.since);
+    let is_late = |it: &Revision| it.time >= suspects.since || it.seen_at >= since_here;
     let bases: BTreeSet<_> = rewrites.iter().flat_map(|rewrite| &rewrite.base).collect();
     for base in &bases {
         // A repack, or an earlier undo, may hold the thief's very file under another's signature.
@@ -92,7 +94,12 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
         let is_loot = all.iter().find(|it| it.version == **base).is_some_and(|base| {
             let is_alike =
                 |it: &Revision| it == base || file(it).is_some() && file(it) == file(base);
-            all.iter().any(|it| is_theirs(it.author) && is_alike(it))
+            // Whoever saves a file again as it is has chosen to keep it.
+            let is_kept = !base.version.is_repack()
+                && all.iter().any(|it| base.parents.contains(&it.version.id) && is_alike(it));
+            let repeats_thiefs =
+                |it: &Revision| is_theirs(it.author) && is_late(it) && is_alike(it);
+            is_theirs(base.author) || !is_kept && all.iter().any(repeats_thiefs)
         });
         demand!(Views, is_loot, "{node}'s undo takes back {base:?} too");
     }
@@ -103,10 +110,14 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
     // An earlier undo may have gone from one of the thief's texts to another, which is still the thief's.
     let goes_back_to_thiefs = |version: VersionRef, write: &Write| {
         let thiefs = history.writes.iter().filter(|(it, by)| it.doc == version.doc && by_thief(by));
+        let thiefs = thiefs.filter(|(it, _)| history.descendants(**it).contains(&version));
         let (parents, earlier): (Vec<_>, Vec<_>) =
             thiefs.map(|(_, it)| it).partition(|it| it.children.contains(&version));
         let has_it = |all: &[&Write]| all.iter().any(|it| file_of(it) == file_of(write));
-        !parents.is_empty() && !has_it(&parents) && has_it(&earlier)
+        !parents.is_empty()
+            && !has_it(&parents)
+            && has_it(&earlier)
+            && !has_it(&last_honest(&history, version, by_thief))
     };
     let after = outcome(&history, space, rewrites);
     for (version, write) in kept(&history, space) {
@@ -122,6 +133,25 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
             demand!(Retention, after.contains(&file), "{node}'s undo does not restore {version:?}");
         }
     }
+}
+
+/// The nearest ancestors of a version, in its document, that the thief did not write.
+fn last_honest(
+    history: &History,
+    version: VersionRef,
+    by_thief: impl Fn(&Write) -> bool,
+) -> Vec<&Write> {
+    let (mut found, mut next) = (Vec::new(), BTreeSet::from([version]));
+    while let Some(child) = next.pop_first() {
+        let writes = history.writes.iter().filter(|(it, _)| it.doc == version.doc);
+        for (parent, write) in writes.filter(|(_, it)| it.children.contains(&child)) {
+            match by_thief(write) {
+                true => next.extend([*parent]),
+                false => found.push(write),
+            }
+        }
+    }
+    found
 }
 
 /// Whether the record settles what was there at a given time: no thief has signed, no clock has jumped, and the device

@@ -34,8 +34,11 @@ impl Cluster {
         let opening = nodes.iter().filter(is_opening).find(|node| node.device().is_some());
         let all_open = opening.map_or(Ok(()), |node| Err(format!("{node} does not open")));
         // Admins that have revoked each other ask for the kit, like a space with no admin.
-        let is_admin =
-            |node: &&&Node| node.space().status().role == Role::Admin && !asks_for_kit(node);
+        let is_admin = |node: &&&Node| {
+            node.space().status().role == Role::Admin
+                && !asks_for_kit(node)
+                && !may_be_denied_key(node)
+        };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
             all_open?;
             self.use_kit();
@@ -140,8 +143,10 @@ impl Cluster {
                 space.set_store(spec)?;
             }
         }
-        let spaces = Vec::from_iter(self.nodes().iter().filter_map(Node::try_space));
-        for device in space.devices().into_iter().filter(|device| device.revoked) {
+        let revoked = Vec::from_iter(space.devices().into_iter().filter(|device| device.revoked));
+        let mut spaces = Vec::from_iter(self.nodes().iter().filter_map(Node::try_space));
+        spaces.retain(|it| revoked.iter().all(|device| device.id != it.device()));
+        for device in revoked {
             let asked = spaces.iter().flat_map(|it| it.outstanding_credentials(device.id));
             for Outstanding { credential, .. } in asked {
                 let store = real(credential.store);
@@ -175,13 +180,17 @@ fn asks_for_kit(node: &Node) -> bool {
     let needs_kit = |warning: &Warning| {
         matches!(
             warning,
-            Warning::Feud(_)
-                | Warning::Obstacle(
-                    Obstacle::NoAdmin | Obstacle::UpgraderUnknown | Obstacle::NoWardenKey
-                )
+            Warning::Feud(_) | Warning::Obstacle(Obstacle::NoAdmin | Obstacle::UpgraderUnknown)
         )
     };
     node.space().status().warnings.iter().any(needs_kit)
+}
+
+/// Whether an admin lacks the key that cuts others off, where a thief may have withheld it.
+fn may_be_denied_key(node: &Node) -> bool {
+    let has_forged_epochs = node.history().has_forged_epochs;
+    has_forged_epochs
+        && node.space().status().warnings.contains(&Warning::Obstacle(Obstacle::NoWardenKey))
 }
 
 /// If a device says that records are gone, does as it asks: makes the member that has read the most
