@@ -8,6 +8,8 @@
 **Cause.** `announce_departure` passes over a failed put only if its error says "full". `put_quorum` gives the error that came
 last, which is that of the store that is out. `depart` asks for the flag with `--force` too.
 
-**Fix.** None yet.
+**Fix.** A flag that the stores do not take, for any reason, holds nobody back. Whether the keys can be destroyed is judged apart.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** Two devices that leave at once while no quorum takes a put can still count on each other.
+
+**Tests.** The case of this name, which failed before the fix.

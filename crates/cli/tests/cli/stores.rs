@@ -202,16 +202,16 @@ fn one_sync_admits_a_request_that_the_store_still_hides() {
 fn a_revocation_that_waits_for_a_removed_home_store_says_how_to_go_on() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
-    desk.admit(&laptop, "news", "--admin", "");
+    desk.admit(&laptop, "news", "", "");
     let url = &world.urls()[0];
-    let step = format!("cranny store destroyed {}/news {url}", laptop.dir.display());
-    assert!(desk.ok(&format!("store remove news {url}")).contains("It can be switched off"));
+    let step = format!("cranny store destroyed {}/news {url}", desk.dir.display());
+    assert!(desk.exits(0, &format!("store remove news {url}")).err.contains(&step));
+    laptop.ok("sync");
     world.set_only_outage(0);
-    // Only the device that is lost has seen the store empty.
-    let waiting = laptop.exits(75, "revoke desk --since now");
+    let waiting = desk.exits(75, "revoke laptop");
     assert!(waiting.out.contains("cut off") && waiting.err.contains(&step), "{waiting:?}");
-    laptop.ok(&format!("store destroyed news {url}"));
-    assert_eq!(laptop.json("revoke desk --since now").last().unwrap()["state"], "done");
+    desk.ok(&format!("store destroyed news {url}"));
+    assert_eq!(desk.json("revoke laptop").last().unwrap()["state"], "done");
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{
 };
 
 use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
     fs::{OFlags, fcntl_setfl},
     process::{Pid, Signal, kill_process},
     pty::{OpenptFlags, ioctl_tiocgptpeer, openpt, unlockpt},
@@ -102,10 +103,16 @@ fn a_passphrase_is_never_shown_and_echo_comes_back_however_its_prompt_ends() {
         until("echo to go off", || !seat.echoes());
         seat.keyboard.write_all(keys.as_bytes()).unwrap();
         if status != 0 {
+            // The kernel hands typed keys on in its own time, and would echo them if the prompt had ended
+            // by then. A poll makes it do so now.
+            let mut terminal = [PollFd::new(&seat.terminal, PollFlags::IN)];
+            poll(&mut terminal, Some(&Timespec::default())).unwrap();
             kill_process(Pid::from_child(&seat.child), Signal::TERM).unwrap();
         }
         seat.exits(status);
-        assert!(seat.echoes() && !seat.shows("").contains("open"));
+        assert!(seat.echoes(), "echo stays off after status {status}");
+        let shown = seat.shows("");
+        assert!(!shown.contains("open"), "{shown}");
     }
 }
 

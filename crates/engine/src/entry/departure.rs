@@ -45,8 +45,8 @@ impl Space {
         })?;
         let flag = place.seal(&(), &mut self.rng());
         match self.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, flag).await {
-            // A store that is full must keep nobody's keys on a disk.
-            Err(error) if error.is_full() => {}
+            // Stores that take no put must keep nobody's keys on a disk. The error is only one store's.
+            Err(Error::Unavailable { .. }) => {}
             put => drop(put?),
         }
         self.clock().sleep(self.staleness()).await;

@@ -42,7 +42,7 @@ impl Space {
     }
 
     /// The tickets of a device that open, less those that it has retired.
-    pub(crate) fn unretired_tickets(&self, device: DeviceId) -> Result<Vec<Ticket>> {
+    pub(super) fn unretired_tickets(&self, device: DeviceId) -> Result<Vec<Ticket>> {
         let (_, mut tickets) = self.tickets(device)?;
         let retired = self.retired_among(device, &tickets);
         tickets.retain(|ticket| !retired.contains(ticket));

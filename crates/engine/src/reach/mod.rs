@@ -8,7 +8,6 @@ mod quorum;
 mod repeat;
 mod survey;
 mod thrift;
-mod vacated;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,7 +35,6 @@ pub(crate) use self::{
     cover::Cover,
     quorum::{Found, Rest},
     survey::Need,
-    vacated::Needed,
 };
 use self::{
     health::{Health, Latency},
@@ -61,7 +59,6 @@ pub(crate) struct Shared {
     /// Whom the log names, once the space is open.
     pub device: OnceLock<DeviceId>,
     stores: Mutex<BTreeMap<StoreId, Known>>,
-    vacancies: Mutex<BTreeMap<StoreId, vacated::Vacancy>>,
     write_guard: OnceLock<cover::WriteGuard>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
@@ -111,7 +108,6 @@ impl Reach {
             env,
             device: OnceLock::new(),
             stores: Mutex::default(),
-            vacancies: Mutex::default(),
             write_guard: OnceLock::new(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
@@ -175,15 +171,11 @@ impl Reach {
         self.staleness_seen.lock().values().copied().max().unwrap_or_default()
     }
 
-    /// Those of `stores` that have not been declared destroyed, and are not both [vacated] and out.
+    /// Those of `stores` that have not been declared destroyed.
     pub fn existing(&self, stores: &[StoreId]) -> Vec<StoreId> {
-        let (known, vacancies) = (self.stores.lock(), self.vacancies.lock());
-        let exists = |id: &&StoreId| {
-            known.get(id).is_some_and(|k| {
-                k.spec.state != StoreState::Destroyed
-                    && !vacancies.get(id).is_some_and(|it| it.excuses(k.trouble.is_some()))
-            })
-        };
+        let known = self.stores.lock();
+        let exists =
+            |id: &&StoreId| known.get(id).is_some_and(|k| k.spec.state != StoreState::Destroyed);
         stores.iter().filter(exists).copied().collect()
     }
 

@@ -21,7 +21,6 @@ mod restored;
 mod share;
 mod third_home;
 mod turns;
-mod vacate;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

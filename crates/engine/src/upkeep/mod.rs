@@ -248,8 +248,7 @@ impl Space {
         self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.review_appointments()?;
-        self.work_while(|| self.owes_work()).await?;
-        self.vacate_stores().await
+        self.work_while(|| self.owes_work()).await
     }
 
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
@@ -305,9 +304,11 @@ impl Space {
                     .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
             };
             let is_first = state.admin_rank() == 0;
+            // An upgrade deletes nothing of the first format's.
+            let is_upgrade = state.standing.open.iter().any(|epoch| state.is_former_epoch(*epoch));
             // No pickup moves while an older epoch is open, and nobody knows who is waiting to move one.
             // So its issuer closes even a rotation that moves nothing. Others would have to wait their turn.
-            let urgent = is_first && are_all_up
+            let urgent = is_first && are_all_up && !is_upgrade
                 || state.owes_move()
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
