@@ -164,7 +164,15 @@ pub fn hold_back(
             Some((_, (_, live))) if shown.is_some_and(|id| !live.contains(&id)) => {
                 report.again.push(case.path);
             }
-            _ => free.push(case),
+            Some(_) => free.push(case),
+            None => {
+                // A bystander tries no merge, and may be about to become an author.
+                let copy = case.facts.entry.as_ref().filter(|entry| entry.conflict_of.is_some());
+                if let Some(copy) = copy {
+                    merges.note_early_copy(copy.version.doc, &case.path);
+                }
+                free.push(case);
+            }
         }
     }
     Ok((free, started))
