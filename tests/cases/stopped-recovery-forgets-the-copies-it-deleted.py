@@ -1,6 +1,7 @@
 """On full stores the kit deletes third copies. If that `recover` is killed, they are never made again, and `status` does not say so.
 
-The quota is then raised, and a second `recover` succeeds. It fetches no file, since a fetch may notice a gap by chance.
+The quota is then raised, and a second `recover` succeeds. It fetches no file, and no `sync` follows,
+since either may notice a gap by chance.
 
 Right: missed copies are made, and `status` says so until then. CONTROL=1 lets the first `recover` finish.
 """
@@ -43,8 +44,6 @@ def check() -> str:
             del store.apply
         if first:
             fresh.do("recover", fresh.folder, "--kit-file", kit, "--names-only")
-        for _ in range(2):
-            fresh.do("sync")
         warnings = [it for it in fresh.do("status")[0]["warnings"] if "cop" in it]
         missing = fresh.attempt("check", fresh.folder)[1][0]["bad_copies"]
         figure = f"`check` finds {missing} bad copies, and `status` warns of {warnings}"
