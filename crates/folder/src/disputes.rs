@@ -11,6 +11,7 @@ use cranny_format::{DocId, DocPath, VersionId};
 
 use crate::{
     Conflict, ConflictKind, Event, Result, WaitReason,
+    disk::{Local, Tree},
     examine::Case,
     folder::Shared,
     job::Report,
@@ -32,6 +33,8 @@ pub struct Merges {
     patience: HashMap<DocId, Duration>,
     /// The conflict copies that were placed before any merge could be tried.
     early_copies: HashMap<DocId, HashSet<DocPath>>,
+    /// The conflict copies that this device placed as a bystander, each with its origin.
+    unjudged: HashMap<DocId, HashMap<DocPath, DocPath>>,
     /// While people work on one document together, each merge builds on the one before.
     texts: Vec<(DocId, Texts)>,
 }
@@ -82,6 +85,7 @@ impl Merges {
     /// Forgets a conflict copy that has gone from the disk.
     pub fn forget_copy(&mut self, path: &DocPath) {
         self.early_copies.retain(|_, copies| !copies.remove(path) || !copies.is_empty());
+        self.unjudged.retain(|_, copies| copies.remove(path).is_none() || !copies.is_empty());
     }
 
     /// When the next path stops waiting.
@@ -113,6 +117,7 @@ impl Merges {
 #[allow(clippy::vec_box)]
 pub fn hold_back(
     shared: &Shared,
+    tree: &Tree,
     pulls: Vec<Box<Case>>,
     may_merge: bool,
     report: &mut Report,
@@ -134,6 +139,7 @@ pub fn hold_back(
     };
     let mut verdicts = BTreeMap::new();
     for (doc, arrived) in disputed {
+        note_unseen_copies(shared, tree, doc);
         let history = shared.space.history(doc)?;
         flag_survivor(shared, &history, &arrived, report)?;
         shared.flag_clash(&history, report)?;
@@ -166,16 +172,29 @@ pub fn hold_back(
             }
             Some(_) => free.push(case),
             None => {
-                // A bystander tries no merge, and may be about to become an author.
-                let copy = case.facts.entry.as_ref().filter(|entry| entry.conflict_of.is_some());
-                if let Some(copy) = copy {
-                    merges.note_early_copy(copy.version.doc, &case.path);
+                let entry = case.facts.entry.as_ref();
+                if let Some((doc, origin)) =
+                    entry.and_then(|it| Some((it.version.doc, it.conflict_of.clone()?)))
+                {
+                    merges.unjudged.entry(doc).or_default().insert(case.path.clone(), origin);
                 }
                 free.push(case);
             }
         }
     }
     Ok((free, started))
+}
+
+/// A bystander tries no merge. Once it is an author, the copies that came after its edit count as early.
+fn note_unseen_copies(shared: &Shared, tree: &Tree, doc: DocId) {
+    let copies = shared.state.lock().merges.unjudged.remove(&doc).unwrap_or_default();
+    for (copy, origin) in copies {
+        if let (Local::File(placed), Local::File(edited)) = (tree.look(&copy), tree.look(&origin))
+            && placed.changed_ns >= edited.changed_ns
+        {
+            shared.state.lock().merges.note_early_copy(doc, &copy);
+        }
+    }
 }
 
 fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {

@@ -297,8 +297,13 @@ impl Round<'_> {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
-        let (mut pulls, merges) =
-            disputes::hold_back(self.shared, pulls, self.examiner.writable, &mut self.report)?;
+        let (mut pulls, merges) = disputes::hold_back(
+            self.shared,
+            self.examiner.tree,
+            pulls,
+            self.examiner.writable,
+            &mut self.report,
+        )?;
         for docs in merges.chunks(merges.len().div_ceil(RESOLVERS_MAX).max(1)) {
             self.hand_over(Work::Resolve(docs.to_vec()), vec![], vec![], 0);
         }
