@@ -8,3 +8,8 @@
 - **Cost:** A device that lent only from the younger vault needs `lender on` again.
 - **Tests:** `tests/cases/lenders-on-together-split-vault.py`, `tests/cases/split-vault-of-earlier-release.py`;
   `crates/sim/tests/sim/races/lending/deeds.rs`.
+
+The second case failed in CI, and in 10 of 80 runs after it. It took "a store holds under 1.5 times the file" for "the common copies
+are gone". In those runs the released program had put the file in both vaults, so that never came true. The case now looks for the common
+names themselves, and after the upgrade allows for exactly the blobs that the release stored twice. Such a spare place stays on
+record, so emptying and compaction delete it; until then it costs its room.
