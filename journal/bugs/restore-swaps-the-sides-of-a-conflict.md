@@ -1,0 +1,13 @@
+# `restore` and `undo` swapped the sides of a conflict
+
+**Found by.** The tester of the client, a model, going back to a moment at which a conflict stood.
+
+**How it showed.** After `restore --at` or `undo`, about half of the files that had had a conflict copy held that copy's text, and the new
+copy held theirs. Both commands exited 0.
+
+**Cause.** Each side is saved as a new version at the one path. Their new ids decide which gets the name, and nothing makes that the side
+which had it.
+
+**Fix.** None yet.
+
+**Tests.** In `tests/cases`: `restore-swaps-the-sides-of-a-conflict`.

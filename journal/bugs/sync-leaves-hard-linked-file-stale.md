@@ -1,0 +1,13 @@
+# `sync` left a hard-linked file stale
+
+**Found by.** The tester of the client, a model, with random changes on one device, compared with another after each sync.
+
+**How it showed.** A colleague changed two files that were hard links on this device. `sync` fetched one, and exited 0 with the other still
+old. The next `sync` fetched it.
+
+**Cause.** Replacing one name moves the shared inode's change time, so the other's swap fails with `Trouble::Changed`. That path is put off
+as restless, the pass ends without it, and `check_in_step` does not count what is still to fetch.
+
+**Fix.** None yet.
+
+**Tests.** In `tests/cases`: `sync-leaves-hard-linked-file-stale`.
