@@ -17,7 +17,7 @@ Fetching the likeliest halves again unasked was built, and [erased an edit](edit
 **Cost.** For a day after a restore, saving a file that is shorter than earlier versions first downloads those, up to 64,
 each until it differs. Emptying a file or cutting it in mid-line then needs `deletions --confirm`.
 
-**Not covered.** A program that gives a file its full size first and is killed leaves zeros in it, which pass for an edit. So does a
-half of a version that the space no longer keeps, and one that stops at a line's end in the present version.
+**Not covered.** A half of a version that the space no longer keeps passes for an edit, and so does
+one that stops at a line's end in the present version.
 
 **Tests.** In `tests/cases`: `broken-off-restore-leaves-everyone-half-a-file` and `half-of-the-present-version`.

@@ -69,6 +69,11 @@ impl Shuffles {
         self.arrived.get(&recorded.id()).map(|(sighting, _)| &sighting.path)
     }
 
+    /// The path at which a file is recorded, if it has left that.
+    pub fn origin_of(&self, stamp: &Stamp) -> Option<&DocPath> {
+        self.left.get(&stamp.id()).map(|sighting| &sighting.path)
+    }
+
     /// Forgets a file whose record has changed.
     pub fn forget(&mut self, record: &Record) {
         if let Some(copy) = record.file {

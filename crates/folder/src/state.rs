@@ -86,7 +86,7 @@ pub struct State {
     /// Versions that could run a program, and that the user has asked for since being told so.
     pub accepted: HashSet<VersionRef>,
     /// What jobs have made of files that a broken-off restore may have left.
-    pub halves: HashMap<DocPath, (Stamp, crate::halves::Verdict)>,
+    pub halves: HashMap<DocPath, crate::halves::Half>,
     /// Large files that jobs have hashed for the next round.
     pub hashes: HashMap<DocPath, (Stamp, Hash)>,
     /// Documents that may have concurrent versions, each with the versions that just arrived.

@@ -125,10 +125,12 @@ impl State {
             return deletions;
         }
         let (successors, is_unsaved) = (self.successors(), |path: &DocPath| self.is_unsaved(path));
+        let doubted = self.origins_of_halves();
         let (waiting, free): (Vec<_>, _) = deletions.into_iter().partition(|path| {
             let Some(gone) = self.vanished.get(path) else { return false };
             let moved_to = gone.stamp.and_then(|stamp| self.shuffles.place_of(&stamp));
             successors.may_replace(path)
+                || doubted.contains(path)
                 || gone.origin.as_ref().is_some_and(is_unsaved)
                 || moved_to
                     .is_some_and(|to| is_unsaved(to) || self.skipped.contains_key(to.as_str()))
@@ -159,7 +161,7 @@ impl State {
     }
 
     /// Whether a file is yet to be saved. One that waits for a deletion must not be waited for in turn.
-    fn is_unsaved(&self, path: &DocPath) -> bool {
+    pub fn is_unsaved(&self, path: &DocPath) -> bool {
         self.queued.contains_key(path)
             && self.vanished.get(path).is_none()
             && !self.vanished.is_awaited_by(path)

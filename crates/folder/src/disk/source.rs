@@ -50,6 +50,16 @@ impl FileSource {
         self.read_while(|piece| piece.iter().all(|byte| *byte == 0))
     }
 
+    /// Whether the file ends with a zero, or has a whole block of them.
+    pub fn has_gap(&self, block_bytes: u64) -> Result<bool, Trouble> {
+        let mut last = None;
+        let is_dense = self.read_while(|piece| {
+            last = piece.last().copied();
+            piece.chunks(block_bytes as usize).all(|block| block.iter().any(|byte| *byte != 0))
+        })?;
+        Ok(!is_dense || last == Some(0))
+    }
+
     /// Shows the file to `take` piece by piece, and says whether that took all of it.
     fn read_while(&self, mut take: impl FnMut(&[u8]) -> bool) -> Result<bool, Trouble> {
         let file = self.tree.open_file(&self.path, &self.stamp)?;
