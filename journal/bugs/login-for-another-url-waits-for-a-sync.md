@@ -7,6 +7,9 @@ sync. Another space on that server said `done`, while the login listed its objec
 
 **Cause.** `vet` calls `check_logins` only for spaces that have that very store, and only if the login is strong there.
 
-**Fix.** None yet.
+**Fix.** `store login` tells every space that has a store on that server, and exits 75 if one does not answer. It only warns of a
+space that refuses its present credential, since that one's own `store login` may come next.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** The command opens those spaces, and saves a manifest in each.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -1,4 +1,4 @@
-//! What a space hears from the device's other spaces before it lets anyone in.
+//! What a space hears from the device's other spaces before it lets anyone in, and of their logins.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -84,6 +84,16 @@ impl Device {
 impl OtherSpaces for Neighbours {
     fn known_revoked(&self) -> BTreeSet<RevokedEntry> {
         (self.device)().map(|device| self.gather(&device, revoked_entries)).unwrap_or_default()
+    }
+
+    fn logins(&self) -> BTreeSet<(String, String)> {
+        let Some(device) = (self.device)() else { return BTreeSet::new() };
+        let slots = device.slots().unwrap_or_default();
+        let anchors = slots.iter().filter(|it| it.id != self.slot).filter_map(Slot::anchor);
+        let open = device.open_sessions().into_iter().filter(|it| it.slot != self.slot);
+        let stores =
+            anchors.flat_map(|it| it.homes.clone()).chain(open.flat_map(|it| it.space.stores()));
+        stores.map(|it| (it.url, it.credential)).collect()
     }
 
     async fn consult(&self) -> Option<Elsewhere> {

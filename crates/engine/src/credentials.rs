@@ -410,6 +410,8 @@ impl Space {
             if self.now() >= *self.credential_tests.logins_due.lock() {
                 // What fails stays owed, and must hold up no revocation.
                 self.clock().timeout(LOGINS_PATIENCE, Box::pin(self.check_logins())).await;
+                // A store that hangs must not keep the admins from hearing of an open trial.
+                self.clock().timeout(LOGINS_PATIENCE, Box::pin(self.save_notes())).await;
                 *self.credential_tests.logins_due.lock() = self.now() + RECHECK_PAUSE;
             }
         };

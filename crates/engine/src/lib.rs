@@ -17,6 +17,7 @@
 //! | `revocation` | cut off, drain, move |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `own_logins` | checking a device's own logins, and telling the admins of them |
+//! | `spare_logins` | the same for the logins that it holds for other places on a store's server |
 //! | `links` | read-only links to one document |
 //! | `vault` | old content that only lenders can name: vaulting, loans and their recall |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
@@ -42,6 +43,7 @@ mod reach;
 mod revocation;
 mod save;
 mod space;
+mod spare_logins;
 mod state;
 mod status;
 pub mod tables;

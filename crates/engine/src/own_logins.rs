@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cranny_format::{
     Hash, StoreId, encode,
     epoch::{StoreSpec, StoreState},
+    keys::DeviceKeys,
 };
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -33,7 +34,7 @@ const TRIALS_MAX: usize = 3;
 
 /// What has been found of a login.
 #[derive(Clone, Copy)]
-enum Finding {
+pub(crate) enum Finding {
     ShowsSpace = 1,
     PowersTold,
     SpareTold,
@@ -63,9 +64,14 @@ fn key(finding: Finding, url: &str, credential: &str) -> Key {
     Table::Login.key((finding as u64, Hash::of(&encode(&(url, credential)))))
 }
 
+/// What the log calls one of a device's logins on one store. It tells other devices nothing of the login.
+pub(crate) fn tag_of(keys: &DeviceKeys, login: &StoreSpec) -> Hash {
+    Hash::of(&encode(&(keys.root(), (&login.url, &login.credential))))
+}
+
 impl Space {
     /// Fails unless this device's own logins show the space, and the admins can know what they can do.
-    /// A store that does not answer is left for later.
+    /// One whose store does not answer is noted as not tried, and left for later.
     pub async fn check_logins(&self) -> Result<()> {
         let stores = self.stores().into_iter().filter(|it| it.state != StoreState::Destroyed);
         let mut logins = Vec::from_iter(stores.filter_map(|store| self.own_login(store.id)));
@@ -77,10 +83,7 @@ impl Space {
             checked =
                 join_all(logins.iter().map(|it| self.tell_of(it.id))).await.into_iter().collect();
         }
-        for (given, there) in self.untried_spare_logins()? {
-            checked = checked.and(self.tell_of_spare(&given, &there).await);
-        }
-        checked.and(self.save_notes().await)
+        checked.and(self.tell_of_spare_logins().await)
     }
 
     /// Notes what a probe has just found of this device's own login, or what its user has declared.
@@ -94,43 +97,11 @@ impl Space {
         words.try_for_each(|(_, word)| self.note_of_store(Note(own.id, word)))
     }
 
-    /// The logins that were given for another URL on a store's server, each with that store under it.
-    /// The device does not use them there, but a thief can.
-    fn untried_spare_logins(&self) -> Result<Vec<(String, StoreSpec)>> {
-        let env = &self.reach.env;
-        let mut untried = Vec::new();
-        if env.own_credentials.is_empty() {
-            return Ok(untried);
-        }
-        for store in self.stores().into_iter().filter(|it| it.state == StoreState::Active) {
-            for (url, credential) in &env.own_credentials {
-                let there = StoreSpec { credential: credential.clone(), ..store.clone() };
-                let given = StoreSpec { url: url.clone(), ..there.clone() };
-                if ![&store, &store.with_own(&env.own_credentials)].contains(&&there)
-                    && env.connector.share_logins(&given, &store)
-                    && !self.has_found(Finding::SpareTold, &there)?
-                {
-                    untried.push((given.url, there));
-                }
-            }
-        }
-        Ok(untried)
-    }
-
-    /// Notes such a login if the store lets it in.
-    async fn tell_of_spare(&self, given: &str, there: &StoreSpec) -> Result<()> {
-        if self.require_working(there).await.is_err() {
-            return Ok(());
-        }
-        if !self.is_turned_away(there).await? {
-            self.note_of_store(Note(there.id, Word::HasLogin))?;
-            self.tell_of_powers(there).await?;
-            if given.split(['?', '&']).any(|option| option == "undelete=yes") {
-                self.note_of_store(Note(there.id, Word::LoginUndeletes))?;
-            }
-        }
-        self.require_working(there).await?;
-        self.record_finding(Finding::SpareTold, there)
+    /// Has `done` wait for a login until its trial has an answer. A store that leaves it open for long is
+    /// one of a minority, which cannot hold back `cut off`.
+    pub(crate) fn note_untried(&self, login: &StoreSpec) -> Result<()> {
+        let word = Word::Untried(self.me, tag_of(&self.keys, login), Power::List);
+        self.note_of_store(Note(login.id, word))
     }
 
     /// Whether [`Self::check_logins`] has something left to do.
@@ -141,7 +112,7 @@ impl Space {
                 return Ok(true);
             }
         }
-        Ok(!self.untried_spare_logins()?.is_empty() || self.has_unstated_notes()?)
+        Ok(self.owes_spare_checks()? || self.has_unstated_notes()?)
     }
 
     /// Has every put and delete wait for [`Self::require_right_place`].
@@ -194,7 +165,11 @@ impl Space {
     async fn tell_of(&self, store: StoreId) -> Result<()> {
         let Some(own) = self.own_login(store) else { return Ok(()) };
         self.note_of_store(Note(store, Word::HasLogin))?;
-        if own.state != StoreState::Active || self.require_working(&own).await.is_err() {
+        if own.state != StoreState::Active {
+            return Ok(());
+        }
+        self.note_untried(&own)?;
+        if self.require_working(&own).await.is_err() {
             return Ok(());
         }
         self.require_right_place(store).await.map_err(|error| match &error {
@@ -204,6 +179,7 @@ impl Space {
             _ => error,
         })?;
         self.tell_of_powers(&own).await?;
+        self.note_of_store(Note(store, Word::Tried(tag_of(&self.keys, &own))))?;
         self.record_finding(Finding::PowersTold, &own)
     }
 
@@ -229,11 +205,11 @@ impl Space {
         Ok(())
     }
 
-    fn has_found(&self, finding: Finding, spec: &StoreSpec) -> Result<bool> {
+    pub(crate) fn has_found(&self, finding: Finding, spec: &StoreSpec) -> Result<bool> {
         Ok(self.db.get(&key(finding, &spec.url, &spec.credential).0)?.is_some())
     }
 
-    fn record_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<()> {
+    pub(crate) fn record_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<()> {
         let row = (key(finding, &spec.url, &spec.credential).0, Some(encode(&())));
         Ok(self.db.write(Batch::from([row]), true)?)
     }

@@ -30,6 +30,7 @@ use crate::{
     own_logins::{self, LoginChecks},
     reach::Reach,
     revocation::Revoker,
+    spare_logins::Retrials,
     state::{
         State, Update,
         authority::{Authority, Branch, Notes},
@@ -82,6 +83,7 @@ pub struct Inner {
     pub(crate) revoker: Revoker,
     pub(crate) credential_tests: CredentialTests,
     pub(crate) login_checks: LoginChecks,
+    pub(crate) retrials: Retrials,
     pub(crate) keeper: Keeper,
     pub(crate) hung_puts: HungPuts,
     pub(crate) duties: Duties,
@@ -158,6 +160,7 @@ impl Space {
             revoker: Revoker::default(),
             credential_tests: CredentialTests::default(),
             login_checks: LoginChecks::default(),
+            retrials: Retrials::default(),
             keeper: Keeper::default(),
             hung_puts: HungPuts::default(),
             duties: Duties::default(),

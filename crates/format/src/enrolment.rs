@@ -85,7 +85,8 @@ pub struct Request {
 pub struct OwnLogin {
     /// What the joiner knows it by.
     pub id: Hash,
-    /// The invite's [hint](crate::code::Invite::hint_of) of its store.
+    /// The invite's [hint](crate::code::Invite::hint_of) of its store, or the
+    /// [one](crate::code::Invite::hint_of_untried) that says that these powers are not tried yet.
     pub store: Hash,
     /// Whether it may be able to list.
     pub can_list: bool,

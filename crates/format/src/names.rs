@@ -177,6 +177,11 @@ impl Invite {
         Hash::from_digest(&self.secret.digest("store of a login", &url))
     }
 
+    /// The same, where the joiner tells of what it could not find out.
+    pub fn hint_of_untried(&self, url: &str) -> Hash {
+        Hash::from_digest(&self.secret.digest("store of an untried login", &url))
+    }
+
     /// The sponsor's answer.
     pub fn answer(&self) -> Place {
         Place::derive(&self.secret, "answer", &())

@@ -79,6 +79,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
          It restores the space if every device is lost, and whoever holds it can read everything.\n\
          To test your copy, run `cranny recover --check --kit-file -` and type it in.",
     );
+    super::store::warn_unless_told(&session, cx).await;
     if !cx.is_running() {
         cx.explain(
             "Next, run `cranny sync` to save the folder, or `cranny run` to keep it in step.",

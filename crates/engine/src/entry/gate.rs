@@ -25,6 +25,9 @@ pub trait OtherSpaces: Send + Sync {
     /// The entries that they have revoked, as far as is known without a request.
     fn known_revoked(&self) -> BTreeSet<RevokedEntry>;
 
+    /// The URL and shared credential of each store of theirs, as far as is known without a request.
+    fn logins(&self) -> BTreeSet<(String, String)>;
+
     /// Reads their news, within a bounded time. `None` says that nobody may be let in for now.
     async fn consult(&self) -> Option<Elsewhere>;
 }

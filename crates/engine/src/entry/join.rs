@@ -190,7 +190,7 @@ async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
     let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
     let _ = space.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, spent).await;
-    if !space.reach.env.own_credentials.is_empty() {
+    if !logins::held(&space.reach.env, &invite).is_empty() {
         let _ = space.reach.delete_all(&homes, invite.logins().name, Traffic::Control).await;
     }
     // The request's last copy may have landed after its deletion.

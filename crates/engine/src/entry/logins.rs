@@ -6,9 +6,8 @@
 use std::time::Duration;
 
 use cranny_format::{
-    DeviceId, Hash, StoreId,
+    DeviceId, StoreId,
     code::Invite,
-    encode,
     enrolment::OwnLogin,
     epoch::{StoreSpec, StoreState},
     keys::DeviceKeys,
@@ -16,12 +15,13 @@ use cranny_format::{
 use futures::future::join_all;
 
 use crate::{
-    Power, Result, Space, Traffic,
+    Env, Power, Result, Space, Traffic,
+    own_logins::tag_of,
     reach::{Cover, Need, Reach},
     state::store_notes::{Note, Word},
 };
 
-/// A login whose store has not refused a power by then counts as having it.
+/// A login whose store has given no answer by then is told of as not tried.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(10);
 /// The time that a sponsor is given between its look at the logins and the put of its answer.
 const ANSWER_SLACK: Duration = Duration::from_secs(2);
@@ -34,36 +34,52 @@ pub(super) async fn tell(
     invite: &Invite,
     has_asked: bool,
 ) -> Result<()> {
-    let mut logins = Vec::from_iter(&reach.env.own_credentials);
-    logins.retain(|(_, own)| invite.homes.iter().all(|home| home.credential != **own));
+    let mut logins = held(&reach.env, invite);
     if logins.is_empty() {
         return Ok(());
     }
-    let id = |login: &(&String, &String)| Hash::of(&encode(&(keys.root(), login)));
     let told = read(reach, invite).await?;
-    logins.retain(|login| told.iter().all(|it| it.id != id(login)));
+    logins.retain(|(login, _)| told.iter().all(|it| it.id != tag_of(keys, login)));
     if logins.is_empty() {
         return Ok(());
     }
-    let trials = logins.iter().map(async |login @ (url, credential)| {
-        let client = reach.env.connector.connect_afresh(&StoreSpec {
-            url: url.to_string(),
-            credential: credential.to_string(),
-            ..invite.homes[0].clone()
-        });
+    let trials = logins.iter().map(async |(login, is_used)| {
+        let client = reach.env.connector.connect_afresh(login);
         let has = async |power| {
             let trial = client.grants(power, Traffic::Control);
-            reach.runtime().timeout(TRIAL_PATIENCE, trial).await != Some(Ok(false))
+            let answer = reach.runtime().timeout(TRIAL_PATIENCE, trial).await?.ok();
+            // Only a member can tell whether a spare login has its powers in the space's place.
+            answer.filter(|has_it| *is_used || !has_it)
         };
-        let (can_list, can_undelete) = tokio::join!(biased; has(Power::List), has(Power::Undelete));
-        OwnLogin { id: id(login), store: invite.hint_of(url), can_list, can_undelete }
+        let (lists, undeletes) = tokio::join!(biased; has(Power::List), has(Power::Undelete));
+        let entry = |store, answer| OwnLogin {
+            id: tag_of(keys, login),
+            store,
+            can_list: lists == answer,
+            can_undelete: undeletes == answer,
+        };
+        let found = is_used.then(|| entry(invite.hint_of(&login.url), Some(true)));
+        found.into_iter().chain([entry(invite.hint_of_untried(&login.url), None)])
     });
-    let (place, all) = (invite.logins(), [told.clone(), join_all(trials).await].concat());
+    let news = Vec::from_iter(join_all(trials).await.into_iter().flatten());
+    let (place, all) = (invite.logins(), [told.clone(), news].concat());
     let sealed = place.seal(&all, &mut reach.runtime().rng());
     reach.put_quorum(&Cover::READ_LEASE, &homes(invite), place.name, sealed).await?;
     let staleness = invite.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
     reach.runtime().sleep(if has_asked { 2 * staleness + ANSWER_SLACK } else { staleness }).await;
     Ok(())
+}
+
+/// This device's logins that may open a store of the invite's space, and whether it would use each there.
+pub(super) fn held(env: &Env, invite: &Invite) -> Vec<(StoreSpec, bool)> {
+    let own = env.own_credentials.iter().map(|(url, credential)| {
+        let (url, credential) = (url.clone(), credential.clone());
+        (StoreSpec { url, credential, ..invite.homes[0].clone() }, true)
+    });
+    let spare = env.spare_logins(&invite.homes).into_iter().map(|it| (it.there, false));
+    let is_shared =
+        |login: &StoreSpec| invite.homes.iter().any(|it| it.credential == login.credential);
+    own.chain(spare).filter(|(login, _)| !is_shared(login)).collect()
 }
 
 async fn read(reach: &Reach, invite: &Invite) -> Result<Vec<OwnLogin>> {
@@ -87,11 +103,22 @@ impl Space {
     ) -> Result<()> {
         let logins = read(&self.reach, invite).await?;
         for store in self.stores().into_iter().filter(|it| it.state != StoreState::Destroyed) {
-            for login in logins.iter().filter(|it| it.store == invite.hint_of(&store.url)) {
+            for login in &logins {
                 let powers = [(login.can_list, Power::List), (login.can_undelete, Power::Undelete)];
                 let powers = powers.into_iter().filter_map(|(has, power)| has.then_some(power));
-                for power in powers.map(Some).chain([None]) {
-                    self.note_of_store(Note(store.id, Word::JoinersLogin(joiner, power)))?;
+                let words: Vec<_> = if login.store == invite.hint_of(&store.url) {
+                    powers
+                        .map(Some)
+                        .chain([None])
+                        .map(|it| Word::JoinersLogin(joiner, it))
+                        .collect()
+                } else if login.store == invite.hint_of_untried(&store.url) {
+                    powers.map(|power| Word::Untried(joiner, login.id, power)).collect()
+                } else {
+                    continue;
+                };
+                for word in words {
+                    self.note_of_store(Note(store.id, word))?;
                 }
             }
         }

@@ -187,7 +187,8 @@ impl Space {
         self.reach.under_lease(trial).await
     }
 
-    async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
+    /// Whether the store grants this credential a power. A refused one has none.
+    pub(crate) async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
         let client = self.reach.env.connector.connect_afresh(spec);
         match self.reach.under_lease(async { Ok(client.grants(power, TRAFFIC).await) }).await? {
             answer if is_refusal(&answer) => Ok(false),

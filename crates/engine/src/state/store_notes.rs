@@ -9,7 +9,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocPath, StoreId,
+    DeviceId, DocPath, Hash, StoreId,
     enrolment::Role,
     epoch::{StoreSpec, StrongCredential},
 };
@@ -23,7 +23,7 @@ use crate::{
 /// How the path of every note begins.
 pub(crate) const PREFIX: &str = "\u{1}cranny store/";
 
-/// One statement about one store. Nothing takes it back.
+/// One statement about one store. Nothing takes it back, but for a trial that was left open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Note(pub StoreId, pub Word);
 
@@ -38,6 +38,10 @@ pub(crate) enum Word {
     /// A device that the author has sponsored came with a login of its own, which has this power.
     /// An admin says it too, of a login that had the power by a shared credential that it replaces.
     JoinersLogin(DeviceId, Option<Power>),
+    /// The device, which is the author or was sponsored by it, has a login that may have this power.
+    Untried(DeviceId, Hash, Power),
+    /// The author has said all that there is to say of that login.
+    Tried(Hash),
     /// An admin's user says that this revoked device's own login is cancelled.
     Cancelled(DeviceId),
     /// An admin's user says that the store can undelete, whatever a probe finds.
@@ -55,6 +59,9 @@ impl Note {
                 format!("login undeletes {device}")
             }
             Word::JoinersLogin(device, Some(_)) => format!("login lists {device}"),
+            Word::Untried(device, tag, Power::Undelete) => format!("may undelete {tag} {device}"),
+            Word::Untried(device, tag, _) => format!("may list {tag} {device}"),
+            Word::Tried(tag) => format!("tried {tag}"),
             Word::Cancelled(device) => format!("cancelled {device}"),
             Word::Undeletes => "undeletes".to_owned(),
         };
@@ -68,6 +75,7 @@ impl Note {
             "login lists" => Word::LoginLists,
             "login undeletes" => Word::LoginUndeletes,
             "undeletes" => Word::Undeletes,
+            _ if word.starts_with("tried ") => Word::Tried(word.split_once(' ')?.1.parse().ok()?),
             _ => {
                 let (word, device) = word.rsplit_once(' ')?;
                 let device = device.parse().ok()?;
@@ -76,7 +84,15 @@ impl Note {
                     "has login" => Word::JoinersLogin(device, None),
                     "login lists" => Word::JoinersLogin(device, Some(Power::List)),
                     "login undeletes" => Word::JoinersLogin(device, Some(Power::Undelete)),
-                    _ => return None,
+                    _ => {
+                        let (word, tag) = word.rsplit_once(' ')?;
+                        let power = match word {
+                            "may list" => Power::List,
+                            "may undelete" => Power::Undelete,
+                            _ => return None,
+                        };
+                        Word::Untried(device, tag.parse().ok()?, power)
+                    }
                 }
             }
         };
@@ -132,6 +148,26 @@ impl State {
         says(device, own)
             || sponsor.is_some_and(|it| says(it, others))
             || self.admins_that_noted(Note(store, others)).next().is_some()
+            || self
+                .untried_logins(device, store)
+                .any(|(_, it)| power.is_none_or(|power| power == it))
+    }
+
+    /// The tags of a device's logins whose trial on a store is open, each with a power that it may have.
+    pub fn untried_logins(
+        &self,
+        device: DeviceId,
+        store: StoreId,
+    ) -> impl Iterator<Item = (Hash, Power)> {
+        let sponsor = self.roster.devices.get(&device).and_then(|it| it.sponsor);
+        let end = |byte, power| Note(store, Word::Untried(device, Hash([byte; _]), power));
+        let notes = self.store_notes.0.range(end(0, Power::List)..=end(u8::MAX, Power::Undelete));
+        notes.filter_map(move |(note, authors)| {
+            let Word::Untried(_, tag, power) = note.1 else { return None };
+            let counts = authors.iter().any(|it| *it == device || Some(*it) == sponsor);
+            let is_tried = self.store_notes.has(device, Note(store, Word::Tried(tag)));
+            (counts && !is_tried).then_some((tag, power))
+        })
     }
 
     /// A device's own login for a store, if it can list or undelete and is not known to be cancelled.
@@ -175,6 +211,12 @@ mod tests {
         }
         for power in [None, Some(Power::List), Some(Power::Undelete)] {
             let note = Note(StoreId([1; 4]), Word::JoinersLogin(DeviceId([7; 16]), power));
+            assert_eq!(Note::at(&Some(note.path())), Some(note));
+        }
+        let untried = |power| Word::Untried(DeviceId([7; 16]), Hash::of(b"tag"), power);
+        for word in [untried(Power::List), untried(Power::Undelete), Word::Tried(Hash::of(b"tag"))]
+        {
+            let note = Note(StoreId([1; 4]), word);
             assert_eq!(Note::at(&Some(note.path())), Some(note));
         }
         assert_eq!(Note::at(&DocPath::new("cranny store/01010101/undeletes").ok()), None);

@@ -3,10 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_device::{Session, Target};
-use cranny_engine::{Outstanding, Remedy, Stage};
+use cranny_device::{Session, Slot, SlotId, Target};
+use cranny_engine::{Outstanding, Remedy, Stage, StoreErrorKind};
 use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{cancellation_step, replacement};
+use futures::future::join_all;
 use serde_json::json;
 
 use super::{Age, carry_out, locate, place, quoted, restate, take_back, try_store, typed_store};
@@ -127,7 +128,60 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
             cx.say(json!({"own_credential": false}), "This device has the shared credential again.")
         }
     }
-    Ok(())
+    Ok(tell_spaces(&[own], None, cx).await?)
+}
+
+/// Tells this device's spaces of logins that it has come to hold, since those may open their stores too.
+async fn tell_spaces(
+    logins: &[StoreSpec],
+    except: Option<SlotId>,
+    cx: &Context,
+) -> Result<(), Failure> {
+    let connector = &cx.device().options().connector;
+    let is_concerned = |slot: &Slot| {
+        let homes = slot.anchor().into_iter().flat_map(|it| it.homes.clone());
+        let open = cx.device().open_session(slot.id);
+        let mut stores = homes.chain(open.into_iter().flat_map(|it| it.space.stores()));
+        stores.any(|store| {
+            let is_other = |it: &&StoreSpec| !["", &store.credential].contains(&&*it.credential);
+            logins.iter().filter(is_other).any(|it| connector.share_logins(it, &store))
+        })
+    };
+    let mut slots = cx.device().slots()?;
+    slots.retain(|slot| slot.is_in_use() && Some(slot.id) != except && is_concerned(slot));
+    let told = slots.iter().map(async |slot| {
+        let tell = async || {
+            let session = cx.device().session(slot.id).await?;
+            Ok(session.space.tell_of_spare_logins().await?)
+        };
+        let folder = words::path(slot.folder());
+        let untold = format!(
+            "Until {folder} has synced, revoking this device there does not wait for this login."
+        );
+        let attempt = || async {
+            match tell().await {
+                // That space may be next in line for a new login.
+                Err(cranny_device::Error::Engine(cranny_engine::Error::Unavailable {
+                    cause,
+                    ..
+                })) if cause.kind == StoreErrorKind::Refused => cx.warn(untold.clone()),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(_) => cx.warn(untold.clone()),
+                Ok(()) => {}
+            }
+            Ok(())
+        };
+        let told = cx.retry_in(Some(slot), attempt).await;
+        told.map_err(|failure| failure.hint(untold.clone()))
+    });
+    Failure::unless_all(join_all(told).await)
+}
+
+/// Tells the other spaces of the credentials that have come with this one. Their next sync does what fails.
+pub async fn warn_unless_told(session: &Session, cx: &Context) {
+    if let Err(failure) = tell_spaces(&session.space.stores(), Some(session.slot), cx).await {
+        cx.warn(failure.in_full());
+    }
 }
 
 /// How each space that opens describes `own`'s store. It fails if one of them is not found there.
@@ -207,6 +261,7 @@ async fn tell_inviters(cx: &Context) -> Result<()> {
 /// Checks this device's logins against a space that it has just entered. Later syncs do what an
 /// outage leaves undone.
 pub async fn check_logins(session: &Session, cx: &Context) -> Result<()> {
+    warn_unless_told(session, cx).await;
     match cx.within(session.space.check_logins()).await {
         Some(Err(error @ cranny_engine::Error::Invalid(_))) => {
             Err(Failure::error(format!("this device is in the space, but {error}")).into())

@@ -16,7 +16,7 @@ use futures::future::join_all;
 use serde_json::json;
 
 pub use self::{
-    credentials::{check_logins, instructions, shed_shared},
+    credentials::{check_logins, instructions, shed_shared, warn_unless_told},
     membership::last_step,
     place::stores_in_use,
 };
@@ -163,6 +163,9 @@ async fn restate(session: &Session, spec: StoreSpec, cx: &Context) -> Result<()>
     let before = session.space.stores().into_iter().find(|store| store.id == spec.id);
     session.space.set_store(spec.clone())?;
     carry_out(session, cx).await?;
+    if before.as_ref().is_none_or(|before| before.credential != spec.credential) {
+        warn_unless_told(session, cx).await;
+    }
     let has_credential = |now: &StoreSpec| {
         now.credential == spec.credential
             || before.as_ref().is_some_and(|before| before.credential == spec.credential)

@@ -1,0 +1,172 @@
+//! The logins that a device holds for a store's server and does not use on that store: its own for
+//! another URL, and those of its other spaces. A thief can use them there, so the admins are told of them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    Hash,
+    epoch::{StoreSpec, StoreState},
+};
+use futures::future::join_all;
+use parking_lot::Mutex;
+
+use crate::{
+    Env, Error, Power, Result, Space, StoreErrorKind,
+    own_logins::{Finding, tag_of},
+    state::store_notes::{Note, Word},
+};
+
+/// How long a login is left alone that a working store has given no clear answer to.
+const RETRIAL_PAUSE: Duration = Duration::from_secs(600);
+
+/// When each such login may be tried again.
+#[derive(Default)]
+pub(crate) struct Retrials(Mutex<BTreeMap<Hash, Duration>>);
+
+/// One spare login on one store.
+pub(crate) struct Spare {
+    /// The store under that login.
+    pub there: StoreSpec,
+    /// Whether it was given with `undelete=yes`.
+    has_trash: bool,
+}
+
+impl Env {
+    /// Every login that this device holds apart from this space's shared ones, by URL and credential.
+    pub(crate) fn held_logins(&self) -> BTreeSet<(String, String)> {
+        let others = self.other_spaces.iter().flat_map(|it| it.logins());
+        let all = self.own_credentials.clone().into_iter().chain(others);
+        all.filter(|(_, credential)| !credential.is_empty()).collect()
+    }
+
+    /// Those that are for the server of one of `stores`, and are not the one in use there.
+    pub(crate) fn spare_logins(&self, stores: &[StoreSpec]) -> Vec<Spare> {
+        let (held, mut spares) = (self.held_logins(), BTreeMap::new());
+        for store in stores {
+            let used = self.own_credentials.get(&store.url).unwrap_or(&store.credential);
+            for (url, credential) in held.iter().filter(|(_, it)| it != used) {
+                let there = StoreSpec { credential: credential.clone(), ..store.clone() };
+                let given = StoreSpec { url: url.clone(), ..there.clone() };
+                if self.connector.share_logins(&given, store) {
+                    let spare = Spare { there, has_trash: false };
+                    spares.entry((store.id, credential)).or_insert(spare).has_trash |=
+                        url.split(['?', '&']).any(|option| option == "undelete=yes");
+                }
+            }
+        }
+        spares.into_values().collect()
+    }
+}
+
+impl Space {
+    /// Returns once the admins can know of each spare login: what it can do, or that it is not tried.
+    pub async fn tell_of_spare_logins(&self) -> Result<()> {
+        if !self.untried_spare_logins()?.is_empty() {
+            // The space may share one of them by now.
+            self.catch_up_once().await?;
+        }
+        let spares = self.untried_spare_logins()?;
+        let told: Result<()> =
+            join_all(spares.iter().map(|it| self.tell_of_spare(it))).await.into_iter().collect();
+        self.settle_shared_logins()?;
+        told.and(self.save_notes().await)
+    }
+
+    /// Whether [`Self::tell_of_spare_logins`] has a login to try or to settle.
+    pub(crate) fn owes_spare_checks(&self) -> Result<bool> {
+        Ok(!self.untried_spare_logins()?.is_empty() || !self.shared_logins_in_doubt().is_empty())
+    }
+
+    fn untried_spare_logins(&self) -> Result<Vec<Spare>> {
+        let mut stores = self.stores();
+        stores.retain(|it| it.state == StoreState::Active);
+        let mut untried = Vec::new();
+        for spare in self.reach.env.spare_logins(&stores) {
+            let due = self.retrials.0.lock().get(&tag_of(&self.keys, &spare.there)).copied();
+            if due.is_none_or(|due| self.now() >= due)
+                && !self.has_found(Finding::SpareTold, &spare.there)?
+                && !self.shared_logins().contains(&spare.there)
+            {
+                untried.push(spare);
+            }
+        }
+        Ok(untried)
+    }
+
+    /// Each store under the credentials that its revocations look after by themselves.
+    fn shared_logins(&self) -> Vec<StoreSpec> {
+        let tracked = self.with(|state| state.strong_credentials());
+        let secrets = BTreeSet::from_iter(tracked.into_iter().map(|it| it.secret));
+        let with_each = |store: StoreSpec| {
+            let all = secrets.iter().cloned().chain([store.credential.clone()]);
+            all.map(move |credential| StoreSpec { credential, ..store.clone() })
+        };
+        self.stores().into_iter().flat_map(with_each).collect()
+    }
+
+    /// A joiner cannot tell which of its logins the space has too.
+    fn shared_logins_in_doubt(&self) -> Vec<Note> {
+        let doubts = self.stores().into_iter().flat_map(|store| {
+            self.with(|state| Vec::from_iter(state.untried_logins(self.me, store.id)))
+        });
+        let tags = BTreeSet::from_iter(doubts.map(|(tag, _)| tag));
+        if tags.is_empty() {
+            return Vec::new();
+        }
+        let shared = self.shared_logins().into_iter().map(|it| (it.id, tag_of(&self.keys, &it)));
+        let doubted = shared.filter(|(_, tag)| tags.contains(tag));
+        doubted.map(|(store, tag)| Note(store, Word::Tried(tag))).collect()
+    }
+
+    fn settle_shared_logins(&self) -> Result<()> {
+        self.shared_logins_in_doubt().into_iter().try_for_each(|note| self.note_of_store(note))
+    }
+
+    /// Whatever leaves the trial open leaves the login noted as not tried.
+    async fn tell_of_spare(&self, spare: &Spare) -> Result<()> {
+        let (there, tag) = (&spare.there, tag_of(&self.keys, &spare.there));
+        self.note_untried(there)?;
+        if self.require_working(there).await.is_err() {
+            return Ok(());
+        }
+        let words = self.try_spare(spare).await;
+        match (words, self.require_working(there).await) {
+            (Ok(words), Ok(())) => {
+                for word in words.into_iter().chain([Word::Tried(tag)]) {
+                    self.note_of_store(Note(there.id, word))?;
+                }
+                return self.record_finding(Finding::SpareTold, there);
+            }
+            (Err(Error::Unavailable { .. }), Ok(())) => {
+                self.retrials.0.lock().insert(tag, self.now() + RETRIAL_PAUSE);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// What there is to say of a spare login.
+    async fn try_spare(&self, Spare { there, has_trash }: &Spare) -> Result<Vec<Word>> {
+        let can_get = !self.is_turned_away(there).await?
+            && match self.is_same_place(there).await {
+                // The server gives it a folder of its own.
+                Ok(false) => return Ok(Vec::new()),
+                Err(Error::Unavailable { cause, .. }) if cause.kind == StoreErrorKind::Refused => {
+                    false
+                }
+                shown => shown?,
+            };
+        // One that only lists finds the names for another to get.
+        let lists = self.allows(there, Power::List).await?;
+        let undeletes = can_get && (*has_trash || self.allows(there, Power::Undelete).await?);
+        let words = [
+            (can_get || lists, Word::HasLogin),
+            (lists, Word::LoginLists),
+            (undeletes, Word::LoginUndeletes),
+        ];
+        Ok(words.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect())
+    }
+}
