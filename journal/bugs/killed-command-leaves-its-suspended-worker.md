@@ -8,6 +8,8 @@ nobody had started.
 **Cause.** platform/front.rs `die_with_front` is a thread of the worker, which cannot run while that is suspended. It is new with
 the front.
 
-**Fix.** None yet. A parent-death signal that `release` clears would not need to run.
+**Fix.** The kernel kills the worker when its front ends, by a parent-death signal that `release` clears. The thread is gone.
 
-**Tests.** In `tests/cases`: `killed-command-leaves-its-suspended-worker`.
+**Cost.** None.
+
+**Tests.** The case of this name, which failed before the fix. It kills the front of a running worker too.

@@ -180,6 +180,8 @@ pub enum Table {
     Latecomers = 0x7a,
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
+    /// No key: an epoch, and when a pass first found that another admin had left those below it open.
+    LeftOpen = 0x7e,
 }
 
 /// A database key.

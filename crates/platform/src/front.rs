@@ -7,7 +7,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read, Write},
+    io::{self, Write},
     os::{
         fd::{AsRawFd, RawFd},
         unix::net::UnixStream,
@@ -17,10 +17,9 @@ use std::{
         OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
-    thread,
 };
 
-use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, setsid, waitpid};
+use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, kill_process, setsid, waitpid};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// The one byte that the front is sent is an exit status, or this.
@@ -53,7 +52,7 @@ pub fn split() -> io::Result<Side> {
     }
     let mut inherited = numbers_in("/proc/self/fd");
     inherited.retain(|fd| fs::symlink_metadata(format!("/proc/self/fd/{fd}")).is_ok());
-    let (front, worker) = UnixStream::pair()?;
+    let ((front, worker), front_id) = (UnixStream::pair()?, getpid());
     // SAFETY: no handler is set. An inherited `SIG_IGN` would discard the worker's exit status.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     // SAFETY: there is one thread, so the copy has no lock that is held.
@@ -62,8 +61,11 @@ pub fn split() -> io::Result<Side> {
         id => id,
     }) else {
         drop(worker);
-        let line = LINE.get_or_init(|| Line { front, inherited, is_released: false.into() });
-        thread::Builder::new().spawn(|| line.die_with_front())?;
+        set_death_signal(Some(Signal::KILL))?;
+        if getppid() != Some(front_id) {
+            exit(1);
+        }
+        LINE.get_or_init(|| Line { front, inherited, is_released: false.into() });
         return Ok(Side::Worker);
     };
     drop(front);
@@ -93,8 +95,11 @@ pub fn is_there() -> bool {
 }
 
 /// Has the front exit with this status. This process goes on, with no terminal, input or output.
+///
+/// Only the thread that called [`split`] may call this, since no other can take the death signal back.
 pub fn release(status: u8) {
     let Some(line) = LINE.get().filter(|line| !line.is_released.swap(true, SeqCst)) else { return };
+    let _ = set_death_signal(None);
     let _ = setsid();
     if let Ok(null) = File::options().read(true).write(true).open("/dev/null") {
         for fd in &line.inherited {
@@ -113,13 +118,13 @@ pub fn ask_for_restart() {
     }
 }
 
-impl Line {
-    fn die_with_front(&self) {
-        let _ = (&self.front).read_exact(&mut [0]);
-        if !self.is_released.load(SeqCst) {
-            let _ = kill_process(getpid(), Signal::KILL);
-        }
-    }
+/// Sets what the kernel sends this process when the front ends. It needs no thread that can run.
+fn set_death_signal(signal: Option<Signal>) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return Ok(rustix::process::set_parent_process_death_signal(signal)?);
+    // No other system lists a process's threads where `split` looks.
+    #[cfg(not(target_os = "linux"))]
+    signal.map_or(Ok(()), |_| Err(io::ErrorKind::Unsupported.into()))
 }
 
 /// Passes signals on until the worker sends its byte, or ends without.
@@ -128,8 +133,7 @@ async fn hear(worker: UnixStream, id: Pid) -> io::Result<Option<u8>> {
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut resume = signal(SignalKind::from_raw(libc::SIGCONT))?;
     worker.set_nonblocking(true)?;
-    // It stays open until this process ends, since its closing kills the worker.
-    let worker = Box::leak(Box::new(tokio::net::UnixStream::from_std(worker)?));
+    let worker = tokio::net::UnixStream::from_std(worker)?;
     let mut word = [0];
     loop {
         let passed = tokio::select! {

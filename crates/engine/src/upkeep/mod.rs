@@ -9,6 +9,7 @@ mod refill;
 mod repack;
 mod repair;
 pub(crate) mod replenish;
+mod tidy;
 mod views;
 mod witness;
 
@@ -231,6 +232,7 @@ impl Space {
     /// and rotations as far as this device can.
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
+        let upgrades = self.with(State::awaits_upgrade);
         Box::pin(self.tell_of_forgotten_epoch()).await.or_else(Error::unless_transient)?;
         Box::pin(self.hear_of_forgotten_epochs()).await?;
         // Joiners wait for new keys, so an admin sees to those first.
@@ -248,7 +250,9 @@ impl Space {
         self.finish_compaction().await?;
         self.archive_long_logs()?;
         self.review_appointments()?;
-        self.work_while(|| self.owes_work()).await
+        self.work_while(|| self.owes_work()).await?;
+        // An upgrade has waited out one long drain, and leaves the next to another pass.
+        if upgrades { Ok(()) } else { Box::pin(self.tidy_epochs()).await }
     }
 
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
@@ -294,8 +298,6 @@ impl Space {
     }
 
     fn owes_work(&self) -> Result<bool> {
-        let stores = self.reach.existing(&self.top().stratum.stores);
-        let are_all_up = stores.iter().all(|store| self.reach.trouble(*store).is_none());
         let as_admin = |state: &State| {
             let job_due = || {
                 state
@@ -304,12 +306,7 @@ impl Space {
                     .is_some_and(|(_, closing)| state.next_job(closing.below).is_some())
             };
             let is_first = state.admin_rank() == 0;
-            // An upgrade deletes nothing of the first format's.
-            let is_upgrade = state.standing.open.iter().any(|epoch| state.is_former_epoch(*epoch));
-            // No pickup moves while an older epoch is open, and nobody knows who is waiting to move one.
-            // So its issuer closes even a rotation that moves nothing. Others would have to wait their turn.
-            let urgent = is_first && are_all_up && !is_upgrade
-                || state.owes_move()
+            let urgent = state.owes_move()
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
                 || state.has_former_homes()
