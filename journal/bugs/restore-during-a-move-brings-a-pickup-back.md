@@ -1,0 +1,13 @@
+# restore-during-a-move-brings-a-pickup-back
+
+**Found by.** The tester of the operator's tools, a model, by restoring a store at one request of a revocation after another.
+
+**How it showed.** The only store came back with a backup after `cut off`, before the move had deleted anything. `revoke` said `done`, and a copy of the
+lost disk opened its pickup and showed its titles. With one restored store of three, that store's share stayed, which opens nothing alone.
+
+**Cause.** Before `done`, `sweep_if_restored_during` in revocation/restored.rs asks only for names that the move deleted. It calls `withdraw_cuts_undone_by`
+only if one of those is back, so nothing asks for the shares again.
+
+**Fix.** None yet.
+
+**Tests.** The case of this name.
