@@ -6,10 +6,16 @@
 laptop started again. `run` called it saved, `sync` exited 0, and no store had its content. The laptop did not mend that by itself.
 It also shows on a fast link.
 
-**Cause.** By a reading of the code: engine/save.rs `reusable` offers the queued version's chunks while the device is stranded, though they
-are freed. The new version supersedes the queued one, and lies beyond the fork. So engine/logs/resave.rs `exposed_versions` takes
-neither. `save` also returns success if the device was stranded before it began. The bug is older than that fix, which misses it.
+**Cause.** engine/save.rs `reusable` offered the queued version's chunks while the device was stranded, though they were freed. The new
+version superseded the queued one and lay beyond the fork, so engine/logs/resave.rs took neither. After a rename or an append the queued
+version could not be saved again from the folder. It was noted as lost, and the folder called it saved all the same.
 
-**Fix.** None yet. A stranded device could reuse no chunk.
+**Fix.** One test, `Space::unsound`, says which blobs are lost, freed or given up. No save reuses one, no save's manifest is signed
+while it names one, and the folder calls no queued version saved that does. A save takes the seat before it chooses chunks to reuse, and
+reuses none while its device is stranded. The end of a stranding looks at every manifest up to the head, and not only up to the fork.
 
-**Tests.** In `tests/cases`: `touched-queued-file-is-saved-without-content`.
+**Cost.** A stranded device uploads whole files. Each save reads the rows of the uploads that it names. A queued version that was
+overwritten or renamed before its content could be put again gets no `saved` line, and stays in the history without content.
+
+**Tests.** In `tests/cases`: `touched-queued-file-is-saved-without-content`, `renamed-queued-file-is-saved-without-content` and
+`appended-queued-file-is-saved-without-content`. Each failed before the fix.

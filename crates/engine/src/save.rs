@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
-    blobs::Transfer,
+    blobs::{Transfer, blobs_of},
     content::{self, Item, Wanted},
     logs::{Draft, SEAT_TAKEN},
     state::{
@@ -61,10 +61,13 @@ impl Space {
         }
         self.settle().await?;
         self.catch_up_once().await?;
-        let is_stranded = || self.with(|state| state.chains.is_stranded());
-        let (was_stranded, mut transfer) = (is_stranded(), Transfer::to_save(self));
+        let mut transfer = Transfer::to_save(self);
         let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
         self.look_behind(epoch).await?;
+        // Until this disk has the seat, a copy of it may let go of any chunk.
+        self.settle_to_write().await?;
+        let is_stranded = || self.with(|state| state.chains.is_stranded());
+        let was_stranded = is_stranded();
 
         // Until the manifest is in the chain, no view may release the chunks that it reuses.
         let _reuse = self.claims.begin_reuse();
@@ -75,7 +78,7 @@ impl Space {
             change.base = self.past_repeats(&change.base)?;
             let mut plan = self.plan(change, &mut fresh)?;
             if let (Ok(plan), Target::File { source, path, .. }) = (&mut plan, &change.target) {
-                let reusable = self.reusable(&change.base)?;
+                let reusable = if was_stranded { Vec::new() } else { self.reusable(&change.base)? };
                 let mut item = Item { doc: plan.doc, source: source.clone(), reusable };
                 transfer.expect(items.len(), &mut item, path, change.base.is_empty())?;
                 if item.doc != plan.doc {
@@ -141,10 +144,12 @@ impl Space {
         let draft = |state: &State| {
             confirm()?;
             transfer.clearance.check(state, self.now())?;
+            self.check_content_of(&facts)?;
             transfer.keep(&used);
             Ok(Draft::from(facts))
         };
         self.publish_with(draft, commit).await?;
+        // A save that began stranded has put every chunk itself.
         if !was_stranded && is_stranded() {
             return Err(SEAT_TAKEN);
         }
@@ -198,6 +203,28 @@ impl Space {
             }
         }
         Ok(false)
+    }
+
+    /// Whether the stores have the content of a version, or of one that repeats it, for all that
+    /// this device knows. A manifest can be in the stores without that.
+    pub fn is_whole(&self, version: VersionRef) -> Result<bool> {
+        for version in self.past_repeats(&[version])? {
+            if self.unsound(blobs_of(&self.version_row(version)?))?.is_empty() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Fails if a version among `facts` names a blob that has gone since its save began.
+    fn check_content_of(&self, facts: &[Fact]) -> Result<()> {
+        let contents = facts.iter().filter_map(|fact| match fact {
+            Fact::Version(version) => version.content(),
+            _ => None,
+        });
+        let blobs = contents.flat_map(|content| &content.chunks).flat_map(Chunk::blobs);
+        let has_gone = Error::Waiting("some content left the stores while it was being saved");
+        self.unsound(blobs)?.is_empty().then_some(()).ok_or(has_gone)
     }
 
     /// The versions that a change of `base` supersedes. One that was repacked, or that went on
@@ -257,7 +284,7 @@ impl Space {
     }
 
     /// The chunks of those bases that are live. No view of this device's has seen them superseded,
-    /// so no compactor can be deleting them.
+    /// so no compactor can be deleting them. That does not hold while its queue is stranded.
     fn reusable(&self, bases: &[VersionRef]) -> Result<Vec<Chunk>> {
         let mut chunks = Vec::new();
         for base in bases {
@@ -266,8 +293,10 @@ impl Space {
                 row.content().filter(|_| row.is_live()).into_iter().flat_map(|c| &c.chunks),
             );
         }
+        let unsound = self.unsound(chunks.iter().flat_map(Chunk::blobs))?;
+        let unsound = BTreeSet::from_iter(unsound.iter().map(|blob| blob.upload));
         for upload in BTreeSet::from_iter(chunks.iter().map(|chunk: &Chunk| chunk.upload)) {
-            if self.is_damaged(upload)? {
+            if unsound.contains(&upload) || self.is_damaged(upload)? {
                 chunks.retain(|chunk| chunk.upload != upload);
             }
         }

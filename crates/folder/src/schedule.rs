@@ -131,6 +131,10 @@ impl Shared {
 
         let mut state = self.state.lock();
         let acting = caught_up && state.drivers > 0;
+        // A copy of this device may have let go of the content while the manifest was queued.
+        for (_, items) in state.unsaved.iter_mut().take_while(|(at, _)| Some(*at) <= saved) {
+            items.retain(|item| self.space.is_whole(item.version) == Ok(true));
+        }
         state.acknowledge(saved.unwrap_or(0));
         run_timers(&mut state, now, acting);
         let is_due = |deadline: &Duration| *deadline <= now;

@@ -57,6 +57,24 @@ impl Space {
         tables::any(&*self.db, &Table::Loss.key(upload))
     }
 
+    /// Those of these blobs that nothing may be built on: they are lost, freed or given up.
+    pub(crate) fn unsound(&self, blobs: impl IntoIterator<Item = BlobId>) -> Result<Vec<BlobId>> {
+        let mut uploads = BTreeMap::<_, BTreeSet<_>>::new();
+        for blob in blobs {
+            uploads.entry(blob.upload).or_default().insert(blob);
+        }
+        let mut unsound = Vec::new();
+        for (upload, blobs) in uploads {
+            let row = self.upload_row(upload)?;
+            for blob in blobs {
+                if row.released || !row.is_kept(blob.index) || self.is_lost(blob)? {
+                    unsound.push(blob);
+                }
+            }
+        }
+        Ok(unsound)
+    }
+
     /// Whether some of a version's content was found in no store.
     pub fn has_lost_content(&self, version: VersionRef) -> Result<bool> {
         if !tables::any(&*self.db, &Table::Loss.key(()))? {

@@ -19,6 +19,7 @@ use crate::{
     content::{self, Item},
     state::{State, chains::ManifestRow},
     tables::{self, Table},
+    upkeep::replenish::Shortfall,
 };
 
 /// Whether a draft says only what saving again needs to, which even a copy that is stopping may.
@@ -30,11 +31,24 @@ pub(super) fn only_saves_again(draft: &Draft) -> bool {
         })
 }
 
+impl State {
+    /// The last manifest of this device's that may have been written with no knowledge of a copy.
+    fn exposed_up_to(&self) -> u64 {
+        let chain = self.chains.get(self.me);
+        if chain.forked > 0 && self.chains.is_stranded() {
+            chain.head.sequence
+        } else {
+            chain.forked
+        }
+    }
+}
+
 impl Space {
-    /// Saves again each live file of this device's forked manifests whose content may be gone. One that
-    /// is gone, and is not on this disk either, is noted as lost. Returns whether there is none such.
+    /// Saves again each live file of this device's forked or stranded manifests whose content may be gone.
+    /// One that is gone, and is not on this disk either, is noted as lost, which keeps it from being
+    /// [whole](Self::is_whole). Returns whether there is none such.
     pub(super) async fn save_forked_files_again(&self) -> Result<bool> {
-        if self.with(|state| state.chains.get(self.me).forked == 0) {
+        if self.with(State::exposed_up_to) == 0 {
             return Ok(true);
         }
         self.read_compactions().await?;
@@ -46,7 +60,10 @@ impl Space {
         let mut freed = Vec::new();
         for version in self.exposed_versions()? {
             if !(may_save && self.save_again(&version).await?) {
-                for blob in chunks_of(&version).flat_map(Chunk::blobs) {
+                let blobs = BTreeSet::from_iter(chunks_of(&version).flat_map(Chunk::blobs));
+                // A compaction that was stopped may have deleted more than it has said.
+                self.note_shortfalls(blobs.iter().copied().map(Shortfall::Blob))?;
+                for blob in blobs {
                     let is_kept = self.upload_row(blob.upload)?.is_kept(blob.index);
                     freed.extend((!is_kept).then_some(blob));
                 }
@@ -65,10 +82,10 @@ impl Space {
     }
 
     fn exposed_versions(&self) -> Result<Vec<Version>> {
-        let (forked, mut versions) = (self.with(|it| it.chains.get(self.me).forked), Vec::new());
+        let (last, mut versions) = (self.with(State::exposed_up_to), Vec::new());
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(self.me)) {
             let manifest = row?.signed.unverified()?;
-            if manifest.sequence > forked {
+            if manifest.sequence > last {
                 break;
             }
             for fact in manifest.facts {
@@ -92,11 +109,7 @@ impl Space {
         for parent in &version.parents {
             is_exposed |= row(*parent)?.dropped;
         }
-        for blob in BTreeSet::from_iter(chunks_of(version).flat_map(Chunk::blobs)) {
-            let upload = self.upload_row(blob.upload)?;
-            is_exposed |= upload.released || !upload.is_kept(blob.index);
-        }
-        Ok(is_exposed)
+        Ok(is_exposed || !self.unsound(chunks_of(version).flat_map(Chunk::blobs))?.is_empty())
     }
 
     /// Uploads a version's bytes anew, and says whether this disk had them.
