@@ -8,6 +8,9 @@ an old version arrived as a conflict copy.
 **Cause.** The marker kept its inode, so `adopt_if_of_other_age` chose `OtherAge`, under which a copy must have its version's
 time.
 
-**Fix.** None yet.
+**Fix.** `Dating::beside` is the one place that says what a copy is: a marker with a new inode, or one of another age that was written over.
+The files of both are known by their bytes alone.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** None beyond that of any other copy.
+
+**Tests.** The case of this name.

@@ -9,6 +9,9 @@ delete it. It was the only copy. It takes a space that has freed any version. Th
 **Cause.** In a copied folder, `once_synced` counts every file whose time of modification is before the marker's last dating as
 one that was synced. Files that are moved in, unpacked or copied from a camera keep such a time.
 
-**Fix.** None yet.
+**Fix.** An index of the folder's own age knows which files it had, so only those count. In an older backup nothing tells the two kinds apart.
+There the file is still skipped, but `sync` exits 75, and the message claims no more than is known and advises no deletion.
+
+**Cost.** None.
 
 **Tests.** In `tests/cases`: `moved-folder-calls-new-file-outdated`.

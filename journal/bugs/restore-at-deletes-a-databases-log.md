@@ -11,6 +11,9 @@ device. In a new database, so was the table.
 own rewrite.
 In a conflict, a side whose main file has the old bytes stays, while the log's rewrite supersedes the logs of both sides.
 
-**Fix.** None yet.
+**Fix.** `kept_beside` reads all the paths of a database, whichever of its files is named. And the main file is
+[planned whenever its bond differs](restore-at-keeps-rows-of-later-log.md), so the sides of a conflict go whole.
+
+**Cost.** None.
 
 **Tests.** In `tests/cases`: `restore-at-deletes-a-databases-log`, `restore-at-strips-conflict-copy-of-its-log`.

@@ -8,6 +8,9 @@ its folder leaves the row too, unless `--remove-newer` is given.
 **Cause.** `plan_document` compares only the main file's bytes, which are the same. The log is outside the scope, or counts
 as a later file.
 
-**Fix.** None yet.
+**Fix.** Two versions of a database are the same only if they also have the same bond with a log, or none.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A database that was saved again unchanged gets one more version. Logs that the two earlier releases saved have no bond, so there
+the later log still has to be removed with `--remove-newer` on the folder.
+
+**Tests.** The case of this name.

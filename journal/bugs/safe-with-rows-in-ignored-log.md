@@ -9,6 +9,9 @@ the log.
 **Cause.** The main file had not changed, and neither the survey nor `count_unsaved` looks at an ignored path. So the
 database was never examined.
 
-**Fix.** None yet.
+**Fix.** A walk lists the ignored logs of files that are not ignored. A survey has the database of each filled one examined, and
+`count_unsaved` counts it.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A few bytes of each such log are read in every survey.
+
+**Tests.** The case of this name.

@@ -8,6 +8,9 @@ as outdated. The present story, and every later edit of it, stayed out of the fo
 **Cause.** `Step::Skip(SkipReason::Outdated)` takes the place of the whole step for that path, so nothing is fetched there.
 `check_placed` counts that reason as no failure, whether or not the space has a document at the path.
 
-**Fix.** None yet.
+**Fix.** Such a file fails `sync` with 75 and its next step, until its user has saved it again or moved it away. It cannot be replaced, since
+nothing shows that the space ever held its bytes.
+
+**Cost.** `sync` also exits 75 for one that is in nothing's way, which may be unsaved work.
 
 **Tests.** In `tests/cases`: `sync-exits-0-with-outdated-copy-in-the-way`.

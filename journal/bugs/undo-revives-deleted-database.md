@@ -8,6 +8,8 @@ and "Left alone" for it, and the old database was back under its old name on eve
 **Cause.** `Rewrite::spare_databases` passes over a log whose main file has no entry at its old path, so `with_logs` restores the two
 together.
 
-**Fix.** None yet.
+**Fix.** A log is spared unless its database is at its path, and is as it was then.
+
+**Cost.** None.
 
 **Tests.** In `tests/cases`: `undo-revives-deleted-database`.

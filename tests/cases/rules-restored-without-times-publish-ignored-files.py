@@ -27,4 +27,7 @@ def check() -> str:
         ana.attempt("sync", "--timeout", "20s")
         ben.do("sync")
         rig.expect(not ben.tree(), f"ben has {sorted(ben.tree())}")
-        return "the sources stayed"
+        ana.write(".crannyignore", b"build/\n")
+        world.settle(ana, ben)
+        rig.expect("sources/names.txt" in ben.tree(), "the rule cannot be dropped")
+        return "the sources stayed until their user dropped the rule"

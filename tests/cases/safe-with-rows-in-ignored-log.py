@@ -24,4 +24,10 @@ def check() -> str:
         ben.do("sync")
         figure = f"`sync` exits {status} as {lines[-1]['state']}; ana has {words(ana, 'notes.db')}, and ben {words(ben, 'notes.db')}"
         rig.expect(status != 0 or words(ben, "notes.db") == words(ana, "notes.db"), figure)
+        if not CONTROL:
+            ana.attempt("travel", "--offline")
+            rig.expect(words(ana, "notes.db") == ["first", "second"], f"`travel` leaves {sorted(ana.tree())}")
+            commit(ana, "notes.db", "third")
+            world.settle(ana, ben)
+            rig.expect(words(ben, "notes.db") == ["first", "second", "third"], "closing the database does not save it")
         return figure

@@ -8,6 +8,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    path::Path,
     sync::Arc,
 };
 
@@ -114,13 +115,18 @@ pub fn recognise(all: &[Likeness], hash: Hash, stamp: Stamp, trusted: bool) -> O
 }
 
 /// The fingerprints of the files that a folder had saved, by its own account.
-pub fn once_synced(tree: &Tree, root: &std::path::Path) -> Result<HashSet<Fingerprint>> {
+pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fingerprint>> {
+    let ages = index.ages()?;
+    let dating = tree.dating().unwrap_or_default().beside(&ages);
+    // An index of the folder's age knows which files it had.
+    let is_known = ages.contains(&dating.age) && index.intents()?.is_empty();
     let synced = Mutex::new(&tally::saved(root) | &tally::former(root));
     // Copying gives every file a new fingerprint. In doubt, one from before that is not published.
-    if let Some(dated_ns) = tree.dating().ok().and_then(|dating| dating.copied_from_ns) {
+    if let Some(dated_ns) = dating.copied_from_ns {
         tree.walk(None, &Ignores::default(), &|path, local| {
             if let Local::File(stamp) = local
                 && stamp.modified_ns <= dated_ns
+                && !(is_known && index.record(path).is_ok_and(|record| record.is_none()))
             {
                 synced.lock().insert(tally::fingerprint(path, &stamp));
             }
@@ -182,8 +188,9 @@ impl Shared {
             return Err(age::replaced());
         }
         ignores::put_back(&self.index, &self.root)?;
-        tally::keep_as_former(&self.root, once_synced(tree, &self.root)?);
-        let is_copy = tree.dating().is_ok_and(|dating| dating.copied_from_ns.is_some());
+        tally::keep_as_former(&self.root, once_synced(&self.index, tree, &self.root)?);
+        let ages = self.index.ages()?;
+        let is_copy = tree.dating().is_ok_and(|it| it.beside(&ages).copied_from_ns.is_some());
         self.state.lock().unload();
         let grounds = if is_copy { Grounds::Copied } else { Grounds::OtherAge };
         begin(&self.space, tree, grounds, is_of_one_age && self.index.intents()?.is_empty())
@@ -204,6 +211,8 @@ impl Shared {
             return Ok(());
         }
         if !texts.is_empty() {
+            // A backup with the earlier rules must not pass for this folder.
+            self.grow_older(&self.open_tree()?, true)?;
             let going = self.index.adopting()?;
             texts.drain(..if going.is_some() { 0 } else { texts.len() - 1 });
             let grounds = going.unwrap_or(Grounds::Uncovered);

@@ -212,7 +212,7 @@ pub enum SkipReason {
     #[error("{0}")]
     Failed(String),
     #[error(
-        "it was changed, moved or deleted elsewhere before this device joined again; delete it, or save it again to share it"
+        "it may be a copy of a version that the space no longer keeps; save it again to share it, or move it out of the folder"
     )]
     Outdated,
     #[error(

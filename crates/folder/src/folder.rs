@@ -72,7 +72,8 @@ impl Folder {
         let is_same_space =
             disk::owner_of(root).is_some_and(|was| was.starts_with(&marker_start(&space)));
         let found = is_same_space.then(|| Tree::open(root, None, 0).ok()).flatten();
-        let former = found.as_ref().map(|tree| adoption::once_synced(tree, root)).transpose()?;
+        let former =
+            found.as_ref().map(|tree| adoption::once_synced(&index, tree, root)).transpose()?;
         let dating = found.and_then(|tree| tree.dating().ok());
         let is_marked = was_attached && Tree::open(root, Some(&owner), 0).is_ok();
         if !is_marked {

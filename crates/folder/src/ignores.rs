@@ -16,6 +16,7 @@ use crate::{
     Error, Result, SkipReason,
     disk::{CLIENT_DIRECTORY, Tree},
     index::Index,
+    latecomers,
     rules::Rules,
 };
 
@@ -140,13 +141,18 @@ impl Ignores {
         let path = root.join(IGNORE_FILE);
         let found = fs::metadata(&path).ok();
         let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
-        let is_copy = found.is_some_and(|it| it.ctime() > it.mtime().saturating_add(SAVE_S_MAX));
+        let is_copy = |it: fs::Metadata| {
+            let modified_ns =
+                it.mtime().saturating_mul(1_000_000_000).saturating_add(it.mtime_nsec());
+            let is_restored = latecomers::may_have_brought_rules(index, modified_ns)?;
+            Ok::<_, Error>(is_restored || it.ctime() > it.mtime().saturating_add(SAVE_S_MAX))
+        };
         let why = if tree.are_rules_being_written() {
             "a program is still writing it"
         } else if self.text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
             "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
-        } else if is_copy && may_uncover(&last, &self.text) {
-            "an older copy has replaced it, and lacks some rules or allows more; check it, and save it again"
+        } else if may_uncover(&last, &self.text) && found.map_or(Ok(false), is_copy)? {
+            "an older copy seems to have replaced it, and lacks some rules or allows more; check it, and save it again"
         } else {
             return Ok(());
         };

@@ -43,14 +43,15 @@ pub struct Restore {
     written: u64,
     /// The files that had come, each with its time. One that comes again is the user's doing.
     come: HashSet<(DocPath, i64)>,
+    /// The time of the ignore rules that were taken for the backup's.
+    rules_ns: Option<i64>,
 }
 
 /// Notes a restore, if the marker is a copy or was written over. It must not have been dated since.
 pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
     let (index, come) = (Index(space.db()), Mutex::new(HashSet::new()));
-    let (dating, ages) = (tree.dating().unwrap_or_default(), index.ages()?);
-    let rewritten_at_ns = dating.rewritten_at_ns.filter(|_| !ages.contains(&dating.age));
-    let Some(since_ns) = dating.copied_at_ns.or(rewritten_at_ns) else { return Ok(()) };
+    let dating = tree.dating().unwrap_or_default().beside(&index.ages()?);
+    let Some(since_ns) = dating.copied_at_ns else { return Ok(()) };
     tree.walk(None, &Ignores::default(), &|path, local| {
         let Local::File(stamp) = local else { return };
         let copy = index.record(path).ok().flatten().and_then(|record| record.file);
@@ -60,7 +61,20 @@ pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
         }
     })?;
     let (written, come) = (space.status().written, come.into_inner());
-    index.set_restore(Some(&Restore { since_ns, written, come }))
+    index.set_restore(Some(&Restore { since_ns, written, come, rules_ns: None }))
+}
+
+/// Whether changed ignore rules with this time may be a backup's. It has only one such file, so the
+/// next are the user's.
+pub fn may_have_brought_rules(index: &Index, modified_ns: i64) -> Result<bool> {
+    let restore = index.restore()?;
+    let restore = restore.filter(|it| modified_ns.saturating_sub(it.since_ns) < RESTORE_NS_MAX);
+    let Some(mut restore) = restore else { return Ok(false) };
+    if restore.rules_ns.is_none() {
+        restore.rules_ns = Some(modified_ns);
+        index.set_restore(Some(&restore))?;
+    }
+    Ok(restore.rules_ns == Some(modified_ns))
 }
 
 impl Restore {

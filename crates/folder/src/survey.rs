@@ -9,12 +9,13 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use cranny_engine::Space;
+use cranny_engine::{Space, databases::database_of};
 use cranny_format::DocPath;
 use parking_lot::Mutex;
 
 use crate::{
     Result, Selection, Skipped,
+    database::holds_rows,
     disk::{FileId, Local, Tree},
     ignores::Ignores,
     index::{Index, Record},
@@ -77,6 +78,10 @@ impl Differences {
 impl Survey<'_> {
     /// Compares, showing each record to `note` on the way.
     pub fn run(&self, mut note: impl FnMut(&DocPath, &Record)) -> Result<Differences> {
+        if self.scope.is_none() {
+            // These belong to the folder as soon as they are written to.
+            self.tree.rescue_unseen();
+        }
         let hasher = RandomState::new();
         let (mut known, mut bytes) = (HashMap::new(), 0);
         self.index.each(self.scope, |path, record| {
@@ -120,6 +125,9 @@ impl Survey<'_> {
             },
             differing.into_inner(),
         );
+        // A database can gain rows with no change to its main file.
+        let filled = found.ignored_logs.iter().filter(|(log, _)| holds_rows(self.tree, log));
+        differences.stale.extend(filled.filter_map(|(log, _)| Some(database_of(log)?.0)));
         for (path, file) in new.into_inner() {
             let sighting = |file| Sighting { file, path: path.clone(), is_shared: false };
             differences.arrived.extend(file.map(sighting));

@@ -18,6 +18,7 @@ use cranny_platform::directory::Directory;
 
 use crate::{
     Result,
+    database::holds_rows,
     disk::{CLIENT_DIRECTORY, Local, Stamp, Tree},
     ignores::Ignores,
 };
@@ -42,14 +43,18 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
     let tree = Tree::open(root, None, 0)?;
     let saved = saved(root);
     let (same, other) = (AtomicUsize::new(0), AtomicUsize::new(0));
-    tree.walk(None, &Ignores::load(root)?, &|path, local| {
+    let count = |path: &DocPath, stamp: Stamp| {
+        let is_same = saved.contains(&fingerprint(path, &stamp)) && !tree.is_being_written(path);
+        if is_same { &same } else { &other }.fetch_add(1, Relaxed);
+    };
+    let found = tree.walk(None, &Ignores::load(root)?, &|path, local| {
         if let Local::File(stamp) = local {
-            let is_same =
-                saved.contains(&fingerprint(path, &stamp)) && !tree.is_being_written(path);
-            let count = if is_same { &same } else { &other };
-            count.fetch_add(1, Relaxed);
+            count(path, stamp);
         }
     })?;
+    for (log, stamp) in found.ignored_logs.iter().filter(|(log, _)| holds_rows(&tree, log)) {
+        count(log, *stamp);
+    }
     Ok(other.into_inner().max(saved.len().saturating_sub(same.into_inner())) as u64)
 }
 

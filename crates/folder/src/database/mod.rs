@@ -20,6 +20,7 @@ use cranny_engine::{
 };
 use cranny_format::DocPath;
 pub use jobs::{add_incoming_logs, add_outgoing_logs, place};
+pub(crate) use past::bond_of;
 
 use crate::{
     Result,
@@ -308,6 +309,14 @@ impl Shared {
     pub fn is_in_database(&self, version: VersionRef) -> Result<bool> {
         Ok(!self.space.partners(version)?.is_empty())
     }
+}
+
+/// Whether a file is a log with something in it, as far as the disk alone tells.
+pub fn holds_rows(tree: &Tree, log: &DocPath) -> bool {
+    let is_database = |main: DocPath| {
+        stamp_at(tree, &main).is_some_and(|it| has_log_mark(tree, log) || has_mark(tree, &main, it))
+    };
+    is_filled(tree, log) && database_of(log).is_some_and(|(main, _)| is_database(main))
 }
 
 fn alone(case: &Case) -> Box<Case> {

@@ -19,8 +19,7 @@ impl Rewrite {
     /// Completes rewrites, so that each database gets the log of its version and loses any other.
     /// Where one may be a database, it reads the whole catalogue.
     pub(crate) fn with_logs(space: &Space, mut all: Vec<Self>) -> Result<Vec<Self>> {
-        let likes = all.iter().flat_map(|one| &one.like);
-        let kept = kept_beside(space, likes)?;
+        let kept = kept_beside(space, all.iter().flat_map(|one| &one.like))?;
         let partners = |like: &Revision, path: Option<DocPath>| {
             let versions = path.and_then(|path| kept.get(&path)).into_iter().flatten();
             versions.filter(|other| were_together(like, other)).max_by_key(|it| it.live).cloned()
@@ -67,8 +66,8 @@ impl Rewrite {
         Ok(all)
     }
 
-    /// Takes out the logs that would return alone to a database that has other rows by now, and
-    /// gives their paths. [`Self::with_logs`] would put their main files back over those rows.
+    /// Takes out the logs that would return alone to a database that has other rows by now, or has
+    /// gone, and gives their paths. [`Self::with_logs`] would bring their main files back too.
     pub(crate) fn spare_databases(space: &Space, all: &mut Vec<Self>) -> Result<Vec<DocPath>> {
         let paths: HashSet<_> = all.iter().map(|one| &one.path).collect();
         let alone = Vec::from_iter(all.iter().filter(|one| !paths.contains(&one.knot())));
@@ -76,14 +75,17 @@ impl Rewrite {
         let mut spared = Vec::new();
         for one in alone {
             let main = one.knot();
-            let Some((log, now)) = one.like.as_ref().zip(space.entry(&main)?) else { continue };
+            let Some(log) = &one.like else { continue };
             let mut mains = kept.get(&main).into_iter().flatten();
             let Some(then) = mains.find(|it| were_together(log, it)) else { continue };
-            if then.file.map(|it| it.hash) != now.file.map(|it| it.hash)
-                || space.partners(now.version)?.iter().any(|it| !one.base.contains(it))
-            {
-                spared.push(one.path.clone());
-            }
+            let is_as_then = match space.entry(&main)? {
+                Some(now) => {
+                    then.file.map(|it| it.hash) == now.file.map(|it| it.hash)
+                        && space.partners(now.version)?.iter().all(|it| one.base.contains(it))
+                }
+                None => false,
+            };
+            spared.extend((!is_as_then).then(|| one.path.clone()));
         }
         all.retain(|one| !spared.contains(&one.path));
         Ok(spared)
@@ -95,15 +97,17 @@ impl Rewrite {
     }
 }
 
-/// The kept versions at the paths where these would have their logs or their databases.
+/// The kept versions at all the paths of the databases that these may be parts of.
 fn kept_beside<'a>(
     space: &Space,
     likes: impl Iterator<Item = &'a Revision>,
 ) -> Result<BTreeMap<DocPath, Vec<Revision>>> {
     let mut kept = BTreeMap::new();
     for (path, file) in likes.filter_map(|like| like.path.as_ref().zip(like.file)) {
-        let logs = logs_of(path).filter(|_| is_paged(file.size));
-        kept.extend(logs.chain(database_of(path).map(|it| it.0)).map(|it| (it, Vec::new())));
+        let main = database_of(path).map(|(main, _)| main);
+        if let Some(main) = main.or_else(|| is_paged(file.size).then(|| path.clone())) {
+            kept.extend(logs_of(&main).chain([main.clone()]).map(|it| (it, Vec::new())));
+        }
     }
     for revision in (!kept.is_empty()).then(|| space.revisions()).into_iter().flatten() {
         let revision = revision?;
@@ -112,6 +116,12 @@ fn kept_beside<'a>(
         }
     }
     Ok(kept)
+}
+
+/// What ties a database's main file to its log. Equal bytes with another bond hold other rows.
+pub(crate) fn bond_of(version: &Revision) -> Option<i64> {
+    let file = version.file.filter(|file| is_paged(file.size))?;
+    Some(file.attributes.modified_ns).filter(|time| is_bond(*time))
 }
 
 fn were_together(one: &Revision, other: &Revision) -> bool {

@@ -30,8 +30,21 @@ pub struct Dating {
     pub copied_from_ns: Option<i64>,
     /// When the copy was made, if that was plainly later. Some disks give new inodes at every mount.
     pub copied_at_ns: Option<i64>,
-    /// When something else than a dating last changed it, as a backup does that is written over it.
-    pub rewritten_at_ns: Option<i64>,
+    /// When it was dated, and when something else than a dating last changed it.
+    rewritten_ns: Option<(i64, i64)>,
+}
+
+impl Dating {
+    /// What it says to an index that accepts these `ages`. A backup that is written over the folder
+    /// keeps the marker's inode, and is a copy all the same.
+    pub fn beside(self, ages: &[Age]) -> Self {
+        let (from, at) = self.rewritten_ns.filter(|_| !ages.contains(&self.age)).unzip();
+        Self {
+            copied_from_ns: self.copied_from_ns.or(from),
+            copied_at_ns: self.copied_at_ns.or(at),
+            ..self
+        }
+    }
 }
 
 /// It has one size, so that it is rewritten in place: in one sector, and on a full disk too.
@@ -89,12 +102,11 @@ fn read(client: &Directory) -> io::Result<Dating> {
             copied_from_ns: (file != found).then_some(i64::from_le_bytes(written_ns)),
             copied_at_ns: (file != found && made_ns > i64::from_le_bytes(written_ns))
                 .then_some(made_ns),
-            rewritten_at_ns: Some(node.changed_ns).filter(|changed| {
-                *changed
-                    > node
-                        .modified_ns
-                        .min(i64::from_le_bytes(written_ns).saturating_add(COARSE_TICK_NS))
-            }),
+            rewritten_ns: Some((i64::from_le_bytes(written_ns), node.changed_ns)).filter(
+                |(dated, changed)| {
+                    *changed > node.modified_ns.min(dated.saturating_add(COARSE_TICK_NS))
+                },
+            ),
         },
     ))
 }

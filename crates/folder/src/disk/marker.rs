@@ -15,7 +15,7 @@ use crate::{Error, Result};
 pub const CLIENT_DIRECTORY: &str = ".cranny";
 
 /// The file in it that says whose folder this is.
-const OWNER_FILE: &str = "owner";
+pub(super) const OWNER_FILE: &str = "owner";
 
 /// Makes `root` the folder of `owner`, creating it if need be.
 pub fn mark(root: &Path, owner: &str) -> Result<()> {

@@ -54,7 +54,7 @@ impl Tree {
     /// to the folder, beside its old path.
     pub fn discard(&self, file: &Displaced) {
         if self.check_unused(&file.name, &file.stamp).is_ok() {
-            let _ = self.staging.remove_file(&file.name);
+            let _ = self.let_go(&file.name);
         } else {
             // If this fails, the next run finds the file among the leftovers.
             let _ = self.set_aside_from((&self.staging, &file.name), &file.path);
@@ -111,7 +111,9 @@ impl Tree {
         if was_displaced && !is_unused {
             let rescued = DocPath::new("rescued").expect("a valid path");
             self.set_aside_from((&self.staging, name), &rescued)?;
-        } else if let Some(doc) = partial::doc_in(name).filter(|_| !was_displaced) {
+        } else if was_displaced {
+            self.let_go(name)?;
+        } else if let Some(doc) = partial::doc_in(name) {
             self.keep_partial(name, doc);
         } else {
             self.staging.remove_file(name)?;

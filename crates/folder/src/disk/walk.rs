@@ -1,9 +1,10 @@
 //! Visiting everything in the folder.
 
+use cranny_engine::databases::database_of;
 use cranny_format::DocPath;
 use cranny_platform::directory::{Directory, Kind, Node, as_text};
 
-use super::{CLIENT_DIRECTORY, Local, Tree, Trouble, tree::describe};
+use super::{CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe};
 use crate::{
     Error, Result, SkipReason, Skipped,
     ignores::{IGNORE_FILE, Ignores},
@@ -17,6 +18,8 @@ pub struct Oddities {
     pub bad_names: Vec<Skipped>,
     /// Whether some file has other names too.
     pub has_hard_links: bool,
+    /// Ignored files that are named like the logs of files which are not ignored.
+    pub ignored_logs: Vec<(DocPath, Stamp)>,
 }
 
 /// What one directory held, beside what was visited.
@@ -30,6 +33,12 @@ struct Listing {
 impl Listing {
     fn note_ignored(&mut self, path: &str, node: Node, beside: &Directory, ignores: &Ignores) {
         let has_sibling = |name: &str| !name.is_empty() && beside.stat(name).is_ok();
+        if let Ok(log) = DocPath::new(path)
+            && node.kind == Kind::File
+            && database_of(&log).is_some_and(|(main, _)| !ignores.names(main.as_str(), false))
+        {
+            self.oddities.ignored_logs.push((log, node.into()));
+        }
         if let Some(doubt) = ignores.doubt(path, node.kind == Kind::Directory) {
             self.leave_out(path, doubt);
         } else if node.kind == Kind::File && ignores.may_hide_document(path, node.size, has_sibling)
@@ -76,6 +85,7 @@ impl Tree {
             for listing in listings {
                 folders.extend(listing.folders);
                 oddities.bad_names.extend(listing.oddities.bad_names);
+                oddities.ignored_logs.extend(listing.oddities.ignored_logs);
                 oddities.has_hard_links |= listing.oddities.has_hard_links;
             }
         }

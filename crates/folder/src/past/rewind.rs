@@ -9,7 +9,7 @@ use super::{
     lineage::{ancestors, each_history, lineage, live_at, may_have_lain_in, shape},
     rewrite::{Restored, Rewrite},
 };
-use crate::{Error, Result, SkipReason, Skipped, ignores::Ignores};
+use crate::{Error, Result, SkipReason, Skipped, database::bond_of, ignores::Ignores};
 
 /// A return to how things were.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -83,7 +83,7 @@ impl Planner<'_> {
         }
         // Another document may hold what the path held, as after an earlier restore.
         rewrites.retain(|Rewrite { base, path, like }| {
-            let is_like = |one: &mut Revision| like.iter().any(|like| shape(like) == shape(one));
+            let is_like = |one: &mut Revision| like.iter().any(|like| is_same(like, one));
             let is_live_file =
                 |it| space.revision(it).is_ok_and(|it| it.is_some_and(|it| it.path.is_some()));
             base.iter().copied().any(is_live_file)
@@ -111,8 +111,7 @@ impl Planner<'_> {
         newer: &mut Newer,
     ) -> Vec<Rewrite> {
         let now = || history.iter().filter(|one| one.live);
-        let is_among =
-            |one: &Revision, all: &[&Revision]| all.iter().any(|it| shape(it) == shape(one));
+        let is_among = |one: &Revision, all: &[&Revision]| all.iter().any(|it| is_same(it, one));
         let (mut files, deletions): (Vec<_>, Vec<_>) = now().partition(|one| one.path.is_some());
         let all_files = files.clone();
         files.retain(|one| self.is_inside(one) && !is_among(one, then));
@@ -157,7 +156,7 @@ impl Planner<'_> {
         let old = then.find(|it| it.file.is_some() && line.contains(&it.version.id));
         Ok(old.map(|old| {
             let base = [&[entry.version], &entry.twins[..]].concat();
-            let has_changed = shape(old).1 != shape(present).1;
+            let has_changed = shape(old).1 != shape(present).1 || bond_of(old) != bond_of(present);
             Vec::from_iter(has_changed.then(|| Rewrite { base, path, like: Some(old.clone()) }))
         }))
     }
@@ -172,4 +171,9 @@ impl Planner<'_> {
         let (path, scope) = (version.path.as_ref(), self.rewind.scope.as_ref());
         path.is_some_and(|path| scope.is_none_or(|scope| path.is_within(scope)))
     }
+}
+
+/// Whether going from one version to the other would change nothing.
+fn is_same(one: &Revision, other: &Revision) -> bool {
+    shape(one) == shape(other) && bond_of(one) == bond_of(other)
 }

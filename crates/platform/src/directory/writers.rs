@@ -29,6 +29,11 @@ impl Writers {
         })
     }
 
+    /// Whether the answer for a file on a local disk covers the programs of other accounts too.
+    pub fn are_all_seen(file: &File) -> bool {
+        without_children(|| is_lease_refused(file)).is_some()
+    }
+
     /// Drops the list, so that later answers are fresh.
     pub fn forget(&self) {
         self.listed.lock().take();
