@@ -1,0 +1,14 @@
+# A rule that was lifted on a new disk brought back a file that was deleted long before
+
+**Found by.** The tester of the core under load, a model, by trying folders' features in a space that is older than its history period.
+
+**How it showed.** A device ignored a folder that it had synced. A colleague deleted a file there, and its history was freed. The device's
+home and folder were copied to a new disk, and the rule was lifted. Its untouched copy was saved as new for everyone. The same
+happened to copies that were skipped as outdated, once they had been ignored for a pass.
+
+**Cause.** `Examiner::shelved` wants the very stamp that was shelved, and a copy has another inode. No kept version is left to recognise
+the file by, and `once_synced` leaves it out or is not asked, so `may_be_outdated` does not hold it back.
+
+**Fix.** None yet.
+
+**Tests.** In `tests/cases`: `lifted-rule-on-moved-disk-revives-freed-files`.
