@@ -1,19 +1,24 @@
 # Telling an edit of a shared file from its replacement
 
 **Problem.** A link must show edits, and never a file that was moved over its own. Once an editor has saved by way of a new
-file, the disk no longer says which happened. The folder takes it for an edit unless it finds a likelier source among the
-files that have vanished. That errs both ways: the source may be missing from the list, and an unrelated file may be the
-more alike.
+file, the disk no longer says which happened.
 
-**Options.** None of these has been built or tried.
+**What failed.** Twice the folder took such a file for an edit unless it found a likelier source among the files that had
+vanished, by bytes or else by size. A source that was on no list leaked, and a wrong guess ended the link for good.
 
-- More candidates: files whose names were used again, that a colleague deleted, or that are now ignored. Each also lets
-  more ordinary edits end a link, as in `deleting-another-file-ends-link`, and a file that never synced is on no list.
-- Turn the burden of proof around. A new file continues a linked document only if its content is shown to come from the last
-  version, whatever else has vanished. That needs no candidates. But office files have only their styles in common from one
-  save to the next, as unrelated ones do, so they must be unpacked. A picture or PDF that is exported again has no proof.
-- The same, but without proof the link keeps its last version, `status` says so, and `share` lets it go on. A wrong guess
-  then neither leaks nor ends a link. It needs a mark on the version that every keeper heeds.
+**Decision.** The burden of proof is turned around, and a wrong answer only holds the link until `share` is run again.
 
-**Decision.** The last is the one to build, and the list of candidates is not widened meanwhile. Only two misreadings of inodes
-are mended: `link-shows-file-moved-over-it-before-attach` and `link-shows-file-moved-over-it-on-remounted-exfat`.
+- Proof is a write in place, or content: half of the shorter text is in the longer. Office files are unpacked, and markup does
+  not count. A PDF counts only if it was appended to.
+- Content cannot clear a fuller draft of the same text, so other files that have just changed or vanished can still raise a doubt.
+  They can do nothing else, and only by content.
+- The author marks a version without proof, in two spare bits of its mode. Only the author has seen the disk.
+- An author that knows of no link does not compare, since that would fetch the old version at every save. It says so in the mark,
+  and a keeper compares if there is a link after all.
+- The doubt passes to later versions. `share` lifts it with a fact, which names the link and the content. A new version would have
+  conflicted with colleagues' edits, and a note in the link's copy would not reach `status` on other devices.
+- Neither the mark nor the fact is a new kind of record, so the last release still reads the space.
+
+**What it cannot do.** A script or program that replaces the file with unlike bytes, as when a picture or PDF is exported again,
+leaves exactly what a move leaves. Its link waits for `share`. And a file that never synced, and shares half of the shorter text
+with the shared one, leaves exactly what an edit leaves.

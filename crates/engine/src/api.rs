@@ -4,7 +4,7 @@ use std::{fmt, io, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, MemberId, VersionId,
-    document::Attributes,
+    document::{Attributes, Descent},
     enrolment::{Profile, Role},
     epoch::{EpochId, StoreSpec},
     link::LinkId,
@@ -93,6 +93,22 @@ pub struct Revision {
     pub seen_at: u64,
     /// Whether nothing supersedes it.
     pub live: bool,
+    /// Whether its bytes are known to come from its parents'.
+    pub descent: Descent,
+}
+
+/// The largest file that is compared with another.
+pub const COMPARED_BYTES_MAX: u64 = 128 << 20;
+
+/// How much a file has in common with a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Likeness {
+    /// Nothing shows that it was made from that.
+    Unlike,
+    /// Most of the shorter is in the longer.
+    Kindred,
+    /// Nearly all of each is in the other.
+    Close,
 }
 
 /// One change to save.
@@ -329,6 +345,9 @@ pub struct LinkInfo {
     /// Whether the document has left the folder to which the link is confined. It then goes on
     /// showing the last version from there.
     pub is_left_behind: bool,
+    /// Whether the document may now be another file. The link then goes on showing the last version
+    /// from before, until it is shared again.
+    pub is_in_doubt: bool,
 }
 
 /// Whether a link can be opened. One that is ending never opens again.

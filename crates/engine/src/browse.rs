@@ -3,7 +3,10 @@
 
 use std::cmp::Reverse;
 
-use cranny_format::{DocId, DocPath};
+use cranny_format::{
+    DocId, DocPath,
+    document::{Body, Descent},
+};
 
 use crate::{
     Batch, Db, Entry, Result, Revision, Space, VersionRef,
@@ -159,7 +162,12 @@ fn describe_kept(
 fn describe(version: VersionRef, row: VersionRow) -> Option<(u32, Revision)> {
     let live = row.is_live();
     let body = row.body?;
+    let descent = match body.node.as_ref().map(|node| &node.body) {
+        Some(Body::File(_, attributes)) => attributes.descent(),
+        _ => Descent::Shown,
+    };
     let revision = Revision {
+        descent,
         version,
         parents: body.parents,
         file: body.node.as_ref().and_then(file_info),

@@ -2,8 +2,8 @@
 
 use std::{pin::pin, sync::Arc};
 
-use cranny_engine::{Batch, Change, Outcome, Target, VersionRef, Written};
-use cranny_format::DocPath;
+use cranny_engine::{Batch, Change, Outcome, Target, Written};
+use cranny_format::{DocPath, document::Descent};
 use futures::future::{Either, select};
 
 use crate::{
@@ -29,13 +29,22 @@ pub struct Outgoing {
     pub is_newcomer: bool,
     /// The time that it is saved with, if it is one of a database's several files.
     pub bond: Option<i64>,
-    /// If it is an unknown file at a linked path, the vanished files that it may have been made from.
-    pub vanished: Option<Vec<VersionRef>>,
+    /// Whether it is shown to come from the version that it replaces.
+    pub descent: Descent,
+    /// The vanished file that it continues under a new name, to judge by its content.
+    pub succeeds: Option<(DocPath, Record)>,
 }
 
 impl Outgoing {
     pub fn new(case: Box<Case>, moved_from: Option<Box<Case>>) -> Self {
-        Self { case, moved_from, is_newcomer: false, bond: None, vanished: None }
+        Self {
+            case,
+            moved_from,
+            is_newcomer: false,
+            bond: None,
+            descent: Descent::Shown,
+            succeeds: None,
+        }
     }
 
     /// The paths that it changes.
@@ -81,10 +90,11 @@ impl Outgoing {
                 if let Some(copy) = before.copy().filter(is_as_before) {
                     attributes.mode = copy.info.attributes.mode;
                 }
-                Target::File { path, attributes, source }
+                Target::File { path, attributes: attributes.marked(self.descent), source }
             }
         };
-        Change { base: base.flatten().collect(), target }
+        let succeeded = self.succeeds.iter().map(|(_, record)| record.base(None));
+        Change { base: base.chain(succeeded).flatten().collect(), target }
     }
 
     fn edits(&self, written: &Written) -> impl Iterator<Item = Edit> {
@@ -125,7 +135,7 @@ impl Outgoing {
 
 /// Saves changes in one manifest, and records them in the same write.
 pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) -> Result<Report> {
-    shared.part_lookalikes(&tree, &mut all).await?;
+    shared.trace_descent(&tree, &mut all).await?;
     let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
     let (folder, disk, secured) = (shared.clone(), tree.clone(), paths.clone());
     offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&secured))).await?;
@@ -185,6 +195,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
                     change.moved_from.iter().map(|it| (written.version.doc, it.path.clone())),
                 );
                 report.settled.extend(change.paths());
+                report.again.extend(change.succeeds.iter().map(|(from, _)| from.clone()));
                 if !change.is_uncontested() {
                     report.again.extend(change.paths());
                 }

@@ -166,6 +166,9 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         latecomers::end_if_over(&shared.index)?;
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
+    if differences.left.is_empty() {
+        shared.note_mount(tree);
+    }
     recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();
     if loaded {
@@ -188,6 +191,9 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
     let survey =
         Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote: None };
     let found = survey.run(|_, _| {})?;
+    if found.left.is_empty() {
+        shared.note_mount(tree);
+    }
     recall_changed(shared, tree, &found);
     let mut state = shared.state.lock();
     state.surveyed_at = shared.runtime.now();

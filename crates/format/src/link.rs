@@ -92,6 +92,15 @@ impl Shared {
     }
 }
 
+/// Stands for the word that a link may show this content and what is made from it, or that it may not.
+///
+/// No fact has a field for this, so it is stated as the end of a link with this id, which none has.
+pub fn verdict_id(link: LinkId, content: Hash, passes: bool) -> LinkId {
+    DeviceId::from_digest(
+        blake3::hash(&encode(&("link verdict", link, content, passes))).as_bytes(),
+    )
+}
+
 impl Ticket {
     /// The keys that sign the editions of the link with this ticket.
     pub fn link_signer(&self) -> DeviceKeys {

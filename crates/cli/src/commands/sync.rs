@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::{
     context::Context,
     failure::Failure,
-    report::{Notices, Report, check_in_step},
+    report::{Notices, Report, check_in_step, doubted_links},
     words,
 };
 
@@ -61,7 +61,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     // One space's pass may have found a revocation that concerns another, so these come last.
     cx.device().compare_rosters();
     for session in cx.slots(None)?.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
-        let lines = Notices::of(&session).lines();
+        let lines = [Notices::of(&session).lines(), doubted_links(&session.space)].concat();
         if !lines.is_empty() {
             cx.warn(format!("{}:\n  {}", words::path(session.root()), lines.join("\n  ")));
         }

@@ -98,7 +98,7 @@ impl Details {
             "joining": self.joining,
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
-            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind}))),
+            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind, "in_doubt": link.is_in_doubt}))),
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
@@ -183,6 +183,7 @@ impl Details {
             };
             format!("Shared by link: {}{remark}", safe(path))
         })));
+        lines.extend(doubted(links));
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
         let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
         lines.extend(few(done.map(|r| {
@@ -205,6 +206,21 @@ fn joining(space: &Space) -> Vec<String> {
 pub fn awaited_admin(space: &Space) -> Option<String> {
     let name = joining(space).pop().filter(|_| space.status().role < Role::Admin)?;
     Some(format!("waiting for an admin's device to let {name} in"))
+}
+
+/// Says which links stay as they are until their files are shared again.
+pub fn doubted_links(space: &Space) -> Vec<String> {
+    doubted(&links(space))
+}
+
+fn doubted(links: &[(DocPath, LinkInfo)]) -> Vec<String> {
+    few(links.iter().filter(|(_, link)| link.is_in_doubt).map(|(path, _)| {
+        format!(
+            "The link to {} keeps its last version, since the file may now be another. To show it, \
+             its sharer runs `cranny share` again.",
+            safe(path)
+        )
+    }))
 }
 
 fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {

@@ -29,9 +29,14 @@ impl Space {
     pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
         let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
         let last = kept.row.shown.map(|(version, _)| version);
-        let is_shown = self.version_to_show(kept.id, kept.doc, last)?.is_some()
-            && !self.is_gone_for_good(kept.doc)?;
-        let Some(ticket) = ticket.filter(|_| is_shown) else { return self.give_link_up(kept.id) };
+        let is_gone = self.is_gone_for_good(kept.doc)?;
+        let Some(ticket) = ticket.filter(|_| !is_gone) else { return self.give_link_up(kept.id) };
+        if let Some(version) = self.unchecked_version(kept)? {
+            return self.check_descent(kept.id, &version).await;
+        }
+        let Some(own_choice) = self.version_to_show(kept.id, kept.doc, last)? else {
+            return self.give_link_up(kept.id);
+        };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
         // A head that this device has just overwritten can still be served.
         let visible = self.writer.quiet_at().max(*self.keeper.visible_at.lock());
@@ -39,9 +44,7 @@ impl Space {
         // An edition that is no later than this device's may have had its parts overwritten by it.
         let later = self.read_head(&ticket).await?.filter(|head| head.number > known);
         let last = later.as_ref().map(|head| head.version).or(last);
-        let Some(present) = self.version_to_show(kept.id, kept.doc, last)? else {
-            return self.give_link_up(kept.id);
-        };
+        let present = self.version_to_show(kept.id, kept.doc, last)?.unwrap_or(own_choice);
         if let Some(head) = later.filter(|_| !kept.row.unswept) {
             if may_be_stale {
                 self.clock().sleep_until(visible).await;

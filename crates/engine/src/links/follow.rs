@@ -46,8 +46,27 @@ impl Space {
         };
         let history = self.history(doc)?;
         let Some(present) = self.followed(&history, last)? else { return Ok(None) };
-        let mut line = line(&history, [present]).into_iter();
-        Ok(line.find(is_followed).cloned())
+        let mut line = line(&history, [present]).into_iter().filter(is_followed);
+        let doubts = self.doubts(id, &history, last)?;
+        let is_sound =
+            |one: &&Revision| one.path.is_none() || !doubts.versions.contains(&one.version.id);
+        Ok(match line.next() {
+            Some(newest) if !is_sound(&newest) => {
+                let sound =
+                    line.find(is_sound).filter(|it| !doubts.outdated.contains(&it.version.id));
+                sound.or_else(|| history.iter().find(|one| Some(one.version.id) == last))
+            }
+            newest => newest,
+        }
+        .cloned())
+    }
+
+    /// Whether the file that a link follows is not shown to come from what was shared.
+    pub(super) fn is_in_doubt(&self, id: LinkId, doc: DocId) -> Result<bool> {
+        let (history, last) = (self.history(doc)?, self.last_shown(id));
+        let present = self.followed(&history, last)?.filter(|it| it.file.is_some());
+        let doubts = self.doubts(id, &history, last)?;
+        Ok(present.is_some_and(|it| doubts.versions.contains(&it.version.id)))
     }
 
     /// Whether a document is deleted, and no version is kept that could be restored.
@@ -98,7 +117,7 @@ fn last_path<'a>(history: &'a [Revision], of: &'a Revision) -> Option<&'a DocPat
 }
 
 /// These versions and all that they descend from, each before its parents, as in the history.
-fn line<'a>(
+pub(super) fn line<'a>(
     history: &'a [Revision],
     from: impl IntoIterator<Item = &'a Revision>,
 ) -> Vec<&'a Revision> {

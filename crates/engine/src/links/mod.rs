@@ -5,9 +5,12 @@
 //! the document changes, and delete it when the link ends.
 
 mod audit;
+mod descent;
 mod edition;
 mod end;
 mod follow;
+mod likeness;
+mod office;
 mod open;
 mod stale;
 
@@ -31,7 +34,7 @@ use parking_lot::Mutex;
 use self::audit::Audit;
 pub use self::open::open_link;
 use crate::{
-    Error, LinkInfo, LinkStage, LinkTerms, Result, Space, Traffic,
+    Error, LinkInfo, LinkStage, LinkTerms, Result, Revision, Space, Traffic,
     state::{State, links::LinkRow},
     tasks::concurrently,
     upkeep::{Duty, Next},
@@ -79,17 +82,17 @@ impl Space {
     pub async fn share_on(&self, doc: DocId, terms: LinkTerms) -> Result<Link> {
         self.catch_up_once().await?;
         self.with(|state| state.require_writer())?;
-        let path = match self.present_version(doc, None)?.and_then(|it| it.path.zip(it.file)) {
-            None => return Err(Error::Invalid("only a file that exists can be shared".into())),
-            Some((_, file)) if file.size > Edition::FILE_BYTES_MAX => {
-                return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
-            }
-            Some((path, _)) => path,
+        let present = self.present_version(doc, None)?;
+        let Some(present @ Revision { path: Some(path), file: Some(file), .. }) = &present else {
+            return Err(Error::Invalid("only a file that exists can be shared".into()));
         };
+        if file.size > Edition::FILE_BYTES_MAX {
+            return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
+        }
         let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
         let fits = |(_, shared): &(_, Shared)| {
-            shared.follows_moves() == terms.follows_moves && shared.follows_to(&path)
+            shared.follows_moves() == terms.follows_moves && shared.follows_to(path)
         };
         let usable = |kept: &Kept| {
             kept.doc == doc && kept.stage == LinkStage::Open && kept.row.shared.iter().all(fits)
@@ -105,8 +108,13 @@ impl Space {
         let mut full = BTreeSet::new();
         let ticket = loop {
             let ticket = match ticket.take() {
-                Some(ticket) => ticket,
-                None => self.record_link(doc, &path, terms, &full).await?,
+                Some(ticket) => {
+                    if let Some(fact) = self.passing(ticket.link_signer().id(), present)? {
+                        self.publish(vec![fact]).await?;
+                    }
+                    ticket
+                }
+                None => self.record_link(present, path, terms, &full).await?,
             };
             let id = ticket.link_signer().id();
             match self.put_edition(doc, &ticket, None).await {
@@ -179,9 +187,21 @@ impl Space {
             let is_left_behind = stage == LinkStage::Open
                 && !shared.follows_moves()
                 && path().is_some_and(|path| !shared.follows_to(&path));
-            LinkInfo { id: shared.id, doc: shared.doc, sharer, stage, is_left_behind }
+            let is_in_doubt =
+                stage == LinkStage::Open && self.is_in_doubt(shared.id, shared.doc) != Ok(false);
+            LinkInfo { id: shared.id, doc: shared.doc, sharer, stage, is_left_behind, is_in_doubt }
         };
         all.into_iter().map(describe).collect()
+    }
+
+    /// The documents that have an open link.
+    pub fn linked_docs(&self) -> BTreeSet<DocId> {
+        self.with(|state| {
+            let rows = state.links.all.values();
+            rows.filter(|row| state.link_stage(row) == LinkStage::Open)
+                .filter_map(LinkRow::doc)
+                .collect()
+        })
     }
 
     /// Renews and ends the links that need it, where it is this device's turn.
@@ -237,6 +257,7 @@ impl Space {
                     may_report
                 }
                 LinkStage::Open if self.is_gone_for_good(kept.doc)? => may_report,
+                LinkStage::Open if self.unchecked_version(&kept)?.is_some() => true,
                 LinkStage::Open => {
                     outdated()? && (may_report || !self.is_homeless(&kept, |it| !suits_links(it)))
                 }
@@ -311,7 +332,7 @@ impl Space {
     /// Saves the record of a new link. It comes before any put, so that others can end the link.
     async fn record_link(
         &self,
-        doc: DocId,
+        present: &Revision,
         path: &DocPath,
         terms: LinkTerms,
         full: &BTreeSet<StoreId>,
@@ -336,6 +357,7 @@ impl Space {
         let ticket =
             Ticket { seed: Secret::random(&mut rng), homes, lease: self.reach.lease_length() };
         let id = ticket.link_signer().id();
+        let (doc, passing) = (present.version.doc, self.passing(id, present)?);
         let draft = |state: &State| {
             state.check_writable()?;
             let owner = &state.local.member_key;
@@ -344,7 +366,7 @@ impl Space {
             if !terms.follows_moves {
                 shared.confine(path);
             }
-            Ok(vec![Fact::Share(Box::new(shared))].into())
+            Ok(Vec::from_iter(passing.into_iter().chain([Fact::Share(Box::new(shared))])).into())
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
         Ok(ticket)

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, VersionId,
-    document::{Body, Content, Node, Version},
+    document::{Body, Content, Descent, Node, Version},
     encode,
 };
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,8 @@ impl VersionRow {
 pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
     match &node.body {
         Body::File(content, attributes) => {
-            Some(FileInfo { size: content.size(), hash: content.hash, attributes: *attributes })
+            let attributes = attributes.marked(Descent::Shown);
+            Some(FileInfo { size: content.size(), hash: content.hash, attributes })
         }
         Body::Folder => None,
     }

@@ -329,8 +329,11 @@ impl Space {
             .with(|state| state.check_compactable(&others_saw).map(|()| state.archive_uploads()))?;
         uploads.retain(|row| !archived.contains(&row.id));
         let (mut census, cutoff) = (Census::default(), self.history_cutoff());
+        let (doubted, nothing) = (self.doubted_docs(), Vector::new());
         for document in self.documents(Table::Version.key(())) {
-            census.count(&document?, &floor, cutoff);
+            let document = document?;
+            let stays = document.first().is_some_and(|(it, _)| doubted.contains(&it.doc));
+            census.count(&document, if stays { &nothing } else { &floor }, cutoff);
         }
         if drop_seen()? != others_saw {
             return Err(Error::Waiting("another device is compacting"));

@@ -91,7 +91,6 @@ fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
 fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
     for is_moved in [false, true] {
         with_two(async |a, _| {
-            // Each time, the sizes say the opposite.
             let (shared, private) = (noise(1, 1000), noise(2, 2000));
             a.write("shared", &shared);
             a.write("private", &private);
@@ -103,7 +102,27 @@ fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
             a.write("editor's", if is_moved { &private[..1000] } else { &longer });
             a.rename("editor's", "shared");
             assert!(a.sync().await.is_in_sync());
-            assert_eq!((a.names(), a.doc("shared") != doc), (vec!["shared".into()], is_moved));
+            assert_eq!((a.names(), a.doc("shared")), (vec!["shared".into()], doc));
+            assert_eq!(a.space().links()[0].is_in_doubt, is_moved);
+        });
+    }
+}
+
+#[test]
+fn a_keeper_compares_a_save_whose_author_knew_of_no_link() {
+    for is_edit in [true, false] {
+        with_two(async |a, b| {
+            a.write("shared", noise(1, 1000));
+            sync_all(&[a, b]).await;
+            b.write("editor's", [noise(if is_edit { 1 } else { 2 }, 1000), noise(3, 9)].concat());
+            b.rename("editor's", "shared");
+            b.sync().await;
+            a.space().share(a.doc("shared")).await.unwrap();
+            a.sync().await;
+            assert!(a.space().links()[0].is_in_doubt);
+            a.space().tend().await.unwrap();
+            b.sync().await;
+            assert_eq!([a, b].map(|it| it.space().links()[0].is_in_doubt), [!is_edit; 2]);
         });
     }
 }

@@ -108,6 +108,12 @@ impl Builder {
         self.at(t, Op::Write { device, path, size, seed });
     }
 
+    /// Has `device` write as much in place. A link follows no new file that is unlike its own.
+    pub fn rewrite(&mut self, t: f64, device: DeviceNo, path: DocPath) {
+        let (size, seed) = (self.rng.random_range(DESK_BYTES), self.seed());
+        self.at(t, Op::Edit { device, path, offset: 0, size, seed });
+    }
+
     /// Steals a device's disk and keys, and revokes it a little later.
     pub fn steal_and_revoke(&mut self, t: f64, by: DeviceNo, device: DeviceNo) {
         self.at((t - 5.0).max(0.0), Op::SnapshotDisk { device });
