@@ -8,9 +8,9 @@ before the next sync. The link gave the private text.
 **Cause.** `part_replaced` trusts `is_same_file`, though the driver numbers files afresh at each mount and keeps no time of
 birth.
 
-**Fix.** An equal inode proves an edit only on a disk that keeps times of birth. Elsewhere the file at a linked path is compared
-with those that have vanished, as after an editor's save.
+**Fix.** Without a time of birth, an equal inode proves an edit only within one mount. Otherwise the file is
+[compared with its last version](../edit-or-replacement.md), as after an editor's save.
 
-**Cost.** On such disks that comparison now judges edits in place too, so `deleting-another-file-ends-link` can strike those.
+**Cost.** On such disks a file that is wholly rewritten in place just after a mount needs `share` again.
 
 **Tests.** The case of this name.
