@@ -7,6 +7,7 @@
 **Cause.** A recovery must put about 53 kB, and makes room only from third copies.
 
 **Fix.** It is open. Whatever else the kit could delete there is the last copy of something that it cannot prove to be garbage. An
-object that each space keeps in reserve would help from then on, and was not built.
+object that each space keeps in reserve would help from then on, and was not built. It would be a new kind of stored object, which
+every move, sweep and removal of a store has to know, and it helps no space that is full already.
 
 **Tests.** The case `kit-cannot-enter-a-lone-full-store`, which is expected to fail.

@@ -8,6 +8,9 @@
 **Cause.** The store client repeats that put by itself. `Receipts::add` compares the count of refusals, but `doubt_uploads_if_held_up` in
 blobs/receipts.rs does not. So the fixes of `restore-behind-a-503-leaves-a-hole` and `restore-before-the-manifest-leaves-a-hole` leave this between them.
 
-**Fix.** None yet.
+**Fix.** Before a manifest counts as saved, the store's count of refusals is compared with that at the last receipt of each of its uploads. If it has
+risen, the store is asked for the last four blobs that it got. If one is missing, all are checked, and put again from the local files.
+
+**Cost.** On a sole store that rations requests, up to four more gets for a save.
 
 **Tests.** The case of this name.

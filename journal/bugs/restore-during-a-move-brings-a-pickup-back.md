@@ -8,6 +8,8 @@ lost disk opened its pickup and showed its titles. With one restored store of th
 **Cause.** Before `done`, `sweep_if_restored_during` in revocation/restored.rs asks only for names that the move deleted. It calls `withdraw_cuts_undone_by`
 only if one of those is back, so nothing asks for the shares again.
 
-**Fix.** None yet.
+**Fix.** On a sole store, the admin asks for the shares of its cut-offs once more after it has deleted the markers, and repeats any that was undone.
+
+**Cost.** One get for each pickup that this admin has cut off, before each `done`. With more stores, one restored share can still outlast `done`.
 
 **Tests.** The case of this name.

@@ -8,6 +8,14 @@ were in no store. A store that hung up instead lost nothing. `store remove` lose
 **Cause.** The move in revocation/pieces.rs deletes an old copy on the word of a put that was acknowledged before the outage. The store client repeats the deletion by
 itself, so the move never sees a failure. Only uploads compare the count of refusals (blobs/receipts.rs).
 
-**Fix.** None yet.
+**Fix.** No look before the deletion can help, since the restore may come after it. So on a sole store a move keeps a blob's bytes until its
+deletion is over. If the store has refused anything meanwhile, or the deletion took a second, it asks for the new copy and puts that again. And
+when a read-back finds a deleted object served again, the piece's blobs are moved once more before anything is deleted a second time.
+
+**Cost.** On a sole store a blob takes its room in memory until it is deleted, and for up to ten minutes of an outage that follows. A slow or rationed
+store gets one more get for each blob.
+
+**What is left.** A mover that is killed between such a deletion and the second put loses that blob. So does `store remove` if the store that stays goes
+back to a backup from before the move: the old copies are deleted from another store, which the backup does not bring back.
 
 **Tests.** The case of this name.

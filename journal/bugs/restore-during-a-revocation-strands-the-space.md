@@ -8,8 +8,14 @@ exited 0 with no files.
 
 **Cause.** `examine` in revocation/finish.rs deletes the old markers without asking whether the stores still have the new epoch's commit, grants and closing, or the
 pickup that was deleted. It looks for a restore only at names that the move deleted, and one from before the first deletion shows none. With no marker and no commit, the
-admin then takes its own epoch for abandoned, and puts nothing back. Why the later restore leaves the kit without the closing was not traced.
+admin then takes its own epoch for abandoned, and puts nothing back.
 
-**Fix.** None yet.
+**Fix.** On a sole store, `examine` asks for the newest commit before and after it deletes the markers. If that is gone it puts back the commit, the grants,
+the logs and the archive. An old commit that is served again shows that the store went back, so the admin does not take its epoch for abandoned. It
+also reads the ends of the logs back before `done`. The kit lacked the closing most likely for a gap in the admin's log, which is
+[filled](restore-during-a-sync-hides-its-saves.md) now. The store was then restored at every second put and every third deletion of a revocation,
+and the kit brought all files back each time.
+
+**Cost.** About five more gets before each `done` on a sole store.
 
 **Tests.** In `tests/cases`: `restore-during-a-revocation-strands-the-space` and `restore-during-a-move-empties-the-kit`.

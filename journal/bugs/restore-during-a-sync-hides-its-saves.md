@@ -8,6 +8,9 @@ after that, and the writer said `SAFE`. Others saw nothing, with exit 0, until t
 **Cause.** The backup lacks the entries that this `sync` had put first, and readers stop at that gap. `put_outbox` in logs/publish.rs does not
 look behind it after an outage, and a `sync` ends before the audit is due.
 
-**Fix.** None yet.
+**Fix.** If a sole store has refused a request or been out since the last entry, the entry before the new one is read back, and any gap is
+filled, before the new one counts as saved (`mend_log_before`).
+
+**Cost.** One more get for each entry in that case, and a wait of S if it finds nothing.
 
 **Tests.** The case of this name.

@@ -31,6 +31,7 @@ pub(crate) use self::{
     clearance::Clearance,
     local::Recipes,
     losses::blobs_of,
+    put::Sealed,
     transfer::Transfer,
 };
 use crate::{
@@ -53,12 +54,13 @@ pub(crate) struct Freight {
     throttle: throttle::Throttle,
     uplink: uplink::Uplink,
     hedges: Semaphore,
+    receipts: receipts::OpenReceipts,
 }
 
 impl Default for Freight {
     fn default() -> Self {
-        let (budget, lender, throttle, uplink) = Default::default();
-        Self { budget, lender, throttle, uplink, hedges: Semaphore::new(HEDGES_MAX) }
+        let (budget, lender, throttle, uplink, receipts) = Default::default();
+        Self { budget, lender, throttle, uplink, hedges: Semaphore::new(HEDGES_MAX), receipts }
     }
 }
 

@@ -2,10 +2,18 @@
 //!
 //! A store may be back with a backup, and then lacks the blobs that it got last.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use cranny_format::{
-    StoreId, document::BlobId, epoch::EpochId, layout::Layout, manifest::Manifest,
+    StoreId,
+    document::{BlobId, UploadId},
+    epoch::EpochId,
+    layout::Layout,
+    manifest::{Fact, Manifest},
 };
 use parking_lot::Mutex;
 
@@ -23,6 +31,10 @@ type Receipt = (BlobId, EpochId, Duration);
 #[derive(Default)]
 pub(super) struct Receipts(Mutex<Tally>);
 
+/// The receipts of the transfers that are under way, by their uploads.
+#[derive(Default)]
+pub(super) struct OpenReceipts(Mutex<BTreeMap<UploadId, Weak<Receipts>>>);
+
 #[derive(Default)]
 struct Tally {
     count: usize,
@@ -34,7 +46,12 @@ struct Tally {
 }
 
 impl Receipts {
-    pub fn add(&self, blob: BlobId, epoch: EpochId, space: &Space) {
+    pub fn add(self: &Arc<Self>, blob: BlobId, epoch: EpochId, space: &Space) {
+        if space.sole_store().is_some() {
+            let mut open = space.freight.receipts.0.lock();
+            open.retain(|_, receipts| receipts.strong_count() > 0);
+            open.insert(blob.upload, Arc::downgrade(self));
+        }
         let (now, refusals_now) = (space.now(), space.refusals_of_sole_store());
         let Tally { count, latest, doubted, refusals } = &mut *self.0.lock();
         // The client sits out such an outage by itself, so no put fails.
@@ -51,6 +68,12 @@ impl Receipts {
         let Tally { count, latest, doubted, .. } = &mut *self.0.lock();
         doubted.extend(latest.drain(..));
         *count
+    }
+
+    /// The latest receipts, if the store's count of refusals has come to `refusals` since.
+    fn overtaken_by(&self, refusals: u64) -> Vec<Receipt> {
+        let tally = self.0.lock();
+        tally.latest.iter().copied().filter(|_| tally.refusals != refusals).collect()
     }
 
     /// Asks for the blobs that an outage has put in doubt, and says whether none is lost.
@@ -71,7 +94,7 @@ impl Receipts {
 
 impl Space {
     /// The space's store, if it has only one. Any other would keep what a backup takes from this one.
-    fn sole_store(&self) -> Option<StoreId> {
+    pub(crate) fn sole_store(&self) -> Option<StoreId> {
         match self.reach.existing(&self.top().stratum.stores)[..] {
             [store] => Some(store),
             _ => None,
@@ -83,14 +106,30 @@ impl Space {
     }
 
     /// Has the content of a manifest checked, if an outage may lie between their puts.
-    pub(crate) fn doubt_uploads_if_held_up(&self, manifest: &Manifest) -> Result<()> {
+    pub(crate) async fn doubt_uploads_if_held_up(&self, manifest: &Manifest) -> Result<()> {
+        let Some(store) = self.sole_store() else { return Ok(()) };
         let has_waited = self.wall().abs_diff(manifest.time) > QUEUE_SECONDS_MAX;
-        match self.sole_store() {
-            Some(store) if has_waited || self.reach.had_an_outage_lately(store) => {
-                self.doubt_uploads(manifest)
-            }
-            _ => Ok(()),
+        if has_waited
+            || self.reach.had_an_outage_lately(store)
+            || !self.has_kept_last_blobs(store, manifest).await
+        {
+            self.doubt_uploads(manifest)?;
         }
+        Ok(())
+    }
+
+    /// Whether a store shows the last blobs that it got for a manifest, or has refused nothing since.
+    async fn has_kept_last_blobs(&self, store: StoreId, manifest: &Manifest) -> bool {
+        let (refusals, mut names) = (self.reach.refusals(store), BTreeSet::new());
+        for fact in &manifest.facts {
+            let Fact::Upload(upload) = fact else { continue };
+            let receipts = self.freight.receipts.0.lock().get(&upload.id).and_then(Weak::upgrade);
+            for (blob, epoch, _) in receipts.iter().flat_map(|it| it.overtaken_by(refusals)) {
+                names.insert(Layout::new(&self.stratum(epoch), blob).name());
+            }
+        }
+        let looks = names.into_iter().map(|name| self.reach.holds(store, name, Traffic::Content));
+        concurrently(WITNESSES, looks).await.iter().all(|holds| *holds == Ok(true))
     }
 
     /// Whether as many stores hold a blob as a save needs, unless that rests on one that is out.

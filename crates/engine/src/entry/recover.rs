@@ -135,7 +135,8 @@ impl Space {
         // The chain may have grown meanwhile.
         let knew_everyone = knew_everyone && as_kit.with(State::knows_everyone);
         // The pickup shows meanwhile.
-        as_kit.gather_branches(&root).await;
+        let homes = reach.existing(&top.stratum.homes);
+        tokio::join!(biased; as_kit.gather_branches(&root), Box::pin(as_kit.note_copies_given_up(&homes)));
         // The ballots may have shown an epoch whose commit a thief had erased. If this fails, the
         // new device reads that epoch.
         let _ = as_kit.refresh().await;

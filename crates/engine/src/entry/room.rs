@@ -5,13 +5,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cranny_format::{Name, StoreId, document::BlobId, layout::Layout};
+use cranny_format::{Name, StoreId, document::BlobId, layout::Layout, pickup::write_quorum};
 
 use crate::{
     Result, Space, Traffic,
     reach::{Cover, Reach},
     state::uploads::{self, UploadRow},
-    tasks::try_concurrently,
+    tasks::{concurrently, try_concurrently},
     upkeep::replenish::Shortfall,
 };
 
@@ -23,6 +23,10 @@ const ROOM_BYTES: [usize; 3] = [TRIAL_BYTES, 1 << 20, 4 << 20];
 const SURPLUS_BYTES_MAX: u64 = 64 << 20;
 /// How long a trial waits for a home that the quorum did without.
 const TIDYING_TIME: Duration = Duration::from_secs(3);
+/// After so many of the blobs that give way first are found in their place, no more have been given up.
+const WHOLE_IN_A_ROW: usize = 8;
+/// How long a recovery spends on looking for those.
+const LOOKING_TIME: Duration = Duration::from_secs(30);
 
 impl Space {
     /// Repeats a step of a recovery for as long as it fails for want of room that can be made.
@@ -57,28 +61,62 @@ impl Space {
         if !is_full(bytes).await? {
             return Ok(false);
         }
+        let mut has_deleted = false;
+        for blob in self.first_to_give_way(homes, home)? {
+            if self.delete_if_surplus(&*self.upload_row(blob.upload)?, blob, home).await? {
+                has_deleted = true;
+                if !is_full(bytes).await? {
+                    break;
+                }
+            }
+        }
+        Ok(has_deleted)
+    }
+
+    /// The blobs whose copies a home gives up, in the order that every recovery keeps.
+    fn first_to_give_way(&self, homes: &[StoreId], home: StoreId) -> Result<Vec<BlobId>> {
         // Each blob gives way on one home only, so that no stale answer or other recovery costs it two.
         let is_ours = |blob: &BlobId| {
             let turn = usize::from(blob.upload.nonce[0]) + blob.index as usize;
             homes[turn % homes.len()] == home
         };
-        let (mut weighed, mut has_deleted) = (0, false);
+        let (mut weighed, mut blobs) = (0, Vec::new());
         for row in uploads::stored(&self.db) {
             let row = row?;
             for blob in row.blobs().filter(|it| is_ours(it) && row.is_wanted(it.index)) {
                 weighed += row.blob_size(blob.index).unwrap_or_default();
                 if weighed > SURPLUS_BYTES_MAX {
-                    return Ok(has_deleted);
+                    return Ok(blobs);
                 }
-                if self.delete_if_surplus(&row, blob, home).await? {
-                    has_deleted = true;
-                    if !is_full(bytes).await? {
-                        return Ok(true);
-                    }
-                }
+                blobs.push(blob);
             }
         }
-        Ok(has_deleted)
+        Ok(blobs)
+    }
+
+    /// Notes the copies that an earlier recovery gave up. It may have stopped, and its notes with it.
+    pub(super) async fn note_copies_given_up(&self, homes: &[StoreId]) {
+        let looks = homes.iter().map(|home| self.note_given_up_on(homes, *home));
+        // A home that is out must not hold up the recovery. Admins keep looking for its losses.
+        self.clock().timeout(LOOKING_TIME, concurrently(homes.len(), looks)).await;
+    }
+
+    async fn note_given_up_on(&self, homes: &[StoreId], home: StoreId) -> Result<()> {
+        if homes.len() <= write_quorum(homes.len()) || self.is_ailing(home) {
+            return Ok(());
+        }
+        let is_missed = |blob: BlobId| async move {
+            let is_missed = self.upload_row(blob.upload)?.complete.is_some()
+                && self.lacks_copy_on(home, blob, Traffic::Control).await?;
+            self.note_shortfalls(is_missed.then_some(Shortfall::Blob(blob))).map(|()| is_missed)
+        };
+        for blobs in self.first_to_give_way(homes, home)?.chunks(WHOLE_IN_A_ROW) {
+            let looks = Vec::from_iter(blobs.iter().copied().map(is_missed));
+            if !try_concurrently(WHOLE_IN_A_ROW, looks).await?.contains(&true) {
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Deletes a store's piece of a blob, if as many true ones are left as a save needs.

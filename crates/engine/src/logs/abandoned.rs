@@ -82,6 +82,11 @@ impl Space {
         shows == Ok(true)
     }
 
+    /// Notes that the newest epoch is not emptied, whatever the stores have lost of it.
+    pub(crate) fn note_sign_of_life(&self) {
+        *self.lookout.seen_alive.lock() = Some(self.now());
+    }
+
     /// Settles whether an epoch that no grant follows is abandoned.
     pub(super) async fn judge_life(&self, epoch: &Epoch, has_sign: bool) -> Result<()> {
         let (sent, was_abandoned) = (self.now(), self.with(State::is_abandoned));

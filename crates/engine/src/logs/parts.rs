@@ -29,7 +29,9 @@ pub(crate) struct Writer {
     pub(super) bridging: tokio::sync::Mutex<()>,
     /// When the stores last had the log with no gap at its end.
     pub(super) whole_at: Mutex<Option<Duration>>,
-    /// Whether they were found to have lost some of it.
+    /// How often a sole store had refused a request when it last had the log with no gap.
+    pub(super) refusals: Mutex<u64>,
+    /// Whether the stores were found to have lost some of it.
     pub(super) stores_went_back: Mutex<bool>,
 }
 
@@ -49,6 +51,7 @@ impl Writer {
             yielding,
             bridging: Default::default(),
             whole_at,
+            refusals: Default::default(),
             stores_went_back,
         }
     }

@@ -232,6 +232,8 @@ impl Space {
                 result => result?,
             }
             if self.landed_in_time(&lease).await? && self.has_kept_seat().await? {
+                Box::pin(self.mend_log_before(&manifest)).await?;
+                Box::pin(self.doubt_uploads_if_held_up(&manifest)).await?;
                 self.note_saved(&Verified { entry, manifest })?;
             }
         }
@@ -239,7 +241,6 @@ impl Space {
     }
 
     fn note_saved(&self, saved: &Verified) -> Result<()> {
-        self.doubt_uploads_if_held_up(&saved.manifest)?;
         let audit_is_idle = self.next_read_back()?.is_none();
         self.update(|state, update| {
             state.chains.set_saved(&mut update.tx, saved.manifest.sequence);

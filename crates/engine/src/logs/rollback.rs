@@ -43,7 +43,7 @@ const NOT_IN_THE_STORES: Error = Error::Waiting(
 );
 
 /// Some logs of one epoch, each with the number of its entries that are saved.
-pub(super) struct LogEnds(EpochId, Vector);
+pub(crate) struct LogEnds(EpochId, Vector);
 
 impl State {
     /// This device's log in the newest epoch, and as many of the others as given: those that grew last.
@@ -82,7 +82,7 @@ impl Space {
     }
 
     /// The logs whose ends show whether the stores have gone back.
-    pub(super) fn latest_ends(&self) -> LogEnds {
+    pub(crate) fn latest_ends(&self) -> LogEnds {
         self.with(|state| {
             state.log_ends(if self.keeps(Safeguard::WriteBack) { WITNESSES } else { 0 })
         })
@@ -90,7 +90,7 @@ impl Space {
 
     /// Puts back what is gone from the ends of these logs and, if anything is, of all others too:
     /// their authors may be away. The caller has waited out staleness since it took the ends.
-    pub(super) async fn mend_logs(&self, LogEnds(epoch, first): LogEnds) -> Result<()> {
+    pub(crate) async fn mend_logs(&self, LogEnds(epoch, first): LogEnds) -> Result<()> {
         let mend_each = async |lengths: Vector| {
             let mends = lengths.into_iter().map(|(id, length)| self.mend_log((epoch, id), length));
             Ok::<_, Error>(try_concurrently(ENTRIES_AT_ONCE, mends).await?.contains(&true))
@@ -146,6 +146,23 @@ impl Space {
             self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))?;
         }
         Ok(true)
+    }
+
+    /// Puts back the entries before one that has just been put, if a sole store has been out since the
+    /// last. It may be back with a backup, and readers would stop at the gap.
+    pub(super) async fn mend_log_before(&self, manifest: &Manifest) -> Result<()> {
+        let Some(store) = self.sole_store() else { return Ok(()) };
+        let (log, refusals) = ((manifest.epoch, self.me), self.reach.refusals(store));
+        let was_out =
+            *self.writer.refusals.lock() != refusals || self.reach.had_an_outage_lately(store);
+        if let Some(last) = manifest.position.checked_sub(1).filter(|_| was_out)
+            && self.read_entry(log, last, Need::Quorum).await?.is_empty()
+        {
+            self.clock().sleep(self.staleness()).await;
+            self.mend_log(log, manifest.position).await?;
+        }
+        *self.writer.refusals.lock() = refusals;
+        Ok(())
     }
 
     /// Puts back what is gone from the ends of the logs: at each start, and whenever the bell has

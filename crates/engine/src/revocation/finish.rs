@@ -129,7 +129,10 @@ impl Space {
         let read_back = async {
             let erase =
                 |(store, name): &(StoreId, Name)| self.reach.erase(*store, *name, Traffic::Move);
+            self.secure_way_in(job).await?;
             try_concurrently(STORES_AT_ONCE, markers.iter().map(erase)).await?;
+            // The store's client repeats a deletion through an outage.
+            self.secure_way_in(job).await?;
             trace::step(self.me, "markers deleted");
             let for_good = self.confirm_powers(stores, &powers, Traffic::Move);
             tokio::try_join!(biased; for_good, self.read_markers_back(job, markers))
@@ -148,8 +151,30 @@ impl Space {
         Ok(())
     }
 
+    /// Puts back the records that lead to the newest epoch, if a sole store has gone back to a backup
+    /// from before them. The job deletes the older way in.
+    async fn secure_way_in(&self, job: &Job) -> Result<()> {
+        let Some(store) = self.sole_store() else { return Ok(()) };
+        if self.reach.holds(store, self.top().stratum.key.commit().name, Traffic::Move).await? {
+            return Ok(());
+        }
+        // With the markers deleted, only these tell a backup from a space that has moved on.
+        for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+            if self.reach.holds(store, stratum.key.commit().name, Traffic::Move).await? {
+                self.note_sign_of_life();
+            }
+        }
+        Box::pin(self.secure_commit()).await
+    }
+
     async fn read_markers_back(&self, job: &Job, markers: Vec<(StoreId, Name)>) -> Result<()> {
+        let ends = self.latest_ends();
         self.wait_out_staleness(job).await;
+        if let Some(store) = self.sole_store() {
+            // A backup that came back before the first deletion shows in no name of the job's.
+            Box::pin(self.mend_logs(ends)).await?;
+            self.withdraw_cuts_undone_by(store).await?;
+        }
         let (gone, restored) =
             (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
         // A marker that came back, and is deleted again, may be from a restore since that look.

@@ -4,6 +4,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use tokio::sync::Semaphore;
 use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
-    blobs::{LOOKS, Recipes, Site},
+    blobs::{LOOKS, Recipes, Sealed, Site},
     content::{Window, offload},
     state::{
         State,
@@ -39,6 +40,11 @@ const OBJECTS_AT_ONCE: usize = 128;
 
 /// About how many stores an object is put on, or deleted from, at once.
 const COPIES: u64 = 3;
+
+/// No store goes back to a backup within this time, unless it turns a request away.
+const RESTORE_TIME_MIN: Duration = Duration::from_secs(1);
+/// How long a move keeps a blob in memory for a sole store that may have lost both its copies.
+const HOLDING_TIME: Duration = Duration::from_secs(600);
 
 const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 
@@ -67,6 +73,16 @@ struct Tried {
     deleted: Deleted,
     /// The blobs that were not found, and so were left alone.
     missing: Vec<Task>,
+    /// On a sole store, the blobs that were deleted.
+    cleared: Vec<Task>,
+}
+
+/// What became of a blob that was to be moved.
+enum Moved {
+    Unread,
+    Copied,
+    /// Its old copies are deleted too.
+    Replaced(Deleted),
 }
 
 /// What the tasks of one round share.
@@ -255,7 +271,7 @@ impl Round {
 
     /// Clears each object once. One that fails does not stop the others.
     async fn try_all(self: &Arc<Self>, piece: u16, tasks: Vec<Task>) -> Result<Tried> {
-        let reach = &self.space.reach;
+        let (reach, is_sole) = (&self.space.reach, self.space.sole_store().is_some());
         let work = tasks.into_iter().map(|task| async move {
             let _slot = self.slots.acquire().await;
             let _room = self.leeway.admit(reach, COPIES, COPIES * task.size()).await;
@@ -264,7 +280,11 @@ impl Round {
         let (mut tried, results) = (Tried::default(), concurrently(OBJECTS_AT_ONCE, work));
         for result in results.boxed().await {
             match (result as Result<_>)? {
-                (Some(deleted), _) => tried.deleted.extend(deleted),
+                (Some(deleted), task) => {
+                    tried.deleted.extend(deleted);
+                    let is_blob = matches!(task, Task::Blob(..));
+                    tried.cleared.extend((is_blob && is_sole).then_some(task));
+                }
                 (None, task) => tried.missing.push(task),
             }
         }
@@ -278,8 +298,14 @@ impl Round {
             space.with(|state| from.retain(|epoch| state.may_hold(row, *epoch)));
             let stays = !row.is_wanted(blob.index)
                 || from.is_empty()
-                || self.move_blob(piece, row, *blob, &from).await?
-                || row.complete.is_some() && space.stays_common(row, *blob, &self.job.from).await?;
+                || match self.move_blob(piece, row, *blob, &from).await? {
+                    Moved::Replaced(deleted) => return Ok(Some(deleted)),
+                    Moved::Copied => true,
+                    Moved::Unread => {
+                        row.complete.is_some()
+                            && space.stays_common(row, *blob, &self.job.from).await?
+                    }
+                };
             if self.is_finished(piece) {
                 return Ok(Some(Deleted::new()));
             } else if !stays {
@@ -315,17 +341,19 @@ impl Round {
     }
 
     /// Looks again for the blobs that were not found, and deletes them once they are moved or lost.
-    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Deleted> {
+    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Tried> {
         if missing.is_empty() {
-            return Ok(Deleted::new());
+            return Ok(Tried::default());
         }
-        let (space, deleted) = (&self.space, &Mutex::new(Deleted::new()));
+        let (space, all) = (&self.space, &Mutex::new(Tried::default()));
         let is_finished = |it: &Task| matches!(it, Task::Blob(row, _) if row.complete.is_some());
         let (mut missing, reserved): (Vec<_>, Vec<_>) = missing.into_iter().partition(is_finished);
         missing.extend(self.clear_unused(reserved).await?);
         let look = |tasks| async move {
             let tried = self.try_all(piece, tasks).await?;
-            deleted.lock().extend(tried.deleted);
+            let mut all = all.lock();
+            all.deleted.extend(tried.deleted);
+            all.cleared.extend(tried.cleared);
             Ok(tried.missing)
         };
         let lost = space.insist(missing, &space.stores_of(self.job.from.clone()), look).await?;
@@ -339,7 +367,9 @@ impl Round {
             self.erase(task).await
         });
         let erased = try_concurrently(OBJECTS_AT_ONCE, erasures).boxed().await?;
-        Ok([std::mem::take(&mut *deleted.lock()), erased.concat()].concat())
+        let mut all = std::mem::take(&mut *all.lock());
+        all.deleted.extend(erased.concat());
+        Ok(all)
     }
 
     /// Deletes the reserved names under which no store has served anything for S, which needs no
@@ -370,14 +400,14 @@ impl Round {
         (layout.name(), self.space.reach.existing(&layout.stores))
     }
 
-    /// Copies a blob to the newest epoch, and says whether it could be read for that.
+    /// Copies a blob to the newest epoch.
     async fn move_blob(
         &self,
         piece: u16,
-        row: &UploadRow,
+        row: &Arc<UploadRow>,
         blob: BlobId,
         from: &[EpochId],
-    ) -> Result<bool> {
+    ) -> Result<Moved> {
         let space = &self.space;
         let (size, stores) =
             (row.blob_size(blob.index).unwrap_or(0), space.top().stratum.stores.len());
@@ -389,7 +419,7 @@ impl Round {
         let _room = self.window.admit_blob(blob).await;
         if self.is_finished(piece) {
             space.refund_move(up + down);
-            return Ok(true);
+            return Ok(Moved::Copied);
         }
         let local = match row.complete {
             Some(_) => space.rebuild(&self.recipes, row, blob).await,
@@ -407,22 +437,66 @@ impl Round {
                     Ok(Some((_, plain))) => plain,
                     nothing => {
                         space.refund_move(up + size);
-                        return nothing.map(|_| false);
+                        return nothing.map(|_| Moved::Unread);
                     }
                 }
             }
         };
         let moved = plain.len() as u64;
-        self.put_above(from, blob, plain).await?;
+        let sole = space.sole_store().map(|store| (store, space.reach.refusals(store)));
+        let copy = self.put_above(from, blob, plain).await?;
         if is_local {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
-        space.note_found(blob).map(|()| true)
+        space.note_found(blob)?;
+        let Some((store, refusals)) = sole.filter(|_| !self.is_finished(piece)) else {
+            return Ok(Moved::Copied);
+        };
+        // The store's client repeats a deletion through an outage, after which the store may have a
+        // backup with only the old copy. So the bytes are kept until the deletion is over.
+        let put_at = space.now();
+        let deleted = self.erase(&Task::Blob(row.clone(), blob)).await?;
+        if space.reach.refusals(store) != refusals || space.now() >= put_at + RESTORE_TIME_MIN {
+            self.keep_copy_on(store, from, blob, copy).boxed().await?;
+        }
+        Ok(Moved::Replaced(deleted))
+    }
+
+    /// Puts a blob's new copy again unless a store shows it, and sits out an outage for that.
+    async fn keep_copy_on(
+        &self,
+        store: StoreId,
+        from: &[EpochId],
+        blob: BlobId,
+        (name, sealed): (Name, Sealed),
+    ) -> Result<()> {
+        let (space, deadline) = (&self.space, self.space.now() + HOLDING_TIME);
+        loop {
+            let kept = async {
+                if !space.reach.holds(store, name, Traffic::Move).await? {
+                    let sealed = sealed.clone();
+                    let plain = offload(&space.runtime(), move || sealed.reopen()).await?;
+                    self.put_above(from, blob, plain).await?;
+                }
+                Ok(())
+            };
+            match kept.await {
+                Err(Error::Unavailable { .. }) if space.now() < deadline => {
+                    space.clock().sleep(RESTORE_TIME_MIN).await;
+                }
+                kept => return kept,
+            }
+        }
     }
 
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
-    async fn put_above(&self, from: &[EpochId], blob: BlobId, mut plain: Bytes) -> Result<()> {
+    async fn put_above(
+        &self,
+        from: &[EpochId],
+        blob: BlobId,
+        mut plain: Bytes,
+    ) -> Result<(Name, Sealed)> {
         let space = &self.space;
         loop {
             let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
@@ -434,7 +508,7 @@ impl Round {
             space.check_move_is_current(&self.job)?;
             let sealed = space.seal_blob(&lease, blob, plain).await;
             match space.spread_blob(&lease, sealed.clone(), Traffic::Move).await {
-                Ok(true) => return Ok(()),
+                Ok(true) => return Ok((Layout::new(target, blob).name(), sealed)),
                 Ok(false) | Err(Error::Waiting(_) | Error::Obstacle(_))
                     if space.top().id() != target.id => {}
                 outcome => return outcome.and(Err(KEYS_CHANGED)),
@@ -446,17 +520,20 @@ impl Round {
     /// Reads a piece's deletions back, and meanwhile settles the blobs that were not found.
     async fn confirm(self: &Arc<Self>, piece: u16, tried: Result<Tried>) -> Result<()> {
         let (space, job) = (&self.space, &self.job);
-        let read_back = |deleted: Deleted| async move {
+        let read_back = |Tried { deleted, cleared, .. }| async move {
             if !deleted.is_empty() {
                 space.wait_out_staleness(job).await;
-                space.confirm_moved(deleted, &self.leeway).await?;
+                // What is back on a sole store may be from a backup, and so the only copy.
+                let move_again = self.try_all(piece, cleared).map(|tried| tried.map(drop));
+                space.confirm_moved(deleted, &self.leeway, move_again.boxed()).await?;
             }
             Ok::<_, Error>(())
         };
         let confirmed = async {
-            let Tried { deleted, missing } = tried?;
+            let mut tried = tried?;
+            let missing = std::mem::take(&mut tried.missing);
             let rest = async { read_back(self.settle(piece, missing).boxed().await?).await };
-            let (first, rest) = tokio::join!(biased; read_back(deleted), rest);
+            let (first, rest) = tokio::join!(biased; read_back(tried), rest);
             first.and(rest)
         };
         let result = confirmed.await;

@@ -57,7 +57,13 @@ impl Space {
     }
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
-    pub(super) async fn confirm_moved(&self, deleted: Copies, leeway: &Leeway) -> Result<()> {
+    /// `if_back` runs before anything is deleted again.
+    pub(super) async fn confirm_moved(
+        &self,
+        deleted: Copies,
+        leeway: &Leeway,
+        if_back: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(());
         }
@@ -66,7 +72,11 @@ impl Space {
             self.still_served(vec![copy], Traffic::Move).await
         });
         let present = try_concurrently(REQUESTS_AT_ONCE, looks).await?;
-        self.delete_again(present.into_iter().flatten().collect(), Traffic::Move).await
+        let present = BTreeSet::from_iter(present.into_iter().flatten());
+        if !present.is_empty() {
+            if_back.await?;
+        }
+        self.delete_again(present, Traffic::Move).await
     }
 
     /// Finds out, store by store, whether these copies were put back or are only stale.
