@@ -102,18 +102,18 @@ impl Space {
         }
     }
 
-    /// Stores a blob under the newest epoch, and returns that epoch. It sits out an outage for as
+    /// Stores a blob under the newest epoch, and returns that epoch. It sits out failures for as
     /// long as `keep_trying` says.
     pub(crate) async fn put_blob(
         &self,
         blob: BlobId,
         mut plain: Bytes,
         (traffic, write): (Traffic, &Clearance),
-        keep_trying: impl Fn() -> bool,
+        keep_trying: impl Fn(&Error) -> bool,
     ) -> Result<EpochId> {
         let mut tried = BTreeMap::new();
         let sit_out = async |error: Error| {
-            if !error.is_transient() || !keep_trying() {
+            if !error.is_transient() || !keep_trying(&error) {
                 return Err(error);
             }
             self.clock().sleep(PATIENCE).await;

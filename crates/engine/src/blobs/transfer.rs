@@ -2,7 +2,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -34,6 +37,8 @@ use crate::{
 /// An upload that has put this many blobs sits out an outage for a while instead of starting over.
 const BLOBS_WORTH_RESUMING: usize = 8;
 const OUTAGE_WAIT: Duration = Duration::from_secs(600);
+/// Any other upload of several blobs puts one again this often, since a thin link drops some.
+const LOSSES_MAX: usize = 2;
 
 /// The content layer's way to the stores, for one save or fetch. Reservations that it still holds
 /// when it is dropped are released by the next manifest. A save also deletes what it has put of the
@@ -267,8 +272,15 @@ impl Blobs for Transfer {
         let clearance = self.clearance.clone();
         let work = async move {
             let (up, deadline) = (plain.len() as u64, space.now() + OUTAGE_WAIT);
-            let keep_trying =
-                || receipts.note_outage() >= BLOBS_WORTH_RESUMING && space.now() < deadline;
+            let losses = AtomicUsize::new(0);
+            let keep_trying = |error: &Error| {
+                let stored = receipts.note_outage();
+                let is_lost = matches!(error, Error::Unavailable { .. }) && !error.is_full();
+                stored >= BLOBS_WORTH_RESUMING && space.now() < deadline
+                    || is_lost
+                        && (stored > 0 || blob.index > 0)
+                        && losses.fetch_add(1, Relaxed) < LOSSES_MAX
+            };
             let epoch =
                 space.put_blob(blob, plain, (Traffic::Content, &clearance), keep_trying).await?;
             receipts.add(blob, epoch, &space);
