@@ -9,8 +9,17 @@ out, a revocation stays pending.
 pickup, so a cut-off must destroy it, which takes its store.
 
 **Fix.** None. Destroying such pickups at the upgrade was built, and locked those backups out. A forward cannot be made afterwards:
-it is sealed under the old unwrap key, which only the backups still have, and a key from the ticket would be open to admins. The
-sealed shares could be split again over the present homes, as a new kind of pickup. That was not built.
+it is sealed under the old unwrap key, which only the backups still have, and a key from the ticket would be open to admins.
+
+Splitting the sealed shares again over the present homes was designed next, and not built, because it opens a worse hole:
+
+1. If a cut-off does without the first store, that store and a backup together must not give the keys. So the backup needs another store.
+2. It knows only the first, so the other's address and credential must lie there.
+3. The backup and the upgraded disk share no secret but the ticket: the device file has none of its own, and the unwrap key has changed.
+   So whoever ever knew the ticket can read that pointer, or forge one, and the backup cannot tell before it has followed it.
+
+A device cannot know that it is such a backup. So a revoked admin with a credential could send any sleeping device to a server of its choice, and learn
+where that is. Any fix therefore needs the user: to name the new stores at the restore, or to give those backups up, as `passphrase` does.
 
 **Cost.** `cut off` waits for that store, or until it is declared destroyed. `cranny passphrase` on a device destroys its old pickups.
 

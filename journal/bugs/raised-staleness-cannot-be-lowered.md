@@ -12,8 +12,10 @@ the middle of a wait must still be restarted.
 
 **What no protocol avoids.** A cap was weighed and not built. An honest admin may have declared the same bound for a store that needs it, no probe
 shows that a store is never stale, and the chain has no dates that would set a thief's raise apart. A device that waited less would say `cut off`
-while the shares are still served. So the delay stays until a user says what the bound is.
+while the shares are still served. Nor could a cap bind a thief: the released programs accept a week, the spaces that they wrote must keep their
+bounds, and a thief can run one of them. So the delay stays until a user says what the bound is.
 
 **Cost.** None. A change that was based on an outdated description lapses, as before.
 
-**Tests.** The case of this name. [The warden key](admin-without-the-warden-key.md) is the other half of this limit.
+**Tests.** The case of this name, and `stolen-admin-delays-its-cut-off-by-a-staleness-bound`, which is expected to fail.
+[The warden key](admin-without-the-warden-key.md) is the other half of this limit.
