@@ -7,6 +7,9 @@ row.
 
 **Cause.** A link follows one document, and nothing asks whether that has a partner.
 
-**Fix.** None yet.
+**Fix.** `share` refuses a database that is saved with a log, and says to close it. A link that exists keeps the last version that was whole
+by itself, `status` says so, and it goes on at the next such version.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A database whose program always leaves a log cannot be shared, only an export of it.
+
+**Tests.** The case of this name, and `link-follows-database-into-its-log`.

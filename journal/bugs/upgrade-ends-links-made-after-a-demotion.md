@@ -9,6 +9,9 @@ mention it.
 format 1. The former admin can indeed open those tickets, but only `role` says that links end, and the changelog says that they
 keep working. It is new with the fix of `demoted-admin-keeps-links`.
 
-**Fix.** None yet.
+**Fix.** Only a device that was an admin at the upgrade, or since, counts as demoted.
+
+**Cost.** An admin that was demoted in format 1 can still open the tickets of that format's links, as it could before the upgrade. Revoking it
+ends them, and the changelog says how to replace them.
 
 **Tests.** In `tests/cases`: `upgrade-ends-links-made-after-a-demotion`.

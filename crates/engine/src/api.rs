@@ -348,6 +348,9 @@ pub struct LinkInfo {
     /// Whether the document may now be another file. The link then goes on showing the last version
     /// from before, until it is shared again.
     pub is_in_doubt: bool,
+    /// Whether the document is a database that is now saved with a log. The link then goes on showing
+    /// the last version that was whole by itself.
+    pub needs_log: bool,
 }
 
 /// Whether a link can be opened. One that is ending never opens again.

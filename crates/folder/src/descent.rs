@@ -16,6 +16,7 @@ use crate::{
     past::lineage::each_history,
     plan::Step,
     push::Outgoing,
+    state::State,
     workers::offload,
 };
 
@@ -173,6 +174,22 @@ impl Shared {
             }
         })?;
         Ok(all)
+    }
+}
+
+impl State {
+    /// Postpones the deletion of a linked file, if that is `due`, while a new file beside it is unsaved.
+    pub fn wait_for_heir(&mut self, gone: &DocPath, due: &mut Vec<DocPath>) {
+        let may_be_heir = |(path, was_synced): (&DocPath, &bool)| {
+            !was_synced
+                && path.parent() == gone.parent()
+                && self.is_unsaved(path)
+                && !self.waiting.contains_key(path)
+        };
+        if due.contains(gone) && self.queued.iter().any(may_be_heir) {
+            due.retain(|path| path != gone);
+            self.vanished.postpone(gone.clone());
+        }
     }
 }
 

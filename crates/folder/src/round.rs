@@ -489,6 +489,7 @@ impl Round<'_> {
     ) -> Result<Vec<Outgoing>> {
         let mut pushes = Vec::new();
         let mut moves = HashMap::new();
+        let linked = self.shared.vanished_linked()?;
         let mut state = self.shared.state.lock();
         for case in saves {
             let arrival = match case.facts.copy().zip(case.facts.stamp()) {
@@ -504,7 +505,9 @@ impl Round<'_> {
         let mut gone: Vec<_> = moves.keys().cloned().collect();
         if is_last && state.vanished.has_ripe() {
             let held = state.vanished.held_files();
-            let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
+            let mut due =
+                state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
+            linked.iter().for_each(|(path, _)| state.wait_for_heir(path, &mut due));
             gone.extend(state.without_successors(due));
             let now_held = state.vanished.held_files();
             self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));

@@ -98,7 +98,7 @@ impl Details {
             "joining": self.joining,
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
-            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind, "in_doubt": link.is_in_doubt}))),
+            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind, "in_doubt": link.is_in_doubt, "needs_log": link.needs_log}))),
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
@@ -179,6 +179,7 @@ impl Details {
             let remark = match link.stage {
                 LinkStage::Ending => " (being ended; it may still open)",
                 _ if link.is_left_behind => " (as it was before it moved to this folder)",
+                _ if link.needs_log => " (as it was when its program last closed it)",
                 _ => "",
             };
             format!("Shared by link: {}{remark}", safe(path))

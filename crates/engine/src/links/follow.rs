@@ -8,7 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{DocId, DocPath, VersionId, link::LinkId};
 
-use crate::{Result, Revision, Space};
+use crate::{
+    Result, Revision, Space,
+    databases::{is_bond, is_paged},
+};
 
 impl Space {
     /// The path of the file that a link follows or, if that is deleted, the last that it had.
@@ -48,8 +51,10 @@ impl Space {
         let Some(present) = self.followed(&history, last)? else { return Ok(None) };
         let mut line = line(&history, [present]).into_iter().filter(is_followed);
         let doubts = self.doubts(id, &history, last)?;
-        let is_sound =
-            |one: &&Revision| one.path.is_none() || !doubts.versions.contains(&one.version.id);
+        let is_sound = |one: &&Revision| {
+            one.path.is_none()
+                || !doubts.versions.contains(&one.version.id) && self.needs_log(one) == Ok(false)
+        };
         Ok(match line.next() {
             Some(newest) if !is_sound(&newest) => {
                 let sound =
@@ -67,6 +72,20 @@ impl Space {
         let present = self.followed(&history, last)?.filter(|it| it.file.is_some());
         let doubts = self.doubts(id, &history, last)?;
         Ok(present.is_some_and(|it| doubts.versions.contains(&it.version.id)))
+    }
+
+    /// Whether a version is a database that was saved with a log, and is not whole without that.
+    pub(super) fn needs_log(&self, one: &Revision) -> Result<bool> {
+        let Some(file) = one.file.filter(|file| is_paged(file.size)) else { return Ok(false) };
+        if !one.live {
+            return Ok(is_bond(file.attributes.modified_ns));
+        }
+        for log in self.partners(one.version)? {
+            if self.revision(log)?.and_then(|it| it.file).is_some_and(|it| it.size > 0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether a document is deleted, and no version is kept that could be restored.

@@ -89,6 +89,13 @@ impl Space {
         if file.size > Edition::FILE_BYTES_MAX {
             return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
         }
+        if self.needs_log(present)? {
+            return Err(Error::Invalid(
+                "this database is not whole without its log, and a link holds one file; open and close it in \
+                 its program, or share an export of it"
+                    .into(),
+            ));
+        }
         let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
         let fits = |(_, shared): &(_, Shared)| {
@@ -183,13 +190,24 @@ impl Space {
             rows.filter_map(|row| Some((row.shared.clone()?, state.link_stage(row)))).collect()
         });
         let describe = |((sharer, shared), stage): ((_, Shared), _)| {
-            let path = || self.present_version(shared.doc, self.last_shown(shared.id)).ok()??.path;
+            let present = || self.present_version(shared.doc, self.last_shown(shared.id)).ok()?;
+            let path = || present()?.path;
+            let needs_log = stage == LinkStage::Open
+                && present().is_some_and(|it| self.needs_log(&it) == Ok(true));
             let is_left_behind = stage == LinkStage::Open
                 && !shared.follows_moves()
                 && path().is_some_and(|path| !shared.follows_to(&path));
             let is_in_doubt =
                 stage == LinkStage::Open && self.is_in_doubt(shared.id, shared.doc) != Ok(false);
-            LinkInfo { id: shared.id, doc: shared.doc, sharer, stage, is_left_behind, is_in_doubt }
+            LinkInfo {
+                id: shared.id,
+                doc: shared.doc,
+                sharer,
+                stage,
+                is_left_behind,
+                is_in_doubt,
+                needs_log,
+            }
         };
         all.into_iter().map(describe).collect()
     }

@@ -156,11 +156,21 @@ impl State {
             return false;
         };
         let is_demoted =
-            |id: DeviceId| self.role(id) < Role::Admin && self.ever_was(id, Role::Admin);
+            |id: DeviceId| self.role(id) < Role::Admin && self.was_admin_since_upgrade(id);
         !shared.ticket.readers().contains(&warden.identity.id())
             && self
                 .active()
                 .any(|id| self.roster.owner(id) != self.roster.owner(*sharer) && is_demoted(id))
+    }
+
+    /// Demotions in format 1 ended no link, and the upgrade leaves links as they are.
+    fn was_admin_since_upgrade(&self, device: DeviceId) -> bool {
+        let Some((past, _)) = self.upgrade_record() else {
+            return self.ever_was(device, Role::Admin);
+        };
+        let earlier = past.epochs.split_last().map_or(&[][..], |(_, earlier)| earlier);
+        let mut since = self.epochs.strata.values().filter(|it| !earlier.contains(&it.id));
+        since.any(|it| self.roster.role(device, it) == Some(Role::Admin))
     }
 
     fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {

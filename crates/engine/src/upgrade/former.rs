@@ -148,7 +148,7 @@ impl State {
     }
 
     /// What the chain's first record says, if that is an upgrade.
-    pub(super) fn upgrade_record(&self) -> Option<(&Past, &Rotation)> {
+    pub fn upgrade_record(&self) -> Option<(&Past, &Rotation)> {
         match &self.authority.own.chain.chain().records().next()?.change {
             Change::Upgrade(past, rotation) => Some((past, rotation)),
             _ => None,
