@@ -1,8 +1,10 @@
-"""An editor saves a shared file and its user renames it, while the store is out. The old name's deletion could be queued.
+"""An editor saves a shared file and its user renames it, just as the store goes out under `run`. The old name's deletion is queued.
 
 Right: a link follows an edit, and a rename in its folder.
 CONTROL=1 leaves the store up.
 """
+
+import time
 
 import rig
 from movers import REPORT, edit
@@ -16,13 +18,19 @@ def check() -> str:
         ana = world.found("ana")
         ana.write(REPORT, prose("report", 200).encode())
         link = ana.field("link", "share", ana.folder / REPORT)
+        ana.start()
+        time.sleep(3)
         edit(ana)
         final = (ana.folder / REPORT).rename(ana.folder / "final.txt")
         world.store.down = not CONTROL
-        ana.attempt("sync", "--timeout", "10s")
+        time.sleep(45)
         world.store.down = False
         world.settle(ana)
         outsider, opened = world.device("outsider", init=False), world.root / "opened"
-        status, _ = outsider.attempt("open", link, opened)
-        rig.expect(status == 0 and opened.read_bytes() == final.read_bytes(), "the link does not show the edit")
+
+        def shows_edit() -> bool:
+            opened.unlink(missing_ok=True)
+            return outsider.attempt("open", link, opened)[0] == 0 and opened.read_bytes() == final.read_bytes()
+
+        rig.wait_until(shows_edit, 60, "the link does not show the edit")
         return "the link shows the edit"
