@@ -88,13 +88,14 @@ impl Shuffles {
         is_own_change && facts.copy().is_some_and(|it| self.place_of(&it.stamp).is_some())
     }
 
-    /// The paths that have to be judged together with this one.
+    /// The paths that have to be judged together with this one. A renamed file always needs its old
+    /// path, or it would pass for a new document while a job has that.
     pub fn partners<'a>(&'a self, case: &'a Case) -> impl Iterator<Item = &'a DocPath> {
         let files = [recorded(case), present(case)];
         let files = files.into_iter().flatten().filter(move |_| files[0] != files[1]);
         let moves = files.filter_map(|file| self.left.get(&file).zip(self.arrived.get(&file)));
         moves
-            .filter(|(from, (to, _))| from.is_shared || to.is_shared)
+            .filter(|(from, (to, _))| from.is_shared || to.is_shared || to.path == case.path)
             .flat_map(|(from, (to, _))| [&from.path, &to.path])
             .filter(|path| **path != case.path)
     }

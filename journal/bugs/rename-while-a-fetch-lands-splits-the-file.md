@@ -1,0 +1,16 @@
+# A rename while a fetch landed made two documents of one
+
+**Found by.** The check `rename-during-autosave-false-conflict`, which failed now and then on a busy machine: in 25 of 100 runs
+at a load of about 90.
+
+**How it showed.** One person edited and another renamed. Both ended with the last edit under the old name, and an earlier
+draft, with no history, under the new one.
+
+**Cause.** The fetch of the edit had begun to change the disk, so the old path was its job's and had not been seen to vanish. The new
+path was judged alone, as a new file. Only moves onto or away from a shared path waited for their other end.
+
+**Fix.** The new path of any renamed file is judged together with its old one, and waits while a job has that.
+
+**Cost.** Such a rename is saved one grace period later. The old path gets one more look.
+
+**Tests.** `tests/cases/rename-while-a-fetch-lands-splits-the-file.py`, which slows the swap down so that the race is certain.
