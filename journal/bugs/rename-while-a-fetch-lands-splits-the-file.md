@@ -9,7 +9,8 @@ draft, with no history, under the new one.
 **Cause.** The fetch of the edit had begun to change the disk, so the old path was its job's and had not been seen to vanish. The new
 path was judged alone, as a new file. Only moves onto or away from a shared path waited for their other end.
 
-**Fix.** The new path of any renamed file is judged together with its old one, and waits while a job has that.
+**Fix.** The new path of any renamed file is judged together with its old one, and waits while a job has that. That left 3 failures in 68 runs at a load
+of 200: a file that is renamed just after the swap is on no record yet. So while a landing file is missing, every new file waits.
 
 **Cost.** Such a rename is saved one grace period later. The old path gets one more look.
 

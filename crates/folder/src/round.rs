@@ -408,7 +408,10 @@ impl Round<'_> {
     fn untangle(&mut self, cases: Vec<Box<Case>>) -> (Vec<Box<Case>>, Vec<Outgoing>) {
         let state = &mut *self.shared.state.lock();
         let is_busy = |path: &DocPath| state.queue.is_claimed(path) && !self.claimed.contains(path);
-        let sorted = state.shuffles.untangle(cases, is_busy, self.shared.runtime.now());
+        let mut landing =
+            state.doubted.iter().filter(|it| is_busy(it) && state.arrivals.expects(it));
+        let is_landing = landing.any(|path| self.examiner.tree.look(path) == Local::Absent);
+        let sorted = state.shuffles.untangle(cases, is_busy, is_landing, self.shared.runtime.now());
         for case in sorted
             .moves
             .iter()

@@ -108,14 +108,16 @@ impl Shuffles {
 
     /// Finds the moves among a round's cases. They wait out the grace period, in which an editor may
     /// finish saving or a user may finish swapping, and for any partner that `is_busy` with a job.
+    /// While `is_landing`, a fetched file has gone before it was recorded, and any new file may be it.
     #[allow(clippy::vec_box)]
     pub fn untangle(
         &mut self,
         cases: Vec<Box<Case>>,
         is_busy: impl Fn(&DocPath) -> bool,
+        is_landing: bool,
         now: Duration,
     ) -> Untangled {
-        if self.arrived.is_empty() {
+        if self.arrived.is_empty() && !is_landing {
             return Untangled { plain: cases, ..Untangled::default() };
         }
         let moves = find_moves(&cases);
@@ -123,7 +125,11 @@ impl Shuffles {
             let arrival = present(case).and_then(|file| self.arrived.get(&file));
             arrival.is_some_and(|(_, since)| *since + GRACE > now)
         };
-        let blocked = (0..cases.len()).filter(|at| self.partners(&cases[*at]).any(&is_busy));
+        let is_blocked = |case: &Case| {
+            is_landing && case.step == Step::Save && case.facts.record.is_none()
+                || self.partners(case).any(&is_busy)
+        };
+        let blocked = (0..cases.len()).filter(|at| is_blocked(&cases[*at]));
         let recent = moves.iter().map(|(_, to)| *to).filter(|to| is_recent(&cases[*to]));
         let postponed = connected(blocked.chain(recent).collect(), &moves);
 
