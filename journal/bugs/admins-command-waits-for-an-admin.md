@@ -7,6 +7,9 @@ commands waited out their time, and said that an admin's device must come online
 
 **Cause.** They retry a save or a `refresh` that needs new keys, and nothing in them calls `Space::tend`, which `sync` runs beside its pass.
 
-**Fix.** None yet.
+**Fix.** Whenever a command's attempt has to wait, the loop that all commands share (cli/context/waiting.rs) has an admin that is not running change
+the keys, as a `sync` would.
 
-**Tests.** In `tests/cases`: `admins-command-waits-for-an-admin`.
+**Cost.** A save first waits 20 s for another admin, so a shorter `--timeout` still ends before the change. The move is left to the next `sync`.
+
+**Tests.** The case of this name, which failed before the fix.

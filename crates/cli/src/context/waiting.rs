@@ -36,7 +36,7 @@ impl Context {
     ) -> Result<T, Failure> {
         tokio::select! {
             biased;
-            outcome = self.repeat(attempt) => outcome,
+            outcome = self.repeat(slot, attempt) => outcome,
             silent = self.silent_home(slot), if self.deadline.is_none() => {
                 let message = format!("it has not answered for {}", words::span(OUTAGE_PATIENCE));
                 let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
@@ -71,6 +71,7 @@ impl Context {
 
     async fn repeat<T, E: Into<Error>, F: Future<Output = Result<T, E>>>(
         &self,
+        slot: Option<&Slot>,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T, Failure> {
         let mut first_failed = None;
@@ -81,20 +82,33 @@ impl Context {
                 Err(error) => error.into(),
             };
             failure = (&error).into();
-            let patience = match error {
-                Error::Engine(ref error) if error.is_waiting() => STEP_PATIENCE,
-                _ => OUTAGE_PATIENCE,
-            };
+            let is_waiting = matches!(&error, Error::Engine(error) if error.is_waiting());
+            let patience = if is_waiting { STEP_PATIENCE } else { OUTAGE_PATIENCE };
             let waited = first_failed.get_or_insert_with(Instant::now).elapsed();
             if !error.is_transient() || (self.deadline.is_none() && waited >= patience) {
                 break;
             }
             self.progress(format!("Waiting: {}", words::safe(&error)));
-            if self.within(sleep(RETRY_EVERY)).await.is_none() {
+            let pause = async {
+                if is_waiting {
+                    self.unblock_saves(slot).await;
+                }
+                sleep(RETRY_EVERY).await;
+            };
+            if self.within(pause).await.is_none() {
                 break;
             }
         }
         Err(failure)
+    }
+
+    /// The admin that an attempt waits for may be this device. If this fails, the next attempt says so.
+    async fn unblock_saves(&self, only: Option<&Slot>) {
+        let mut slots = self.device().slots().unwrap_or_default();
+        slots.retain(|slot| only.is_none_or(|only| only.id == slot.id));
+        for session in slots.iter().filter_map(|slot| self.device().open_session(slot.id)) {
+            let _ = Box::pin(session.space.unblock_saves()).await;
+        }
     }
 
     /// The result of `work`, or `None` if the timeout comes first.

@@ -236,8 +236,7 @@ impl Space {
         Box::pin(self.tell_of_forgotten_epoch()).await.or_else(Error::unless_transient)?;
         Box::pin(self.hear_of_forgotten_epochs()).await?;
         // Joiners wait for new keys, so an admin sees to those first.
-        let lacks_keys = |state: &State| state.awaits_upgrade() || !state.standing.is_clean();
-        self.work_while(|| Ok(self.with(lacks_keys) && self.owes_decision())).await?;
+        self.change_keys().await?;
         self.admit_joiners().await?;
         if self.with(|state| !state.local.intents.is_empty()) {
             self.mend_revocation_trail().await?;
@@ -253,6 +252,19 @@ impl Space {
         self.work_while(|| self.owes_work()).await?;
         // An upgrade has waited out one long drain, and leaves the next to another pass.
         if upgrades { Ok(()) } else { Box::pin(self.tidy_epochs()).await }
+    }
+
+    /// Has an admin that is not running make the change of keys that saves are waiting for, if any.
+    pub async fn unblock_saves(&self) -> Result<()> {
+        if self.is_resident() || !self.with(|state| state.lacks_keys() && state.is_acting_admin()) {
+            return Ok(());
+        }
+        self.catch_up_once().await?;
+        self.change_keys().await
+    }
+
+    async fn change_keys(&self) -> Result<()> {
+        self.work_while(|| Ok(self.with(State::lacks_keys) && self.owes_decision())).await
     }
 
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
@@ -390,6 +402,10 @@ impl Space {
 }
 
 impl State {
+    fn lacks_keys(&self) -> bool {
+        self.awaits_upgrade() || !self.standing.is_clean()
+    }
+
     /// Whether this admin could close the older epochs, by a rotation of its own if they are another's.
     fn may_close(&self) -> bool {
         let is_stuck = self.authority.is_forked || self.is_abandoned() || !self.standing.is_clean();
