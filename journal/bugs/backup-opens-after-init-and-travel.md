@@ -8,10 +8,11 @@ damaged device file. `travel` then exited 0 with no warning, and a backup of the
 **Cause.** `own_entries_with_keys` goes by the tag, which `init` draws afresh. The folder's marker named the earlier entry,
 and the join forgot that.
 
-**Fix.** `travel` and `passphrase` name each other device that has the same names and may have keys, and the revocation that
-ends that. They cannot destroy its pickups, which only the lost device file and the admins can name. They do not refuse, since
-two computers may well share a name.
+**Fix.** At first both commands only warned. Now an entry that has this device's names, or that the folder's marker named, counts as its own
+earlier one until it is seen to save something. `travel` then refuses and `passphrase` exits 1, until an admin has revoked it. The
+device cannot do that itself: only the lost device file and the admins can name those pickups.
 
-**Cost.** A true namesake gets a warning that does not apply. An earlier entry under other names is not found.
+**Cost.** A true namesake, or the device whose folder was copied, holds both commands up until its next save. An earlier entry with
+other names and another folder is not found. One whose backup has saved since gets only the warning.
 
 **Tests.** The case of this name, which failed before the fix.

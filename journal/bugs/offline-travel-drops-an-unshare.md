@@ -8,6 +8,9 @@ it, and the link still opened after an admin had synced.
 **Cause.** `travel` checks the remembered revocations and the tally of files. A queued end of a link is in neither, and goes
 with the database.
 
-**Fix.** None yet.
+**Fix.** The device file notes which kinds of request only a space's database holds: the end of a link, and a change of role or
+store, which were dropped in the same way. `travel` and `forget` refuse while there is one. With `--force` they say what they drop.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A disk shows that such a request waits, and nothing of its subject. Earlier releases cannot read the device file meanwhile.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -9,10 +9,16 @@ not revoked, so it would read later ones too.
 **Cause.** Only a revocation looks at `can_undelete`. `entry/leave.rs` takes a deleted share for a destroyed one on any store.
 Every rclone remote, B2 and Nextcloud count as able to undelete.
 
-**Fix.** No device can destroy an object on such a store: only cancelling the key does, at the provider. So the answer is what
-changed. Both commands say that a backup can still open the space, and what ends that, if enough shares of any pickup were on stores
-that can undelete. Refusing would leave the files on a laptop at the border, for every rclone remote.
+**Fix.** At first both commands only warned, and the backup still opened the space. Now `entry/purge.rs` has an S3 bucket destroy each
+version of a deleted share, and reads the listing back. The delete markers stay, since removing one would undo a cut-off for a
+moment. Each home is tried again first, as versioning can be turned on at any time.
 
-**Cost.** The backup can still open the space. docs/devices.md says so.
+That cannot work on a trash or snapshots, on an rclone remote or Nextcloud, or with a key that may not list or delete versions. There
+both commands do the rest and exit 1. A revocation would not help: it too waits for the key to be cancelled at the provider. Nor can
+`travel` wait for that beforehand, since the next backup holds the next key, or afterwards, since the device then has no credential to try.
 
-**Tests.** The case of this name, which failed before the fix.
+**Cost.** One trial for each home on S3, and up to three requests for each share. On the other stores that undelete, the backup still
+opens the space until the key is cancelled, `travel` exits 0 only with `--force`, and `passphrase` always exits 1.
+
+**Tests.** The case of this name and `travel-fails-on-a-store-with-a-trash`, which failed before the fix.
+`backup-opens-from-a-trash-after-travel` is expected to fail.

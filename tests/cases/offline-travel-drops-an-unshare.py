@@ -1,6 +1,6 @@
 """`unshare` says that its request is kept. `travel --offline` then drops it without a word, and the link goes on for good.
 
-Right: `travel` refuses or warns, as it does for a revocation that only this device knows of.
+Right: `travel` refuses, as it does for a revocation that only this device knows of.
 CONTROL=1: the link is ended before the journey.
 """
 
@@ -24,10 +24,15 @@ def check() -> str:
         if CONTROL:
             world.store.down = False
             ben.do("unshare", ben.folder / "report.txt")
+        ben.stop()
         status, warning = ben.attempt("travel", "--offline")[0], ben.stderr
         world.store.down = False
         world.settle(ana)
         opens = outsider.attempt("open", link, world.root / "opened")[0] == 0
         figure = f"`travel` exits {status} and warns {warning!r}; the link {'opens' if opens else 'has ended'}"
-        rig.expect(status != 0 or "link" in warning.lower() or not opens, figure)
+        rig.expect(status != 0 or not opens, figure)
+        if status != 0:
+            ben.do("sync")
+            ben.do("travel")
+            rig.expect(outsider.attempt("open", link, world.root / "again")[0] != 0, "the link outlasts a later `travel`")
         return figure

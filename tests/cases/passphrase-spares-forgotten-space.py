@@ -30,4 +30,8 @@ def check() -> str:
         read = ben.crack(backup / "home").get("documents")
         figure = f"`passphrase` exits {status} and says {said!r}; the backup reads {read} later files"
         rig.expect(status or not read, figure)
+        if status:
+            ana.do("revoke", "ben", "--since", "now")
+            ben.env["CRANNY_PASSPHRASE"] = ben.env["CRANNY_NEW_PASSPHRASE"]
+            ben.do("passphrase", "--revoked")
         return figure

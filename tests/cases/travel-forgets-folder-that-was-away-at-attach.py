@@ -25,4 +25,21 @@ def check() -> str:
         status, _ = ben.attempt("travel")
         figure = f"`travel` exits {status}, and the old folder has {sorted(ben.tree())}"
         rig.expect(status != 0 or not ben.tree(), figure)
+        ben.do("travel", "--delete-unsynced")
+        rig.expect(not ben.folder.exists(), "the old folder cannot be cleared")
+
+        # One that stays away may be on a drive that goes along. One that was moved is nowhere else.
+        for name, is_moved in (("cy", False), ("di", True)):
+            device, new = world.join(ana, name), world.root / f"new-{name}"
+            device.do("sync")
+            device.folder.rename(new if is_moved else world.root / f"away-{name}")
+            device.do("attach", new, "--from", device.folder)
+            device.folder.mkdir()
+            device.write("unrelated.txt", b"no part of the space\n")
+            status, _ = device.attempt("travel", "--delete-unsynced", "--force")
+            rig.expect(status == (0 if is_moved else 1), f"`travel` exits {status} (moved: {is_moved})")
+            rig.expect(list(device.tree()) == ["unrelated.txt"] and not new.exists(), "the wrong folder is cleared")
+            if not is_moved:
+                device.do("forget", device.folder)
+                device.do("travel")
         return figure

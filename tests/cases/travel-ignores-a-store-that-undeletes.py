@@ -1,10 +1,8 @@
 """`travel` and `passphrase` say that earlier backups open nothing, on a store that the space knows can undelete.
 
-The bucket keeps versions, and `store list` says so. A revocation there holds `cut off` back until the key is cancelled. These two
-commands delete the same shares, and exit 0 with no word of that. The key in a backup of the home brings the shares back, and the
-backup then reads the space.
+The bucket keeps versions, from the start or only since later. The key in a backup of the home removes every delete marker.
 
-Right: a command exits 0 and says nothing of the store only if the backup opens nothing (docs/devices.md). CONTROL=1 keeps no versions.
+Right: both commands succeed, and the backup opens nothing all the same. CONTROL=1 keeps no versions.
 """
 
 import re
@@ -23,24 +21,32 @@ def undelete(endpoint: str) -> None:
         s3(endpoint, "DELETE", f"/bar/{name}?versionId={version}")
 
 
-def is_false(command: str) -> bool:
+def play(command: str, is_known: bool) -> None:
     with Rig() as rig, minio(rig.root) as (endpoint, _):
-        if not CONTROL:
-            expect(s3(endpoint, "PUT", "/bar?versioning=", VERSIONING) == 200, "set-up: no versioning")
+
+        def keep_versions() -> None:
+            expect(CONTROL or s3(endpoint, "PUT", "/bar?versioning=", VERSIONING) == 200, "set-up: no versioning")
+
+        if is_known:
+            keep_versions()
         desk, laptop = pair(rig, [s3_url(endpoint)], ENV)
-        expect(desk.field("can_undelete", "store", "list") != CONTROL, "set-up: the probe is wrong")
+        expect(desk.field("can_undelete", "store", "list") == (is_known and not CONTROL), "set-up: the probe is wrong")
+        keep_versions()
         desk.write("sources.txt", b"the sources")
         rig.settle(desk, laptop)
         backup = shutil.copytree(laptop.home, rig.root / "backup", ignore=shutil.ignore_patterns("socket"))
         laptop.env["CRANNY_NEW_PASSPHRASE"] = "correct horse battery"
-        status, lines = laptop.attempt(command)
-        said = f"{lines}{laptop.stderr}"
+        status, _ = laptop.attempt(command)
         undelete(endpoint)
-        return status == 0 and not re.search("undelete|bring back", said) and bool(crack(backup)["documents"])
+        expect(not crack(backup)["documents"], f"after `{command}`, an earlier backup reads the documents")
+        expect(status == 0, f"`{command}` exits {status}: {laptop.stderr}")
+        laptop.env["CRANNY_PASSPHRASE"] = "correct horse battery"
+        if command == "passphrase":
+            laptop.do("sync")
 
 
 @bar
 def check() -> str:
-    false = [command for command in ("travel", "passphrase") if is_false(command)]
-    expect(not false, f"{false} exit 0 with no warning, and an earlier backup reads the documents")
-    return "no backup opens anything after a plain success"
+    for command, is_known in (("travel", True), ("passphrase", True), ("travel", False)):
+        play(command, is_known)
+    return "no backup opens anything"

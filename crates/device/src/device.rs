@@ -255,6 +255,7 @@ impl Device {
         // These record how things stood before any news is read.
         let _ = session.note_roster(&session.space.devices());
         let _ = session.signpost_owed();
+        let _ = session.note_errands();
         if let Some(on_open) = &self.options().on_open {
             on_open(&session);
         }
@@ -284,6 +285,7 @@ impl Device {
             );
             return Err(cranny_engine::Error::Invalid(why).into());
         }
+        crate::predecessors::note_marker(&space, root)?;
         let folder = Folder::attach(space, root, selection)?;
         self.edit_slot(slot.id, |slot| slot.first_selection = None)?;
         Ok(folder)

@@ -9,6 +9,7 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
+use cranny_engine::Errand;
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
@@ -19,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Error, Leftover, Request, Result, runtime::system_rng};
+use crate::{Error, Leftover, Request, Result, journey::Absent, runtime::system_rng};
 
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
@@ -41,6 +42,20 @@ pub struct DeviceFile {
     /// Stored after those, and only if there are any.
     #[serde(skip)]
     pub(crate) leftovers: Vec<Leftover>,
+    /// Stored last, and only if there are any.
+    #[serde(skip)]
+    pub(crate) loose_ends: Box<LooseEnds>,
+}
+
+/// What a device must not forget when it clears itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LooseEnds {
+    /// The kinds of request that only each space's database holds.
+    pub errands: BTreeMap<SlotId, BTreeSet<Errand>>,
+    /// The folders that were not there when their spaces moved out.
+    pub absent: Vec<Absent>,
+    /// A trace of each space that it has left without destroying its keys.
+    pub abandoned: BTreeSet<u16>,
 }
 
 /// What must be known of a space even while it is not open.
@@ -91,6 +106,9 @@ impl DeviceFile {
     /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
         let body = match self.leftovers.is_empty() {
+            _ if *self.loose_ends != LooseEnds::default() => {
+                Body::of(&(self, &self.memos, &self.leftovers, &self.loose_ends), key)
+            }
             true => Body::of(&(self, &self.memos), key),
             false => Body::of(&(self, &self.memos, &self.leftovers), key),
         };
@@ -203,6 +221,9 @@ impl Body {
     }
 
     fn open(&self, key: Option<&PassphraseKey>) -> Result<DeviceFile, FormatError> {
+        if let Ok((file, memos, leftovers, loose_ends)) = self.record(key) {
+            return Ok(DeviceFile { memos, leftovers, loose_ends, ..file });
+        }
         let short = |_| self.record(key).map(|(file, memos)| (file, memos, Vec::new()));
         let (file, memos, leftovers) = self.record(key).or_else(short)?;
         Ok(DeviceFile { memos, leftovers, ..file })
@@ -323,6 +344,7 @@ mod tests {
             own_credentials: [("url".into(), "token".into())].into(),
             memos: [(SlotId(7), memo)].into(),
             leftovers: Vec::new(),
+            loose_ends: Box::default(),
         }
     }
 

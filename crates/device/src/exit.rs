@@ -3,9 +3,10 @@
 use std::path::Path;
 
 use cranny_engine::{DiskError, EarlierPickups, Space};
-use cranny_folder::Folder;
 
-use crate::{Device, Result, Session, SlotId, device_file::Leaving, resolve};
+use crate::{
+    Device, Result, Session, SlotId, device_file::Leaving, predecessors::trace_of, resolve,
+};
 
 impl Device {
     /// Destroys this device's pickups, then its anchor and database. Its folder is not touched.
@@ -32,13 +33,28 @@ impl Device {
             self.decline_offers(id, anchor.space).await?;
             self.withdraw_offers(anchor.space).await?;
         }
-        self.abandon(id).await?;
+        if matches!(earlier, EarlierPickups::Unknown | EarlierPickups::Restorable) {
+            self.note_abandoned_keys(id)?;
+        }
+        self.clear_away(id).await?;
         Ok(earlier)
     }
 
     /// The local half of [`Self::leave`], which needs no store. By itself it leaves the pickups, so a
     /// remnant of the device file opens the space until the device is revoked.
     pub async fn abandon(&self, id: SlotId) -> Result<()> {
+        self.note_abandoned_keys(id)?;
+        self.clear_away(id).await
+    }
+
+    fn note_abandoned_keys(&self, id: SlotId) -> Result<()> {
+        self.home().update(|file| {
+            let space = file.slots.get(&id).and_then(|slot| slot.space());
+            file.loose_ends.abandoned.extend(space.map(trace_of));
+        })
+    }
+
+    async fn clear_away(&self, id: SlotId) -> Result<()> {
         self.forget(id).await?;
         self.home().update(|file| {
             file.requests.retain_mut(|it| !(it.slots.remove(&id) && it.slots.is_empty()));
@@ -51,7 +67,7 @@ impl Device {
     }
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that
-    /// are missing are fetched, never taken for deleted. A former folder that stays is a leftover.
+    /// are missing are fetched, never taken for deleted. The former folder is remembered.
     pub async fn reattach(&self, session: Session, folder: &Path) -> Result<Session> {
         let (id, folder) = (session.slot, resolve(folder)?);
         if folder != session.root() {
@@ -60,12 +76,10 @@ impl Device {
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(crate::Error::at(&folder))?;
         let selection = session.folder.selection();
-        let old =
-            Some(session.root()).filter(|old| *old != folder && Folder::owner_of(old).is_some());
-        let leftover = old.map(|old| self.describe_leftover(old, false));
+        let former = self.describe_former(&session, &folder);
         self.home().update(|file| {
             file.slots.entry(id).and_modify(|slot| slot.move_to(folder, selection));
-            leftover.into_iter().for_each(|it| file.note_leftover(it));
+            former.into_iter().for_each(|it| file.note_former(it));
         })?;
         self.close_slot(id).await;
         self.session(id).await

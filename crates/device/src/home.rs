@@ -96,6 +96,7 @@ impl Home {
                 own_credentials: Default::default(),
                 memos: Default::default(),
                 leftovers: Vec::new(),
+                loose_ends: Default::default(),
             };
             self.write(&file, None)?;
             *contents = Contents::Open(file, None);
@@ -129,6 +130,7 @@ impl Home {
         let mut changed = file.clone();
         let result = change(&mut changed);
         changed.memos.retain(|slot, _| changed.slots.contains_key(slot));
+        changed.loose_ends.errands.retain(|slot, _| changed.slots.contains_key(slot));
         changed.drop_reused_leftovers();
         if changed != *file {
             self.write(&changed, key.as_ref())?;

@@ -11,11 +11,11 @@ use std::{
 };
 
 use cranny_folder::Folder;
-use cranny_format::Hash;
+use cranny_format::{DeviceId, Hash};
 use cranny_platform::directory::Directory;
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, DeviceFile, Result, Slot, device_file::Leaving};
+use crate::{Device, DeviceFile, Result, Session, Slot, SlotId, device_file::Leaving};
 
 /// A folder that may still hold something of a space that this device is leaving, or has left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +32,31 @@ pub struct Leftover {
     owner: Option<Hash>,
     /// Where its drive was mounted, and when that directory was made.
     drive: Option<(OsString, i64)>,
+    /// Whether it has not been seen since its space moved out. Whatever is there may be something else.
+    #[serde(skip)]
+    pub is_absent: bool,
+}
+
+/// A folder that was not there when its space moved out, as on a drive that was not mounted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Absent {
+    leftover: Leftover,
+    /// The entry that its marker names.
+    device: DeviceId,
+    /// The space, if its new folder seems to be this very one. It then counts only if it shows up.
+    moved_with: Option<SlotId>,
+}
+
+/// The folder that a space moves out of.
+pub(crate) enum Former {
+    Present(Leftover),
+    Absent(Absent),
+}
+
+impl Absent {
+    fn is_back(&self) -> bool {
+        is_marked_by(self.leftover.folder(), self.device)
+    }
 }
 
 impl Leftover {
@@ -71,7 +96,18 @@ impl DeviceFile {
     pub(crate) fn drop_reused_leftovers(&mut self) {
         let staying = self.slots.values().filter(|slot| slot.leaving == Leaving::No);
         let used = Vec::from_iter(staying.map(|slot| PathBuf::from(slot.folder())));
-        self.leftovers.retain(|it| !used.iter().any(|used| it.folder().starts_with(used)));
+        let is_unused = |it: &Leftover| !used.iter().any(|used| it.folder().starts_with(used));
+        self.leftovers.retain(is_unused);
+        self.loose_ends.absent.retain(|it| {
+            is_unused(&it.leftover) && it.moved_with.is_none_or(|id| self.slots.contains_key(&id))
+        });
+    }
+
+    pub(crate) fn note_former(&mut self, former: Former) {
+        match former {
+            Former::Present(leftover) => self.note_leftover(leftover),
+            Former::Absent(absent) => self.loose_ends.absent.push(absent),
+        }
     }
 
     pub(crate) fn note_leftover(&mut self, leftover: Leftover) {
@@ -97,12 +133,40 @@ impl Device {
 
     /// The folders that are still to be removed.
     pub fn leftovers(&self) -> Result<Vec<Leftover>> {
-        self.home().read(|file| file.leftovers.clone())
+        let absent = self.home().read(|file| file.loose_ends.absent.clone())?;
+        for back in absent.iter().filter(|it| it.is_back()) {
+            let Leftover { folder, since_ns, .. } = &back.leftover;
+            let leftover =
+                Leftover { since_ns: *since_ns, ..self.describe_leftover(folder.as_ref(), false) };
+            self.home().update(|file| {
+                file.loose_ends.absent.retain(|it| it.leftover.folder != *folder);
+                file.note_leftover(leftover);
+            })?;
+        }
+        self.home().read(|file| {
+            let missed = file.loose_ends.absent.iter().filter(|it| it.moved_with.is_none());
+            let missed = missed.map(|it| Leftover { is_absent: true, ..it.leftover.clone() });
+            file.leftovers.iter().cloned().chain(missed).collect()
+        })
     }
 
     /// Forgets one: it is gone, or its user keeps it.
     pub fn drop_leftover(&self, folder: &Path) -> Result<()> {
-        self.home().update(|file| file.leftovers.retain(|it| it.folder() != folder))
+        self.home().update(|file| {
+            file.leftovers.retain(|it| it.folder() != folder);
+            file.loose_ends.absent.retain(|it| it.leftover.folder() != folder);
+        })
+    }
+
+    /// What a space leaves behind by moving to `new`.
+    pub(crate) fn describe_former(&self, session: &Session, new: &Path) -> Option<Former> {
+        let (old, device) = (session.root(), session.space.device());
+        let leftover = (old != new).then(|| self.describe_leftover(old, false))?;
+        let moved_with = is_marked_by(new, device).then_some(session.slot);
+        Some(match leftover.owner {
+            Some(_) => Former::Present(leftover),
+            None => Former::Absent(Absent { leftover, device, moved_with }),
+        })
     }
 
     pub(crate) fn describe_leftover(&self, folder: &Path, was_synced: bool) -> Leftover {
@@ -117,8 +181,14 @@ impl Device {
             directories,
             owner: marker(folder),
             drive: places.find_map(|place| Some((place.into(), mounted_at(place)?))),
+            is_absent: false,
         }
     }
+}
+
+/// Whether a folder's marker names an entry.
+pub(crate) fn is_marked_by(folder: &Path, device: DeviceId) -> bool {
+    Folder::owner_of(folder).is_some_and(|owner| owner.contains(&device.to_string()))
 }
 
 fn marker(folder: &Path) -> Option<Hash> {

@@ -27,7 +27,7 @@ impl Session {
             self.replace_exposed_pickup(&seed, Some(renewed()))?;
         }
         self.space.retire_pickups().await?;
-        if self.space.own_entries_with_keys().await?.is_empty() {
+        if self.earlier_entries().await?.is_empty() {
             self.replace_exposed_pickup(&renewed(), None)?;
         }
         Ok(())

@@ -35,6 +35,10 @@ pub(crate) enum Note {
     Checked = 0xF4,
     /// What the recovery kit depended on when the user was last handed a way to it.
     Signposted = 0xF5,
+    /// The marker that the folder had when this entry took it over.
+    FormerMarker = 0xF6,
+    /// The entries that may be this device's from before `init`, each with its sequence at that time.
+    Predecessors = 0xF7,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
 }
@@ -160,6 +164,8 @@ impl Session {
         self.remember_files(status.files)?;
         self.folder.note_finished_revocations()?;
         self.forget_finished_requests()?;
+        self.note_errands()?;
+        self.note_predecessors()?;
         self.recount_held_garbage(Duration::ZERO)?;
         // The duties may have gone on long after the files were done.
         let status = self.folder.look_again().await?;
@@ -202,6 +208,8 @@ impl Session {
         }
         self.folder.note_finished_revocations()?;
         self.forget_finished_requests()?;
+        self.note_errands()?;
+        self.note_predecessors()?;
         if files.paused.is_none() {
             self.folder.discard_outdated_downloads()?;
         }
@@ -217,6 +225,7 @@ impl Session {
         // A locked or revoked device cannot, and the next look at the roster does it again.
         let _ = self.note_roster(&self.space.devices());
         let _ = self.forget_finished_requests();
+        let _ = self.note_errands();
         self.space.close().await;
         self.disk.close();
     }

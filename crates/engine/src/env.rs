@@ -202,6 +202,11 @@ pub trait Store: Send + Sync {
         0
     }
 
+    /// Destroys the copies that the store keeps of a deleted object. Says whether it then shows none.
+    async fn purge(&self, _: Name, _: Traffic) -> Result<bool, StoreError> {
+        Ok(false)
+    }
+
     /// Tries whether the store allows more than those three. It fails where it is left in doubt.
     async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)

@@ -399,6 +399,17 @@ impl Store for Client {
         self.pacer.allowance.shortages()
     }
 
+    async fn purge(&self, name: Name, traffic: Traffic) -> Result<bool, StoreError> {
+        let key = &name.to_string();
+        let attempt = move |patience| async move {
+            self.logins.admit().map_err(Failure::last)?;
+            let slot = self.pacer.admit(traffic, 0, patience).await.map_err(Failure::last)?;
+            let purged = self.backend.purge(key).await;
+            purged.inspect_err(|failure| self.note_failure(failure, slot, traffic))
+        };
+        self.persist(traffic, true, attempt).await
+    }
+
     async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
         let trials = self.backend.trials(power);
         let runs = Vec::from_iter(trials.iter().map(|trial| {

@@ -7,7 +7,7 @@ use std::{
 use anyhow::{Context as _, Result};
 use cranny_device::resolve;
 use cranny_engine::NewSpace;
-use cranny_format::code::Kit;
+use cranny_format::{code::Kit, epoch::StoreSpec};
 use cranny_platform::files;
 use cranny_store::probe;
 use serde_json::json;
@@ -47,8 +47,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let folder = cx.path(&args.folder);
     cx.device().check_unused(&folder)?;
     let kit_file = args.kit_file.map(|file| KitFile::reserve(&file, &folder, cx)).transpose()?;
-    let specs =
+    let specs: Vec<StoreSpec> =
         args.stores.iter().map(|url| typed_store_for(&folder, url, cx)).collect::<Result<_>>()?;
+    let declared = Vec::from_iter(specs.iter().filter(|it| it.can_undelete).map(|it| it.id));
     let connector = cranny_store::Connector::new();
     let in_use = super::store::stores_in_use(cx).await?;
     let probed = probe::prepare(&connector, specs, &in_use, args.staleness);
@@ -79,6 +80,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
          It restores the space if every device is lost, and whoever holds it can read everything.\n\
          To test your copy, run `cranny recover --check --kit-file -` and type it in.",
     );
+    declared.into_iter().try_for_each(|store| session.space.declare_undelete(store))?;
     super::store::warn_unless_told(&session, cx).await;
     if !cx.is_running() {
         cx.explain(

@@ -17,6 +17,9 @@ pub struct Args {
     /// Go back to having none
     #[arg(long)]
     remove: bool,
+    /// Say that this device is revoked from each space that it left without destroying its keys
+    #[arg(long, conflicts_with = "remove")]
+    revoked: bool,
 }
 
 const NEW: &str = "CRANNY_NEW_PASSPHRASE";
@@ -53,7 +56,21 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let folder = words::path(slot.folder());
         cx.warn(format!("What is read back from this disk can STILL OPEN {folder}."));
     }
-    Ok(Failure::unless_all(retired)?)
+    let abandoned = check_abandoned(args.revoked, cx);
+    Ok(Failure::unless_all(retired.into_iter().chain([abandoned]))?)
+}
+
+/// Fails while backups may open a space that this device has left. It has no way left to look.
+fn check_abandoned(is_revoked: bool, cx: &Context) -> Result<(), Failure> {
+    if is_revoked {
+        cx.device().forget_abandoned_keys()?;
+    }
+    if !cx.device().has_abandoned_keys()? {
+        return Ok(());
+    }
+    let why = "older backups of this device may still open a space that it left without destroying its keys";
+    Err(Failure::error(why)
+        .hint("Have an admin there revoke it, and run this again with --revoked."))
 }
 
 async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
@@ -61,17 +78,22 @@ async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
         failure.hint("`cranny run` or `cranny sync` finishes that once every store answers.")
     };
     let session = cx.open(slot).await.map_err(unfinished)?;
-    if session.space.can_pickups_return().map_err(|error| Failure::from(&error))? {
-        super::travel::warn_of(EarlierPickups::Restorable, cx);
-    }
     // A change of keys that is under way must end first, and may need this device.
     let retired = tokio::select! {
         retired = cx.retry(|| session.retire_old_copies()) => retired,
         error = session.space.run() => Err((&error).into()),
     };
+    let is_purged = match &retired {
+        Ok(()) => cx.retry(|| session.space.purge_earlier_pickups()).await?,
+        Err(_) => !session.space.can_pickups_return().map_err(|error| Failure::from(&error))?,
+    };
+    if !is_purged {
+        super::travel::warn_of(EarlierPickups::Restorable, cx);
+    }
     retired.map_err(unfinished)?;
     match super::travel::other_entries(&session, cx).await? {
         Some((why, cure)) => Err(Failure::error(why).hint(format!("{cure}."))),
+        None if !is_purged => Err(super::travel::keys_can_return()),
         None => Ok(()),
     }
 }

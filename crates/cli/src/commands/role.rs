@@ -73,6 +73,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     for device in devices.iter().filter(|device| device.role != role || is_planned(device.id)) {
         session.space.set_role(device.id, role)?;
     }
+    session.note_errands()?;
     let tended = cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend()));
     tended.await.map_err(|failure| match devices.iter().any(|device| is_planned(device.id)) {
         true => failure.hint(REMEMBERED),

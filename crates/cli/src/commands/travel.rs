@@ -5,7 +5,7 @@ use std::{
 
 use anyhow::Result;
 use cranny_device::{Leftover, Session, Slot, resolve};
-use cranny_engine::{Departure, EarlierPickups, Hindrance, Stage};
+use cranny_engine::{Departure, EarlierPickups, Errand, Hindrance, Stage};
 use cranny_folder::{Cleared, Folder};
 use cranny_format::DeviceId;
 use serde_json::json;
@@ -54,7 +54,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let outside = slots.iter().filter(is_outside).map(Slot::folder).filter(|it| it.is_dir());
     // Nor can a folder that its space has moved out of.
     let former = cx.device().leftovers()?;
-    let former = former.iter().filter(|it| !it.was_synced && !it.is_taken_over());
+    let former = former.iter().filter(|it| !it.was_synced && !it.is_absent && !it.is_taken_over());
     let former = former.map(Leftover::folder).filter(|it| Folder::owner_of(it).is_some());
     let former = former.filter(|it| folders.iter().any(|chosen| chosen == it));
     for folder in outside.chain(former).filter(|_| args.delete_unsynced) {
@@ -75,13 +75,17 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let question =
         format!("This removes from this device, and from no other:\n{list}{doubt}Go ahead?");
     cx.confirm(&question).await.map_err(|error| still_here(error.into(), &folders))?;
-    let mut unclear = Vec::new();
+    let (mut unclear, mut can_return) = (Vec::new(), false);
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
             let is_resumed = leftover_at(folder, cx)?.is_some();
             let removed = match slots.get(index) {
                 Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
-                Some(slot) => leave(slot, args.force, cx).await?,
+                Some(slot) => {
+                    let (removed, earlier) = leave(slot, args.force, cx).await?;
+                    can_return |= earlier == EarlierPickups::Restorable;
+                    removed
+                }
                 None => 0,
             };
             finish(folder, removed, is_resumed, &args, cx).await
@@ -100,7 +104,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
          To come back, run `cranny pair` on another of your devices, or ask an admin for an invite.",
     );
     if unclear.is_empty() {
-        return Ok(());
+        return if can_return && !args.force { Err(keys_can_return().into()) } else { Ok(()) };
     }
     let failure = Failure::error("files are left that may hold the spaces' text");
     let hint = "Move what you need off this device, and run this again with --delete-unsynced. To keep a \
@@ -170,7 +174,9 @@ pub async fn other_entries(
 ) -> Result<Option<(String, String)>, Failure> {
     let list = |ids: &[DeviceId]| Vec::from_iter(ids.iter().map(DeviceId::to_string)).join(" ");
     let folder = words::path(session.root());
-    let namesakes = cx.retry(|| session.space.namesakes_with_keys()).await?;
+    let entries = cx.retry(|| session.earlier_entries()).await?;
+    let mut namesakes = cx.retry(|| session.space.namesakes_with_keys()).await?;
+    namesakes.retain(|it| !entries.contains(it));
     // Only its user knows whether that is another computer.
     if !namesakes.is_empty() {
         cx.warn(format!(
@@ -179,7 +185,6 @@ pub async fn other_entries(
             list(&namesakes)
         ));
     }
-    let entries = cx.retry(|| session.space.own_entries_with_keys()).await?;
     let ids = list(&entries);
     let why = format!("older backups of this device may still open {folder}, by an earlier entry");
     Ok((!entries.is_empty()).then(|| (why, format!("`cranny revoke {ids}` on an admin ends that"))))
@@ -217,7 +222,9 @@ fn check_present(slot: &Slot, cx: &Context) -> Result<()> {
 fn obstacle(leftover: &Leftover, cx: &Context) -> Result<Option<String>> {
     let slots = cx.device().slots()?;
     let inner = slots.iter().find(|slot| slot.folder().starts_with(leftover.folder()));
-    Ok(if let Some(place) = leftover.missing_drive() {
+    Ok(if leftover.is_absent {
+        Some("it was away when its space moved, and has not come back. Mount its drive".to_owned())
+    } else if let Some(place) = leftover.missing_drive() {
         Some(format!("its drive is not mounted at {}. Mount it", words::path(place)))
     } else if leftover.is_taken_over() {
         Some("another home syncs it now. Run `cranny travel` with that home".to_owned())
@@ -231,8 +238,9 @@ fn suggest_offline(failure: Failure) -> Failure {
     failure.and_hint("If no store can be reached, add --offline.".to_owned())
 }
 
-/// Removes a space's files if it is syncing, and then its keys. Returns how many files that was.
-async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<u64, Failure> {
+/// Removes a space's files if it is syncing, and then its keys. Returns how many files that was, and
+/// what has become of the keys.
+async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<(u64, EarlierPickups), Failure> {
     let (mut removed, shut) = (0, || cx.device().begin_journey(slot));
     let mut _departure = None;
     if slot.is_in_use() {
@@ -245,8 +253,9 @@ async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<u64, Failure> {
     }
     let leaving = cx.retry(|| cx.device().leave(slot.id));
     let left = cx.showing(|| "Destroying this device's keys".to_owned(), leaving).await;
-    warn_of(left.map_err(suggest_offline)?, cx);
-    Ok(removed)
+    let earlier = left.map_err(suggest_offline)?;
+    warn_of(earlier, cx);
+    Ok((removed, earlier))
 }
 
 /// Drops a space with no store. It goes before its files, or it would take them for deleted.
@@ -348,13 +357,19 @@ pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
     }
 }
 
+/// The failure of a command that has done all that a device can.
+pub fn keys_can_return() -> Failure {
+    Failure::error("this device's deleted keys can be brought back from the stores")
+        .hint("The rest is done. Empty the stores' trash, or replace their credential and cancel the old one.")
+}
+
 /// Nobody may cross a border thinking that a space is gone when it is not.
 fn still_here(failure: Failure, folders: &[PathBuf]) -> Failure {
     let folders: Vec<_> = folders.iter().map(|folder| words::path(folder)).collect();
     failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
 }
 
-/// Refuses to drop a revocation that only this device knows of, or else says that it is dropped.
+/// Refuses to drop a request that only this device knows of, or else says that it is dropped.
 pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
     if let Some(session) = cx.device().open_session(slot.id) {
@@ -370,6 +385,19 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
                 .into());
         }
         cx.warn(format!("{name} is NOT REVOKED in {folder}. Have an admin revoke it."));
+    }
+    for errand in cx.device().errands(slot.id)? {
+        let what = match errand {
+            Errand::Unshare => "the end of a link",
+            Errand::Role => "a change of role",
+            Errand::Store => "a change of store",
+        };
+        if !force {
+            return Err(Failure::unfinished(format!("{what} in {folder} is not saved"))
+                .hint("Run `cranny sync` first, or add --force to drop that.")
+                .into());
+        }
+        cx.warn(format!("This DROPS {what} in {folder}. Ask for it again on another device."));
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use cranny_format::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
+use super::purge::known_keepers;
 use crate::{
     DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
     reach::Reach,
@@ -37,7 +38,8 @@ pub enum EarlierPickups {
     /// They are destroyed, but the log did not take word of it. If a store's backup brings any pickup of
     /// this device's back, nothing but a revocation destroys it again.
     Unrecorded,
-    /// They are deleted like the last, but from stores that can bring deleted objects back.
+    /// They are deleted like the last, but from stores that can bring them back, and did not let this
+    /// device end that.
     Restorable,
     /// A revocation has shut the database that lists them, and its cut-off destroys them.
     LeftToRevoker,
@@ -156,6 +158,7 @@ impl Space {
         let (mut earlier, mut last) = (EarlierPickups::Destroyed, anchor.clone());
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
+        let mut keepers = known_keepers(&anchor.homes);
         // Only the database lists the earlier pickups, so the one that opens it goes last.
         if anchor.joining.is_none() {
             match Self::open_to_leave(env, anchor).await {
@@ -174,10 +177,14 @@ impl Space {
                         // A store that is full must keep nobody's keys on a disk.
                         earlier = EarlierPickups::Unrecorded;
                     }
-                    let can_return = space.can_pickups_return();
+                    let purged = async {
+                        destroyed?;
+                        keepers = space.keepers().await?;
+                        space.purge_earlier_from(&keepers).await
+                    };
+                    let purged = purged.await;
                     space.close().await;
-                    destroyed?;
-                    if can_return? {
+                    if !purged? {
                         earlier = EarlierPickups::Restorable;
                     }
                     record()?;
@@ -189,10 +196,14 @@ impl Space {
                 Err(error) => return Err(error),
             }
         }
-        let deleted = Reach::new(env.clone(), &last.homes, None).delete_shares(&last.ticket).await;
+        let reach = Reach::new(env.clone(), &last.homes, None);
+        let deleted = reach.delete_shares(&last.ticket).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
+            if !reach.purge_shares(&last.ticket, &keepers).await {
+                earlier = EarlierPickups::Restorable;
+            }
         }
         env.runtime.sleep(staleness).await;
         Ok(earlier)
@@ -230,6 +241,7 @@ impl Space {
         let present = self.reach.anchor().ok_or(Error::Closed)?.ticket;
         self.destroy_earlier_pickups(&present).await?;
         self.retire_tickets(Some(&present)).await?;
+        self.purge_earlier_pickups().await?;
         self.clock().sleep(self.staleness()).await;
         Ok(())
     }

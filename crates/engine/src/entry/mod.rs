@@ -9,6 +9,7 @@ mod leave;
 mod logins;
 mod parity;
 mod pickup;
+mod purge;
 mod recover;
 mod retired;
 mod room;

@@ -318,6 +318,13 @@ impl Reach {
         self.record(store, self.client(store)?.delete(name, traffic).await)
     }
 
+    /// Has one store destroy what it keeps of a deleted object, and says whether it has.
+    pub async fn purge(&self, store: StoreId, name: Name) -> Result<bool> {
+        self.may_write(store).await?;
+        self.hold_lease().await?;
+        Ok(self.client(store)?.purge(name, Traffic::Control).await == Ok(true))
+    }
+
     /// Deletes a name that nothing honest will be put under again.
     pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;

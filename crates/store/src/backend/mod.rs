@@ -41,6 +41,11 @@ pub(crate) trait Backend: Send + Sync {
     /// Every way in which the store might grant `power`. It does if any of them succeeds.
     fn trials(&self, power: Power) -> Vec<Trial<'_>>;
 
+    /// Destroys the copies that are kept of a deleted object, and says whether the store then shows none.
+    async fn purge(&self, _key: &str) -> Result<bool, Failure> {
+        Ok(false)
+    }
+
     /// Whether a web server may be, or stand before, the store. That may limit the size of requests.
     fn may_limit_size(&self) -> bool {
         false

@@ -161,6 +161,14 @@ impl S3 {
         }
     }
 
+    /// The versions that an object has, other than delete markers, if the store shows them all.
+    async fn versions_of(&self, key: &str) -> Result<Option<Vec<String>>, Failure> {
+        let (get, listing) = (Verb::Get { limit: 0 }, [("versions", ""), ("prefix", key)]);
+        let reply = self.request("", &get, &listing, Terms::GLANCE).await?;
+        web::is_granted(&reply)?;
+        Ok(listed_versions(&String::from_utf8_lossy(&reply.body), key))
+    }
+
     /// Whether a deleted object can be read by its version, which any reader was told, or brought back.
     async fn serves_old_versions(&self) -> Result<bool, Failure> {
         let key = [self.prefix.clone(), random_key()].concat();
@@ -214,6 +222,17 @@ impl Backend for S3 {
         })
     }
 
+    /// The markers stay, since removing one would bring the object back for a moment.
+    async fn purge(&self, key: &str) -> Result<bool, Failure> {
+        let key = [&self.prefix, key].concat();
+        let Some(versions) = self.versions_of(&key).await? else { return Ok(false) };
+        for version in &versions {
+            let only = [("versionId", version.as_str())];
+            is_granted(self.request(&key, &Verb::Delete, &only, Terms::GLANCE).await?)?;
+        }
+        Ok(versions.is_empty() || self.versions_of(&key).await? == Some(Vec::new()))
+    }
+
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
         if power == Power::Undelete {
             return vec![trial(|| self.serves_old_versions())];
@@ -261,6 +280,20 @@ fn is_granted(reply: Reply) -> Result<bool, Failure> {
         true => interpret(&Verb::Delete, reply).map(|_| true),
         false => web::is_granted(&reply),
     }
+}
+
+/// The ids of `key`'s versions in a listing, if that is whole. One that has no sign of the key shows
+/// nothing: the store may keep it in some other way.
+fn listed_versions(listing: &str, key: &str) -> Option<Vec<String>> {
+    let text = |xml: &'_ str, name| {
+        Some(xml.split_once(&format!("<{name}>"))?.1.split_once('<')?.0.to_owned())
+    };
+    let is_whole = listing.trim_end().ends_with("</ListVersionsResult>")
+        && text(listing, "IsTruncated")? == "false"
+        && listing.contains(&format!("<Key>{key}</Key>"));
+    let id =
+        |entry| text(entry, "VersionId").filter(|_| text(entry, "Key").as_deref() == Some(key));
+    is_whole.then(|| listing.split("<Version>").skip(1).map(id).collect())?
 }
 
 /// Whether SeaweedFS itself says that it has failed, as it does to every put once it is full.

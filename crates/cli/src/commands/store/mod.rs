@@ -200,6 +200,7 @@ fn take_back(session: &Session, store: &StoreSpec) -> Result<()> {
 
 /// Changes the keys, and moves whatever that calls for.
 async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
+    session.note_errands()?;
     let progress = || match session.space.status().moving {
         Some(moving) => format!("Moving data: {}", words::moving(&moving)),
         None => "Telling the other devices".to_owned(),
