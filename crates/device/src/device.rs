@@ -122,6 +122,9 @@ impl Device {
             return Ok(session);
         }
         let (env, disk) = self.env(&slot);
+        if let (Some(profile), Some(invite)) = (&anchor.unsent, &anchor.joining) {
+            Space::require_unused(&env, profile, invite).await?;
+        }
         self.attach(slot, Space::open(env, anchor).await?, disk).await
     }
 

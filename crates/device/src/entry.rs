@@ -125,6 +125,7 @@ impl Device {
         let mut slot = self.make_room(folder, Some(invite.space), selection).await?;
         slot.invite = Some(fingerprint(&invite));
         let (env, _) = self.env(&slot);
+        Space::require_unused(&env, &self.profile()?, &invite).await?;
         let requested = Space::request_entry(&env, self.profile()?, invite);
         let requested = self.in_turn(slot.id, requested).await;
         // The slot may have its anchor even if the request failed.

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cranny_format::{
     FormatError, Signed, SpaceId,
     code::Invite,
-    enrolment::{Answer, Profile, Welcome},
+    enrolment::{Answer, Profile, Request, Welcome},
     envelope::unwrap,
     former,
     keys::{DeviceKeys, Secret},
@@ -31,6 +31,8 @@ use crate::{
 /// The sponsor's clock decides when an invite expires. The joiner's may be this far ahead.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
+const USED: &str = "another device has used this invite; ask for a new one";
+
 impl Space {
     /// Makes this device's pickup, saves the anchor, and asks the invite's sponsor for entry.
     ///
@@ -54,6 +56,23 @@ impl Space {
         (anchor.joining, anchor.unsent) = (Some(invite), Some(profile));
         env.disk.save_anchor(&anchor)?;
         send_request(env, &reach, &keys, anchor).await
+    }
+
+    /// Fails if another device's request waits for the invite's sponsor. A caller asks before its own is
+    /// put, which would take that one's place.
+    pub async fn require_unused(env: &Env, own: &Profile, invite: &Invite) -> Result<()> {
+        // Asking for entry says what is wrong with such an invite.
+        if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
+            return Ok(());
+        }
+        let (reach, place) = (Reach::new(env.clone(), &invite.homes, None), invite.request());
+        let homes = Vec::from_iter(invite.homes.iter().map(|home| home.id));
+        let open = |bytes| place.open::<Request>(bytes).ok();
+        let waiting = reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
+        match waiting.values.iter().all(|it| it.profile.tag == own.tag) {
+            true => Ok(()),
+            false => Err(Error::Invalid(USED.into())),
+        }
     }
 
     /// Opens the database of a device that has entered, even if that has stopped as a copy.
@@ -150,7 +169,7 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
                 .into(),
         )),
         Some(_) => {
-            Err(Error::Invalid("another device has used this invite; ask for a new one".into()))
+            Err(Error::Invalid(USED.into()))
         }
         None if reach.runtime().wall().saturating_sub(CLOCK_SLACK).as_secs() > invite.expires => {
             Err(Error::Invalid("this invite has expired; ask for a new one".into()))
