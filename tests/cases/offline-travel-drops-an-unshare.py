@@ -24,7 +24,6 @@ def check() -> str:
         if CONTROL:
             world.store.down = False
             ben.do("unshare", ben.folder / "report.txt")
-        ben.stop()
         status, warning = ben.attempt("travel", "--offline")[0], ben.stderr
         world.store.down = False
         world.settle(ana)
