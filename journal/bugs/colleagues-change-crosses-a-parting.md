@@ -7,8 +7,9 @@ own, and it came back on every device.
 
 **Cause.** Both supersede the stray version, and the offshoot repeats its bytes. Taking turns orders only one device's saves.
 
-**Fix.** None yet, and none was tried. An offshoot that still repeats its origin should be withdrawn once that has another child, as
-a crossed repack is. The folder cannot notice this, since a record of the offshoot does not name the origin. The engine's table of
-crossed documents could.
+**Fix.** An offshoot that still only repeats its origin is withdrawn once that has a child which is neither a parting nor a repack. The engine's
+table of crossed documents notices it on both authors' devices, as it does for a crossed repack.
+
+**Cost.** The file can show again for a moment, until one of the two has seen both changes. One more deletion is saved.
 
 **Tests.** In `tests/cases`: `colleagues-change-crosses-a-parting`.

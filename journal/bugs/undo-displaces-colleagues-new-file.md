@@ -7,6 +7,8 @@ The name then held the old text, and the colleague's file had become a conflict 
 
 **Cause.** `tampering::judge` looks at one document's history. Nothing asks whether another document has taken the path, and the restored one keeps the name, since its history is the longer.
 
-**Fix.** None yet.
+**Fix.** `spare_successors` leaves a deleted or renamed file alone, and names it, if someone else's file has come to its path since.
+
+**Cost.** The old text is then only in the history, or under the name that the thief gave it.
 
 **Tests.** In `tests/cases`: `undo-displaces-colleagues-new-file`.

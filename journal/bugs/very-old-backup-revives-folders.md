@@ -9,6 +9,9 @@ private since kept its old mode on that device.
 **Cause.** With no kept version to recognise, only `may_be_outdated` holds an old copy back. `Examiner` asks it only about a file, with a
 stamp, whose step is `Save`. A folder has no stamp. A file with the present bytes gets `Adopt`, which takes its mode as it is.
 
-**Fix.** None yet.
+**Fix.** An empty folder that is older than the copy's marker is in the same doubt as a file, and is removed unless the space has it, which
+loses no content. A doubted file with the present bytes gets the present permissions.
+
+**Cost.** An empty folder that the backup held unsaved has to be made again.
 
 **Tests.** In `tests/cases`: `very-old-backup-revives-folders` and `very-old-backup-keeps-old-mode`.

@@ -14,16 +14,25 @@ def check() -> str:
         ana = world.found("ana")
         ben = world.join(ana, "ben")
         ben.write("story.txt", b"a draft\n")
+        ben.write("withdrawn.txt", b"a false story\n")
+        ben.write("notes.txt", b"the first notes\n")
         world.settle(ben, ana)
         backup = world.root / "backup"
         run("cp", "-a", ana.folder, backup)
         ben.write("story.txt", b"the finished story\n")
+        (ben.folder / "withdrawn.txt").unlink()
+        ben.write("notes.txt", b"a mistake\n")
         world.settle(ben, ana)
+        # She goes back to the backup's version on purpose, and that must stand.
+        first = ana.do("history", ana.folder / "notes.txt")[-1]["version"]
+        ana.do("restore", ana.folder / "notes.txt", "--version", first)
+        rig.after(2)
+        world.settle(ana, ben)
         wanted = ben.tree()
 
         ana.start()
         ana.do("sync")
-        for name in sorted([".cranny", "story.txt"], reverse=not CONTROL):
+        for name in sorted([".cranny", "story.txt", "withdrawn.txt"], reverse=not CONTROL):
             run("cp", "-a", backup / name, ana.folder)
             world.settle(ana)
         world.settle(ana, ben)

@@ -8,6 +8,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
 };
@@ -124,8 +125,21 @@ pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fi
     // Copying gives every file a new fingerprint. In doubt, one from before that is not published.
     if let Some(dated_ns) = dating.copied_from_ns {
         tree.walk(None, &Ignores::default(), &|path, local| {
-            if let Local::File(stamp) = local
-                && stamp.modified_ns <= dated_ns
+            let (stamp, modified_ns) = match local {
+                Local::File(stamp) => (stamp, stamp.modified_ns),
+                Local::Folder { empty: true } => {
+                    let Ok(found) = root.join(path.as_str()).symlink_metadata() else { return };
+                    (
+                        Stamp::default(),
+                        found
+                            .mtime()
+                            .saturating_mul(1_000_000_000)
+                            .saturating_add(found.mtime_nsec()),
+                    )
+                }
+                _ => return,
+            };
+            if modified_ns <= dated_ns
                 && !(is_known && index.record(path).is_ok_and(|record| record.is_none()))
             {
                 synced.lock().insert(tally::fingerprint(path, &stamp));
@@ -251,6 +265,14 @@ impl Examiner<'_> {
     pub fn may_be_outdated(&self, path: &DocPath, stamp: &Stamp) -> bool {
         self.likenesses.as_ref().is_none_or(|all| !all.is_complete)
             && self.shared.state.lock().was_synced_before(path, stamp)
+    }
+
+    /// The same for an empty folder, while the folder is being adopted. Removing that loses nothing.
+    pub fn is_outdated_folder(&self, path: &DocPath, facts: &Facts) -> bool {
+        facts.local == (Local::Folder { empty: true })
+            && facts.record.is_none()
+            && self.likenesses.is_some()
+            && self.may_be_outdated(path, &Stamp::default())
     }
 
     /// Reads the likenesses, if the folder is being adopted and has unrecorded files.

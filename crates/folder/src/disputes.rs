@@ -126,6 +126,7 @@ pub fn hold_back(
         let shown = case.facts.entry.as_ref().map(|entry| entry.version);
         shown.or(case.facts.record.as_ref().map(|record| record.version)).map(|v| v.doc)
     };
+    let forerun = if may_merge { shared.forerun_docs()? } else { Vec::new() };
     let disputed = {
         let mut state = shared.state.lock();
         let mut disputed = std::mem::take(&mut state.disputed);
@@ -135,6 +136,8 @@ pub fn hold_back(
             }
         }
         disputed.retain(|doc, _| state.holdings.authored.contains(doc));
+        let unbegun = forerun.iter().filter(|doc| !state.merges.running.contains_key(doc));
+        unbegun.for_each(|doc| _ = disputed.entry(*doc).or_default());
         disputed
     };
     let mut verdicts = BTreeMap::new();
@@ -143,7 +146,11 @@ pub fn hold_back(
         let history = shared.space.history(doc)?;
         flag_survivor(shared, &history, &arrived, report)?;
         shared.flag_clash(&history, report)?;
-        let verdict = if may_merge { judge(shared, doc, &history)? } else { Verdict::Show };
+        let verdict = match may_merge {
+            true if forerun.contains(&doc) => Verdict::Merge,
+            true => judge(shared, doc, &history)?,
+            false => Verdict::Show,
+        };
         let live: Vec<_> = history.iter().filter(|one| one.live).collect();
         verdicts.insert(doc, (verdict, ids(&live)));
     }

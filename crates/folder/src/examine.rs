@@ -142,7 +142,8 @@ impl Examiner<'_> {
         let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;
         let likenesses = self.likenesses_at(path, &facts);
         let likenesses = if likenesses.is_empty() { late } else { likenesses };
-        facts.outdated = likenesses.iter().any(|one| one.file.is_none());
+        facts.outdated = likenesses.iter().any(|one| one.file.is_none())
+            || self.is_outdated_folder(path, &facts);
         let (mut trusted, mut deserved) = (true, self.shelved(path, &facts)?);
         if let Some(stamp) = facts.stamp().filter(|_| is_read) {
             trusted = stamp.wait_until_telling();
@@ -199,6 +200,12 @@ impl Examiner<'_> {
             && self.may_be_outdated(path, &stamp)
         {
             step = Step::Skip(SkipReason::Outdated);
+        } else if let (Step::Adopt, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
+            && facts.entry.iter().flat_map(|it| it.file).any(|it| it.attributes.mode != stamp.mode)
+            && self.may_be_outdated(path, &stamp)
+        {
+            // Its bytes are the present ones, and its permissions are not.
+            step = Step::Retouch;
         }
         let is_in_the_way = step.displaces() && facts.stamp().is_some() && database.is_none();
         if is_in_the_way && self.tree.is_being_written(path) {

@@ -24,7 +24,7 @@ use crate::{
     folder::Shared,
     ignores::{self, Ignores},
     index::Index,
-    past::lineage::each_history,
+    past::{forerunners, lineage::each_history},
     plan::Step,
 };
 
@@ -50,8 +50,12 @@ pub struct Restore {
 /// Notes a restore, if the marker is a copy or was written over. It must not have been dated since.
 pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
     let (index, come) = (Index(space.db()), Mutex::new(HashSet::new()));
-    let dating = tree.dating().unwrap_or_default().beside(&index.ages()?);
+    let ages = index.ages()?;
+    let dating = tree.dating().unwrap_or_default().beside(&ages);
     let Some(since_ns) = dating.copied_at_ns else { return Ok(()) };
+    if let Some(dated_ns) = dating.copied_from_ns.filter(|_| !ages.contains(&dating.age)) {
+        forerunners::find(space, tree, dated_ns, since_ns)?;
+    }
     tree.walk(None, &Ignores::default(), &|path, local| {
         let Local::File(stamp) = local else { return };
         let copy = index.record(path).ok().flatten().and_then(|record| record.file);

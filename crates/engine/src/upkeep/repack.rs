@@ -3,7 +3,10 @@
 //! Each file gets a [repack](crate::state::repacks). The version before it passes through the history
 //! period like any other, and a later compaction frees the old blobs.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     DocId, VersionId,
@@ -24,6 +27,7 @@ use crate::{
     save::Buffer,
     state::{
         State, Update,
+        catalogue::VersionRow,
         repacks::{self, Repacks},
         uploads::UploadRow,
     },
@@ -86,7 +90,7 @@ impl Space {
         Ok(repacked + self.publish_repacks(batch).await?)
     }
 
-    /// Withdraws the repacks that a change has crossed, if this device wrote either.
+    /// Withdraws the repacks and partings that a change has crossed, if this device wrote either.
     pub(crate) async fn withdraw_repacks(&self) -> Result<Next> {
         let crossed = tables::values(&self.db, Table::Crossed.key(())).take(BATCH_CHUNKS_MAX);
         let crossed: Vec<DocId> = crossed.collect::<Result<_>>()?;
@@ -97,13 +101,20 @@ impl Space {
             let mut facts = Vec::new();
             for &doc in &crossed {
                 let versions = self.document(doc)?;
-                let parents = Repacks::of(&versions).overtaken();
-                let generations = versions.iter().flat_map(|(_, row)| &row.body);
-                let generation =
-                    generations.map(|it| it.generation.saturating_add(1)).fold(0, u32::max);
-                let id = VersionId::drawn_by(self.me, &mut self.rng());
-                let withdrawal = Version { doc, id, parents, generation, node: None };
-                facts.extend((!withdrawal.parents.is_empty()).then_some(Fact::Version(withdrawal)));
+                let repacks = (doc, Repacks::of(&versions).overtaken());
+                for (doc, parents) in
+                    self.overtaken_offshoots(&versions)?.into_iter().chain([repacks])
+                {
+                    let versions = self.document(doc)?;
+                    let generations = versions.iter().flat_map(|(_, row)| &row.body);
+                    let generation =
+                        generations.map(|it| it.generation.saturating_add(1)).fold(0, u32::max);
+                    let id = VersionId::drawn_by(self.me, &mut self.rng());
+                    let withdrawal = Version { doc, id, parents, generation, node: None };
+                    facts.extend(
+                        (!withdrawal.parents.is_empty()).then_some(Fact::Version(withdrawal)),
+                    );
+                }
             }
             Ok::<_, Error>(facts)
         };
@@ -121,6 +132,50 @@ impl Space {
             self.publish_with(|_| withdrawals().map(Draft::from), forget).await?;
         }
         Ok(Next::Again)
+    }
+
+    /// The live versions of offshoots that only repeat one of these, which somebody has changed
+    /// without knowing of the parting. A change that knew of it would have superseded them.
+    fn overtaken_offshoots(&self, versions: &Document) -> Result<Vec<(DocId, Vec<VersionId>)>> {
+        let manifest =
+            |row: &VersionRow| row.body.as_ref().map(|it| (it.origin.author, it.origin.sequence));
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        for (_, row) in versions.iter().filter(|(version, _)| !version.is_repack()) {
+            for parent in row.body.iter().flat_map(|body| &body.parents) {
+                children.entry(*parent).or_default().push(manifest(row));
+            }
+        }
+        let mut overtaken = Vec::new();
+        for (version, row) in versions {
+            let Some(children) = children.get(&version.id).filter(|it| it.len() > 1) else {
+                continue;
+            };
+            let (starts, rows): (Vec<_>, Vec<_>) =
+                self.repeating_offshoots(*version, row)?.into_iter().unzip();
+            // A parting starts the offshoot and ends the version in one manifest.
+            if children.iter().all(|child| rows.iter().any(|start| manifest(start) == *child)) {
+                continue;
+            }
+            let mut live = Vec::new();
+            for repeat in self.past_repacks(&starts)? {
+                live.extend(self.version_row(repeat)?.is_live().then_some(repeat.id));
+            }
+            overtaken.push((version.offshoot().doc, live));
+        }
+        Ok(overtaken)
+    }
+
+    /// The first versions of an offshoot that show just what its origin showed.
+    pub(crate) fn repeating_offshoots(
+        &self,
+        origin: VersionRef,
+        row: &VersionRow,
+    ) -> Result<Vec<(VersionRef, VersionRow)>> {
+        let shown = |row: &VersionRow| (row.path().cloned(), row.content().map(|it| it.hash));
+        let is_start = |it: &VersionRow| it.body.iter().any(|it| it.parents.is_empty());
+        let mut starts = self.document(origin.offshoot().doc)?;
+        starts.retain(|(_, start)| is_start(start) && shown(start) == shown(row));
+        Ok(starts)
     }
 
     /// The versions that a change of `base` supersedes: its repacks, if it has any.

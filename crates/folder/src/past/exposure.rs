@@ -173,7 +173,8 @@ impl Suspects {
             }
         })?;
         failure.map_or(Ok(()), Err)?;
-        let spared = Rewrite::spare_databases(space, &mut rewrites)?;
+        let mut spared = spare_successors(space, &mut rewrites, is_theirs)?;
+        spared.extend(Rewrite::spare_databases(space, &mut rewrites)?);
         for one in exposure.changed.iter_mut().filter(|one| one.fate == Fate::Standing) {
             if one.before.as_ref().is_some_and(|path| spared.contains(path)) {
                 one.fate = Fate::BuiltOn;
@@ -186,5 +187,43 @@ impl Suspects {
             .changed
             .sort_by_key(|one| (one.after.is_none(), one.after.clone().or(one.before.clone())));
         Ok((exposure, rewrites))
+    }
+}
+
+/// Takes out the rewrites whose paths someone else has given to another file, and gives those paths.
+fn spare_successors(
+    space: &Space,
+    all: &mut Vec<Rewrite>,
+    is_theirs: impl Fn(&Revision) -> bool,
+) -> Result<Vec<DocPath>> {
+    let mut spared = Vec::new();
+    // A file that is not moved back stays in the way of the next.
+    loop {
+        let leaving = BTreeSet::from_iter(all.iter().flat_map(|one| one.base.iter().copied()));
+        let mut taken = BTreeSet::new();
+        for one in all.iter() {
+            let Some((like, entry)) = one.like.as_ref().zip(space.entry(&one.path)?) else {
+                continue;
+            };
+            let is_another = entry.version.doc != like.version.doc && entry.file.is_some();
+            let Some(base) = one.base.first().filter(|_| is_another) else { continue };
+            let left = space.revision(*base)?.filter(|it| it.path != like.path);
+            if let Some(left) = left.filter(|_| !leaving.contains(&entry.version)) {
+                let mut there = space.history(entry.version.doc)?;
+                there.retain(|it| it.path == like.path);
+                // A rival that was there all along is no successor, and nor is the lost device's file.
+                let is_successor = there.iter().all(|it| it.seen_at >= left.seen_at)
+                    && !there.iter().all(&is_theirs);
+                taken.extend(is_successor.then(|| one.path.clone()));
+            }
+        }
+        if taken.is_empty() {
+            return Ok(spared);
+        }
+        // A database's logs stay with it.
+        spared.extend(
+            all.extract_if(.., |one| taken.contains(&one.knot()) || taken.contains(&one.path))
+                .map(|one| one.path),
+        );
     }
 }

@@ -5,6 +5,7 @@
 
 mod doubts;
 mod exposure;
+pub mod forerunners;
 mod history;
 mod horizon;
 pub mod lineage;

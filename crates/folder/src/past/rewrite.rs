@@ -118,7 +118,10 @@ impl Folder {
                 changes.push(Change { base: one.base_to_save(&self.0.space)?, target });
                 attempted.push((one, self.names_of(&one.base)?));
             }
-            let outcomes = self.0.save_unrecorded(changes).await?;
+            let outcomes = self.0.save_unrecorded(changes).await;
+            let now = self.0.runtime.wall().as_secs();
+            self.0.note_forerunners(|known| known.asked_at = now)?;
+            let outcomes = outcomes?;
             for ((one, names), outcome) in attempted.into_iter().zip(outcomes) {
                 match outcome {
                     Ok(_) => {
