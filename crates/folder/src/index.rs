@@ -17,6 +17,7 @@ use crate::{
     brake::Brake,
     disk::{Age, Stamp, Witness},
     latecomers::Restore,
+    past::forerunners::Forerunners,
 };
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
@@ -253,6 +254,14 @@ impl Index {
 
     pub fn set_restore(&self, restore: Option<&Restore>) -> Result<()> {
         Ok(self.0.write([(vec![RESTORE], restore.map(encode))].into(), true)?)
+    }
+
+    pub fn forerunners(&self) -> Result<Forerunners> {
+        Ok(self.get(&[RESTORE, 1])?.unwrap_or_default())
+    }
+
+    pub fn set_forerunners(&self, known: &Forerunners) -> Result<()> {
+        Ok(self.0.write([(vec![RESTORE, 1], Some(encode(known)))].into(), true)?)
     }
 
     /// Starts over with a folder of this age, in one write: drops these records, and all that was

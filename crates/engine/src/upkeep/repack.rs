@@ -166,7 +166,7 @@ impl Space {
     }
 
     /// The first versions of an offshoot that show just what its origin showed.
-    pub(crate) fn repeating_offshoots(
+    fn repeating_offshoots(
         &self,
         origin: VersionRef,
         row: &VersionRow,

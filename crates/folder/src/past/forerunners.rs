@@ -133,17 +133,3 @@ impl Shared {
         self.note_forerunners(|known| known.saves.retain(|(save, _)| !docs.contains(&save.doc)))
     }
 }
-
-/// Its row, beside that of the restore itself.
-const KEY: [u8; 2] = [0x8e, 1];
-
-impl Index {
-    fn forerunners(&self) -> Result<Forerunners> {
-        let row = self.0.get(&KEY)?.map(|row| cranny_format::decode(&row));
-        Ok(row.transpose().map_err(cranny_engine::Error::from)?.unwrap_or_default())
-    }
-
-    fn set_forerunners(&self, known: &Forerunners) -> Result<()> {
-        Ok(self.0.write([(KEY.into(), Some(cranny_format::encode(known)))].into(), true)?)
-    }
-}
