@@ -9,6 +9,11 @@ happened to copies that were skipped as outdated, once they had been ignored for
 **Cause.** `Examiner::shelved` wants the very stamp that was shelved, and a copy has another inode. No kept version is left to recognise
 the file by, and `once_synced` leaves it out or is not asked, so `may_be_outdated` does not hold it back.
 
-**Fix.** None yet.
+**Fix.** A file that a lifted rule uncovers gets its shelved record back if it has that size and time, and its bytes are then compared as for
+any recorded file.
+
+**Cost.** Such a file is read once.
+
+**Not covered.** A copy that has lost its time, and one that was skipped as outdated before it was ignored, which has no record to shelve.
 
 **Tests.** In `tests/cases`: `lifted-rule-on-moved-disk-revives-freed-files`.

@@ -257,8 +257,18 @@ impl Examiner<'_> {
         let Some(stamp) = facts.stamp().filter(|_| facts.record.is_none() && !facts.ignored) else {
             return Ok(None);
         };
-        let shelved = self.shared.index.shelved(path)?;
-        Ok(shelved.filter(|record| record.file.is_some_and(|copy| copy.stamp == stamp)))
+        let Some(record) = self.shared.index.shelved(path)? else { return Ok(None) };
+        let Some(LocalCopy { info, stamp: was, .. }) = record.file else { return Ok(None) };
+        let has_time = has_time_of(&FileInfo { attributes: was.attributes(), ..info }, &stamp);
+        // On another disk it has another inode. The next look reads it, to be sure.
+        let is_copy = self.likenesses.is_some() && was.size == stamp.size && has_time;
+        let is_uncovered = || {
+            let mut rules = self.shared.index.rules()?.into_iter();
+            let covers =
+                |text| Ignores::parse(text, &self.shared.root).covers(path.as_str(), false);
+            Ok::<_, Error>(rules.any(covers))
+        };
+        Ok((was == stamp || is_copy && is_uncovered()?).then_some(record))
     }
 
     /// Whether an unrecorded file may be a copy of a version that the space no longer keeps.
