@@ -161,6 +161,18 @@ impl Examiner<'_> {
         let began_ns = now_ns();
         let mut findings = self.examine(paths)?;
         let Some(restore) = self.shared.index.restore()? else { return Ok(findings) };
+        // Files that are put off or compared come up again a few at a time, and would slip past the brake.
+        let mut destroyed = Vec::new();
+        for finding in &findings {
+            if let Finding::Case(case) = finding
+                && case.step == Step::Save
+                && case.database.is_none()
+                && self.destroys(case, case)?
+            {
+                destroyed.push(case.clone());
+            }
+        }
+        self.brake_overwrites(&mut destroyed)?;
         let (mut unfinished, mut open) = (HashSet::new(), HashMap::new());
         for finding in &findings {
             let Finding::Case(case) = finding else { continue };

@@ -59,10 +59,10 @@ fn a_kill_before_a_copied_file_is_removed_does_not_make_it_new() {
 }
 
 /// A power cut brought back an old age or a leftover, one file had another's size and time, and a
-/// moved one kept its old permissions.
+/// moved one kept its old permissions. Files that were compared one by one passed the brake.
 #[test]
 fn mishaps_that_once_failed_change_nothing() {
-    for seed in [22080, 23136, 23474, 23846, 23969, 70289] {
+    for seed in [22080, 23136, 23474, 23846, 23969, 70289, 730204] {
         simulate(seed, async |world| work(&world, seed).await);
     }
 }
