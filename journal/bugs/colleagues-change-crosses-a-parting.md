@@ -9,7 +9,9 @@ own, and it came back on every device.
 
 **Fix.** An offshoot that still only repeats its origin is withdrawn once that has a child which is neither a parting nor a repack. The engine's
 table of crossed documents notices it on both authors' devices, as it does for a crossed repack.
+A database is not parted by itself while it has a log: the crossing change took that away, and the offshoot showed damaged until it was
+withdrawn (seed 730240 of the random work on databases).
 
-**Cost.** The file can show again for a moment, until one of the two has seen both changes. One more deletion is saved.
+**Cost.** Two names of a database share a document until its log is gone. The file can show again for a moment, until one of the two has seen both changes. One more deletion is saved.
 
 **Tests.** In `tests/cases`: `colleagues-change-crosses-a-parting`.

@@ -65,7 +65,9 @@ impl Pending {
         }
         let live = merge::contenders(&history, shared.device, now);
         let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else { return Ok(()) };
-        let strays = shared.own_strays(&history)?;
+        let mut strays = shared.own_strays(&history)?;
+        // A change that crossed the parting would take the log, and leave the offshoot without it.
+        strays.retain(|one| shared.is_in_database(one.version) == Ok(false));
         // A merge would take one of a database's files away from the other.
         let has_log = live.iter().any(|one| shared.is_in_database(one.version) != Ok(false));
         let planned = match has_log || !strays.is_empty() && shared.shows_conflict(doc, &live) {

@@ -250,6 +250,12 @@ fn random_work_on_databases_parts_none_from_its_log() {
     random::seeds().for_each(|seed| simulate(seed, async |world| work(&world, seed).await));
 }
 
+/// A database was parted from its document while a colleague's change took its log.
+#[test]
+fn work_on_databases_that_once_failed_parts_none() {
+    simulate(730240, async |world| work(&world, 730240).await);
+}
+
 async fn work(world: &World, seed: u64) {
     const NAMES: [&str; 4] = ["a.db", "b.db", "d/a.db", "e/a.db"];
     const CLOSED: [End; 3] = [CLOSES, End::Closes("persist"), End::Closes("truncate")];
