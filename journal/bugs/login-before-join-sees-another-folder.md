@@ -17,7 +17,7 @@ out, with a message that names the cause. The check comes before the first write
 `join` and `recover` run it at once, and fail with that message.
 
 **Cost.** One check for each login and space. With a credential for each device, a new login cannot refill a wiped store: another
-device has to, or the store is replaced. A joiner makes its first pickup before it can check, so one share may lie in the other
+device has to, or [its user says that it was wiped](new-login-never-refills-wiped-store.md). A joiner makes its first pickup before it can check, so one share may lie in the other
 folder until the login is mended and the pickup moves. Logins that an earlier release has used are taken as they are.
 
 **Tests.** In `tests/cases`: `login-before-join-sees-another-folder` and `recover-after-login-sees-another-folder`.

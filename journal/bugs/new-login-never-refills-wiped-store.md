@@ -10,10 +10,10 @@ advice is to sync another device, and there is none.
 credential and no earlier login of this device's, none can, and the user cannot say that the place is right. It came with the
 guard on writes through a login.
 
-**Fix.** None yet, and none was tried. A wiped store and another user's empty folder give the same answers, so trusting the login
-unasked would bring back the false `done` of `login-before-join-sees-another-folder`. It needs a way for the user to say that
-the place is right. The error now names a way round: add another path, and declare the store destroyed.
+**Fix.** A wiped store and another user's empty folder give the same answers, so trusting the login unasked would bring back the false `done` of
+`login-before-join-sees-another-folder`. Where the device has no credential that could vouch, `store login` therefore asks whether the store was
+wiped, as `recover` asks whether one is gone. Only a person at a terminal can answer. The error says so.
 
-**Cost.** None yet.
+**Cost.** A wrong yes makes revocations miss that store.
 
-**Tests.** The case `new-login-never-refills-wiped-store`, which is expected to fail.
+**Tests.** The case `new-login-never-refills-wiped-store`. It has gained the step in which the user answers, a check that `--yes` does not, and a `check` of the refill.

@@ -26,8 +26,8 @@ pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
 
 const ELSEWHERE: &str = "this device's own login shows nothing of the space, as if the server gave it \
     another folder; run `cranny store login URL` with one for the same folder, or with `--forget`. If \
-    the store was wiped, sync another device first. With none left, `cranny store add` another path, and \
-    declare this one destroyed";
+    the store was wiped, sync another device first. With none left, run `cranny store login URL` in a \
+    terminal, and say so when it asks";
 
 /// How often a power is tried before an open answer counts as "can". No note is taken back.
 const TRIALS_MAX: usize = 3;

@@ -53,7 +53,7 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     // What is known already is recorded at once, so that an outage cannot lose the request.
     let mut docs = linked(space, &path)?;
     request(&docs)?;
-    cx.retry(|| space.refresh()).await?;
+    cx.retry(|| space.read_saved()).await?;
     if docs.is_empty() && session.folder.has_unsaved_file(&path)? {
         // It may be a shared file under a new name.
         cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
@@ -74,6 +74,7 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
 
     let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
     let step = || async {
+        space.take_up_unshares().await?;
         space.tend().await?;
         if waiting_for().is_some() {
             tokio::time::sleep(LOOK_EVERY).await;

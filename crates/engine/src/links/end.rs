@@ -1,9 +1,9 @@
 //! Ending links: a notice that stops their keepers, then the deletion of every name they could use.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    Name, StoreId,
+    DocId, Name, StoreId,
     link::LinkKey,
     manifest::Fact,
     pickup::{Notice, Ticket},
@@ -27,12 +27,30 @@ const ATTEMPTS: usize = 5;
 const NEWS_TIME: Duration = Duration::from_secs(30);
 
 impl Space {
+    /// Takes the first step for the user's requests to unshare, which no other duty's trouble holds up.
+    pub async fn take_up_unshares(&self) -> Result<()> {
+        let _alone = self.keeper.putting.lock().await;
+        self.state_unshares().await
+    }
+
     /// Puts the user's requests to unshare in this device's log, where any keeper can take them up.
+    /// If the stores are too full for that, the links' copies go first, which also makes room.
     pub(super) async fn state_unshares(&self) -> Result<()> {
         let docs = self.with(|state| state.local.unshares.clone());
         if docs.is_empty() || self.with(|state| state.require_writer().is_err()) {
             return Ok(());
         }
+        let stated = self.publish_unshares(&docs).await;
+        if stated.as_ref().is_err_and(Error::is_full) {
+            for kept in self.kept_links().iter().filter(|it| docs.contains(&it.doc)) {
+                let Some(ticket) = self.link_ticket(kept) else { continue };
+                self.delete_copy(&ticket, &self.reach.existing(&ticket.homes)).await?;
+            }
+        }
+        stated
+    }
+
+    async fn publish_unshares(&self, docs: &BTreeSet<DocId>) -> Result<()> {
         // A link that another device made a moment ago must end too.
         self.refresh().await?;
         let draft = |state: &State| {

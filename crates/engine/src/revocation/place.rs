@@ -24,6 +24,19 @@ impl Space {
         Ok(is_same)
     }
 
+    /// Whether this device has a credential for a store that is known to lead to the right place.
+    /// Without one, a wiped store and another user's folder give the same answers.
+    pub fn can_vouch_for(&self, store: StoreId) -> Result<bool> {
+        let Some(shared) = self.reach.spec(store) else { return Ok(false) };
+        let own = shared.with_own(&self.reach.env.own_credentials);
+        Ok(!shared.credential.is_empty() || self.is_known_place(&own)?)
+    }
+
+    /// Takes the user's word that a credential leads to the place of a store that was wiped.
+    pub fn take_for_wiped(&self, spec: &StoreSpec) -> Result<()> {
+        self.note_known_place(spec)
+    }
+
     async fn shows_space(&self, spec: &StoreSpec) -> Result<bool> {
         if self.is_found_at(spec).await? {
             return Ok(true);

@@ -58,7 +58,13 @@ impl Space {
             self.look_for_latecomers(store).await.or_else(Error::unless_transient)?;
             self.look_for_losses(store).await.or_else(Error::unless_transient)
         });
-        try_concurrently(STORES_AT_ONCE, sweeps).await.map(drop)
+        let owed = self.with(State::cuts_owed);
+        try_concurrently(STORES_AT_ONCE, sweeps).await?;
+        // A sweep withdraws the cut-offs that a backup has undone, and the caller may not run again soon.
+        match self.with(State::cuts_owed).is_subset(&owed) {
+            true => Ok(()),
+            false => Box::pin(self.tend()).await,
+        }
     }
 
     /// Gives each home store the stop signs and pickup shares that it lacks, and counts the shares.

@@ -31,6 +31,13 @@ pub async fn require_same(session: &Session, spec: &StoreSpec, cx: &Context) -> 
         return Ok(());
     }
     let url = words::safe(&spec.url);
+    let question = format!(
+        "With that credential, {url} shows nothing of the space. If the space lies in another user's \
+         folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?"
+    );
+    if !session.space.can_vouch_for(spec.id)? && cx.is_told_yes(&question).await? {
+        return Ok(session.space.take_for_wiped(spec)?);
+    }
     let failure = Failure::error(format!("with that credential, {url} shows nothing of the space"));
     Err(failure.hint(
         "Nothing was changed. A server may give each user a folder of their own: use a credential \
