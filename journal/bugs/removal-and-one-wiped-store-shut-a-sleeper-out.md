@@ -9,8 +9,8 @@ that home only out, it could not sync. Before 0ca49a12 it synced in both cases.
 **Cause.** `vacate_store` deletes the share of a pickup that is still in use, as long as two others are there. Both are then
 needed, until that device runs and moves its pickup.
 
-**Fix.** The clearing of removed stores was taken back.
+**Fix.** A removed store is cleared only once every device has left it.
 
-**Cost.** [A removed home holds `done` up](removed-home-holds-every-done.md) again.
+**Cost.** Until then [it holds `done` up](removed-home-holds-every-done.md) if it is off.
 
 **Tests.** The case of this name, which failed before the fix.

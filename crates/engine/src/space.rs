@@ -138,6 +138,7 @@ impl Space {
         Seat::take_if_none(&*db, reach.env.whereabouts, state.local.cloned)?;
         own_logins::adopt(&*db, &reach.env.own_credentials, fresh)?;
         reach.describe(state.reachable_stores());
+        reach.set_vacated(&state.vacated_stores());
         reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;
         let space = Self(Arc::new(Inner {
@@ -273,6 +274,7 @@ impl Space {
             state.learn_wardens(&mut update, &self.keys);
             state.reconsider(&mut update);
             self.reach.describe(state.reachable_stores());
+            self.reach.set_vacated(&state.vacated_stores());
         }
         assert!(state.chains.surely_saved() >= saved, "what was called saved stays saved");
         let Update { mut tx, heads, versions, paths, rare, .. } = update;

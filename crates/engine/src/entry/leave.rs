@@ -249,6 +249,7 @@ impl Space {
     async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {
         let (_, tickets) = self.tickets(self.me)?;
         let unretired = self.unretired_tickets(self.me)?;
+        let _needed = self.need_stores_of_late_joiner(self.me, &tickets);
         let earlier = tickets.iter().filter(|ticket| ticket.seed != present.seed);
         // One whose store is out must not keep the others whole, since there may be no next try.
         let deletions = earlier.map(async |ticket| {

@@ -42,7 +42,7 @@ impl Space {
     }
 
     /// The tickets of a device that open, less those that it has retired.
-    pub(super) fn unretired_tickets(&self, device: DeviceId) -> Result<Vec<Ticket>> {
+    pub(crate) fn unretired_tickets(&self, device: DeviceId) -> Result<Vec<Ticket>> {
         let (_, mut tickets) = self.tickets(device)?;
         let retired = self.retired_among(device, &tickets);
         tickets.retain(|ticket| !retired.contains(ticket));
@@ -129,7 +129,12 @@ impl Space {
     /// Destroys the [outgrown](Self::outgrown_tickets) pickups, for a cut-off would need their stores too.
     pub(super) async fn retire_outgrown_pickups(&self) -> Result<Next> {
         let (mut destroyed, mut next) = (Vec::new(), Next::Idle);
-        for ticket in self.outgrown_tickets()? {
+        let outgrown = self.outgrown_tickets()?;
+        if outgrown.is_empty() {
+            return Ok(next);
+        }
+        let _needed = self.need_stores_of_late_joiner(self.me, &self.tickets(self.me)?.1);
+        for ticket in outgrown {
             match self.reach.delete_shares(&ticket).await {
                 Ok(()) => destroyed.push(ticket),
                 // A former home may be off for good, which is no trouble of this device's.

@@ -70,6 +70,9 @@ impl Space {
 
     /// Destroys links' copies, and says so. One that fails does not stop the others.
     pub(super) async fn end_links(&self, links: &[Kept]) -> Result<()> {
+        if !links.is_empty() {
+            self.look_at_vacated_stores().await;
+        }
         let removals = links.iter().map(|kept| async move {
             // Nothing was ever put under a ticket that does not open.
             if let Some(ticket) = self.link_ticket(kept)
@@ -114,6 +117,30 @@ impl Space {
         }
         self.end_links(&returned).await?;
         self.sweep_open_links(store).await
+    }
+
+    /// Deletes every link's copy from a removed store, to which no keeper puts any more. Returns false
+    /// if this device cannot name them all.
+    pub(crate) async fn clear_links_off(&self, store: StoreId) -> Result<bool> {
+        let kept = self.kept_where(|_| true);
+        if kept.len() < self.links().len() {
+            return Ok(false);
+        }
+        let mut names = Vec::new();
+        for kept in kept {
+            let ticket = self.link_ticket(&kept).filter(|ticket| ticket.homes.contains(&store));
+            let Some(ticket) = ticket else { continue };
+            if kept.stage != LinkStage::Ended || self.shows_a_sign(&ticket, &[store]).await? {
+                self.delete_copy(&ticket, &[store]).await?;
+                names.extend(ticket.link_key().places().map(|place| (store, place.name)));
+            }
+        }
+        if !names.is_empty() {
+            let staleness = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
+            self.clock().sleep(staleness).await;
+            self.confirm_gone(names, Traffic::Move).await?;
+        }
+        Ok(true)
     }
 
     async fn is_still_there(&self, ticket: &Ticket) -> Result<bool> {

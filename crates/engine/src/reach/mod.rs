@@ -8,6 +8,7 @@ mod quorum;
 mod repeat;
 mod survey;
 mod thrift;
+mod vacated;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +36,7 @@ pub(crate) use self::{
     cover::Cover,
     quorum::{Found, Rest},
     survey::Need,
+    vacated::Needed,
 };
 use self::{
     health::{Health, Latency},
@@ -59,6 +61,7 @@ pub(crate) struct Shared {
     /// Whom the log names, once the space is open.
     pub device: OnceLock<DeviceId>,
     stores: Mutex<BTreeMap<StoreId, Known>>,
+    vacancies: Mutex<BTreeMap<StoreId, vacated::Vacancy>>,
     write_guard: OnceLock<cover::WriteGuard>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
@@ -108,6 +111,7 @@ impl Reach {
             env,
             device: OnceLock::new(),
             stores: Mutex::default(),
+            vacancies: Mutex::default(),
             write_guard: OnceLock::new(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
@@ -171,11 +175,15 @@ impl Reach {
         self.staleness_seen.lock().values().copied().max().unwrap_or_default()
     }
 
-    /// Those of `stores` that have not been declared destroyed.
+    /// Those of `stores` that have not been declared destroyed, and are not both [vacated] and out.
     pub fn existing(&self, stores: &[StoreId]) -> Vec<StoreId> {
-        let known = self.stores.lock();
-        let exists =
-            |id: &&StoreId| known.get(id).is_some_and(|k| k.spec.state != StoreState::Destroyed);
+        let (known, vacancies) = (self.stores.lock(), self.vacancies.lock());
+        let exists = |id: &&StoreId| {
+            known.get(id).is_some_and(|k| {
+                k.spec.state != StoreState::Destroyed
+                    && !vacancies.get(id).is_some_and(|it| it.excuses(k.trouble.is_some()))
+            })
+        };
         stores.iter().filter(exists).copied().collect()
     }
 

@@ -106,6 +106,10 @@ impl Space {
     /// One pass over the pickups known now. It counts only if no other turns up meanwhile.
     async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
         let (count, opened) = self.tickets(device)?;
+        let _needed = self.need_stores_of_late_joiner(device, &opened);
+        if everywhere {
+            self.look_at_vacated_stores().await;
+        }
         let tickets = match everywhere {
             true => opened.clone(),
             false => self.standing_tickets(device, &opened),

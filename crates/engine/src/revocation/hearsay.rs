@@ -73,8 +73,11 @@ impl Space {
     /// Looks at the pieces of earlier jobs whose helpers are lost. Their own revocations look again,
     /// once they are cut off.
     pub(super) async fn check_lost_helpers(&self) -> Result<()> {
-        let doubted = self.with(State::pieces_in_doubt).into_iter();
-        let looks = doubted.map(|(epoch, helper, pieces)| async move {
+        let doubted = self.with(State::pieces_in_doubt);
+        if !doubted.is_empty() {
+            self.look_at_vacated_stores().await;
+        }
+        let looks = doubted.into_iter().map(|(epoch, helper, pieces)| async move {
             self.sweep_pieces(epoch, &pieces, &[]).await?;
             self.update(|state, update| {
                 update.standing_changed = state.jobs.checked.insert((epoch, helper));
@@ -142,6 +145,9 @@ impl Space {
     pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
         let (doubted, follows_an_admin) =
             self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
+        if !doubted.is_empty() {
+            self.look_at_vacated_stores().await;
+        }
         if follows_an_admin && !doubted.is_empty() {
             self.ask_destroyed_stores().await?;
         }

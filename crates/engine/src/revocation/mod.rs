@@ -21,6 +21,7 @@ mod restored;
 mod share;
 mod third_home;
 mod turns;
+mod vacate;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -205,7 +205,7 @@ impl Space {
         store: StoreId,
         leaving: &[EpochId],
     ) -> Result<()> {
-        let key = (stratum.id, store);
+        let (key, _needed) = ((stratum.id, store), self.reach.need(store));
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.secure_commit().await?;

@@ -11,7 +11,7 @@ use std::{
 use cranny_format::{
     DeviceId, DocPath, Hash, StoreId,
     enrolment::Role,
-    epoch::{StoreSpec, StrongCredential},
+    epoch::{StoreSpec, StoreState, StrongCredential},
 };
 
 use super::{State, Update, roster::Roster};
@@ -46,6 +46,8 @@ pub(crate) enum Word {
     Cancelled(DeviceId),
     /// An admin's user says that the store can undelete, whatever a probe finds.
     Undeletes,
+    /// An admin has seen that this removed store holds nothing that a revocation would delete.
+    Vacated,
 }
 
 impl Note {
@@ -64,6 +66,7 @@ impl Note {
             Word::Tried(tag) => format!("tried {tag}"),
             Word::Cancelled(device) => format!("cancelled {device}"),
             Word::Undeletes => "undeletes".to_owned(),
+            Word::Vacated => "vacated".to_owned(),
         };
         DocPath::new(&format!("{PREFIX}{}/{word}", self.0)).expect("its parts are short and plain")
     }
@@ -76,6 +79,7 @@ impl Note {
             "login undeletes" => Word::LoginUndeletes,
             "undeletes" => Word::Undeletes,
             _ if word.starts_with("tried ") => Word::Tried(word.split_once(' ')?.1.parse().ok()?),
+            "vacated" => Word::Vacated,
             _ => {
                 let (word, device) = word.rsplit_once(' ')?;
                 let device = device.parse().ok()?;
@@ -170,6 +174,17 @@ impl State {
         })
     }
 
+    /// The removed stores that an admin which is not revoked has seen to be empty.
+    pub fn vacated_stores(&self) -> BTreeSet<StoreId> {
+        let is_vacated = |store: &StoreId| {
+            let mut admins = self.admins_that_noted(Note(*store, Word::Vacated));
+            admins.any(|admin| !self.standing.revoked.contains(&admin))
+                && !self.live_epochs().any(|id| self.epochs.strata[&id].stores.contains(store))
+        };
+        let removed = self.standing.stores.values().filter(|it| it.state == StoreState::Retired);
+        removed.map(|store| store.id).filter(is_vacated).collect()
+    }
+
     /// A device's own login for a store, if it can list or undelete and is not known to be cancelled.
     /// What the store allows the shared credential, it may have come to allow this one.
     pub fn strong_login(&self, device: DeviceId, store: &StoreSpec) -> Option<StrongCredential> {
@@ -203,9 +218,14 @@ mod tests {
     #[test]
     fn every_note_is_read_back_and_no_folder_is_taken_for_one() {
         let cancelled = Word::Cancelled(DeviceId([7; 16]));
-        for word in
-            [Word::HasLogin, Word::LoginLists, Word::LoginUndeletes, Word::Undeletes, cancelled]
-        {
+        for word in [
+            Word::HasLogin,
+            Word::LoginLists,
+            Word::LoginUndeletes,
+            Word::Undeletes,
+            Word::Vacated,
+            cancelled,
+        ] {
             let note = Note(StoreId([1; 4]), word);
             assert_eq!(Note::at(&Some(note.path())), Some(note));
         }

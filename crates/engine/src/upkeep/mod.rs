@@ -251,7 +251,10 @@ impl Space {
         self.review_appointments()?;
         self.work_while(|| self.owes_work()).await?;
         // An upgrade has waited out one long drain, and leaves the next to another pass.
-        if upgrades { Ok(()) } else { Box::pin(self.tidy_epochs()).await }
+        if !upgrades {
+            Box::pin(self.tidy_epochs()).await?;
+        }
+        self.vacate_stores().await
     }
 
     /// Has an admin that is not running make the change of keys that saves are waiting for, if any.

@@ -114,6 +114,7 @@ impl Space {
     /// Looks at the markers, hourly and whenever a store comes back, and at the emptied epochs' in between.
     pub(crate) async fn watch_stores(&self) -> Result<Next> {
         let (mut due, mut swept_at) = (self.now(), self.now());
+        let (mut vacate_at, mut vacate_pause) = (self.now(), RETURN_PAUSE);
         loop {
             self.clock().sleep(RETURN_PAUSE + self.staleness()).await;
             let mut stores = std::mem::take(&mut *self.reach.returned.lock());
@@ -156,6 +157,13 @@ impl Space {
                     stores.iter().map(|it| self.sweep_if_it_answers(*it, &[])),
                 )
                 .await;
+            }
+            if !self.has_stores_to_vacate() {
+                vacate_pause = RETURN_PAUSE;
+            } else if self.now() >= vacate_at {
+                vacate_pause = (2 * vacate_pause).min(WATCH_PAUSE);
+                vacate_at = self.now() + vacate_pause;
+                self.vacate_stores().await?;
             }
             // A look that fails stays due.
             let looks = self.stores_with_looks_due()?.into_iter();

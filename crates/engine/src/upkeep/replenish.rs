@@ -8,7 +8,7 @@ use cranny_format::{
     DeviceId, Hash, StoreId,
     document::BlobId,
     encode,
-    epoch::EpochId,
+    epoch::{EpochId, StoreState},
     manifest::{Fact, Manifest},
 };
 use futures::FutureExt;
@@ -202,8 +202,12 @@ impl Space {
     /// Whether a store that is not destroyed answers promptly.
     pub(crate) async fn answers(&self, store: StoreId) -> bool {
         let look = self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control);
-        !self.reach.existing(&[store]).is_empty()
-            && matches!(self.clock().timeout(self.reach.lease_length(), look).await, Some(Ok(_)))
+        if self.reach.spec(store).is_none_or(|spec| spec.state == StoreState::Destroyed) {
+            return false;
+        }
+        let answer = self.clock().timeout(self.reach.lease_length(), look).await;
+        self.reach.note_silence(store, answer.is_none());
+        matches!(answer, Some(Ok(_)))
     }
 
     /// Whether a get failed for that object's sake, as on a bad sector: it fails `again` and again,

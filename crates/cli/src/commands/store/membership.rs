@@ -127,7 +127,11 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
         return Err(failure.hint("Keep it running, and run this again.").into());
     }
     announce(&store, "removed", "holds none of the space's documents now.", cx);
-    if was_home {
+    if was_home && session.space.is_vacated(store.id) {
+        cx.explain(
+            "No device needs it to start, and no revocation waits for it. It can be switched off.",
+        );
+    } else if was_home {
         cx.warn(format!(
             "It held the devices' keys. Keep it running until every device has synced once: a device \
              finds its keys only while most of the stores that held them answer. {}",

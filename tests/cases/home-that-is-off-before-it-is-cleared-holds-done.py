@@ -1,0 +1,29 @@
+"""A removed home store is switched off before one device has synced, and holds up that device's `done`.
+
+The store still has its share, which it might have needed. Only `store destroyed` ends the wait.
+
+Right: `done` comes. CONTROL=1 keeps the store running.
+"""
+
+import rig
+from folders import found, join, put, settle
+from rig import CONTROL
+from spaces import states
+from world import World
+
+
+@rig.bar
+def check() -> str:
+    with World(4) as world:
+        old, new = world.stores[0], world.stores[3]
+        desk = found(world, "desk", world.stores[:3])
+        put(desk, "story.txt", b"the story")
+        join(world, desk, "laptop")
+        desk.do("store", "add", desk.folder, new.url, "--staleness", "0s")
+        desk.do("store", "remove", desk.folder, old.url)
+        settle(desk)
+        if not CONTROL:
+            old.fail("reset")
+        said = states(desk.attempt("revoke", "laptop", "--since", "now", timeout=40)[1])[-1]
+        rig.expect(said == "done", f"revoke says {said}")
+        return "done"
