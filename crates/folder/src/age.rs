@@ -59,6 +59,9 @@ impl Shared {
         if !changed.is_empty() || intent.is_some() {
             self.secure(tree, &changed)?;
         }
+        let selection = self.state.lock().selection.clone();
+        let held = edits.iter().filter_map(|it| it.new.as_ref()?.to_state(&it.path, &selection));
+        self.space.note_holding(held.map(Some))?;
         self.index.commit(edits, intent)
     }
 }

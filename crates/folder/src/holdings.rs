@@ -65,3 +65,13 @@ impl Holdings {
         all.chain(self.clashes.conflicts()).collect()
     }
 }
+
+impl Record {
+    /// The place that this device has to say it holds for this file, however the file came. It has
+    /// said so of what it follows, and its own versions speak for themselves.
+    pub fn to_state(&self, path: &DocPath, selection: &Selection) -> Option<DocPath> {
+        let is_own = self.mine && self.twins.is_empty();
+        (self.file.is_some() && !is_own && !selection.contains(path))
+            .then(|| self.conflict_of.as_ref().unwrap_or(path).clone())
+    }
+}

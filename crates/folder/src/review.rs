@@ -133,8 +133,10 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
     let remote = (!catching_up).then_some((&shared.space, &*selection));
     let survey = Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote };
     let (mut holdings, mut fingerprints) = (Holdings::default(), Vec::new());
+    let mut held = Vec::new();
     let differences = survey.run(|path, record| {
         if !loaded {
+            held.extend(record.to_state(path, &selection));
             holdings.add(path, record, &selection);
             fingerprints.extend(record.file.map(|copy| tally::fingerprint(path, &copy.stamp)));
         } else if !selection.contains(path) {
@@ -142,6 +144,8 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
         }
     })?;
     if !loaded {
+        // Earlier releases noted only what they fetched. A full disk must not stop the look.
+        let _ = shared.space.note_holding(held.into_iter().map(Some));
         holdings.clashes = shared.read_clashes()?;
         for (path, version) in shared.index.revived()? {
             if shared.index.record(&path)?.is_some_and(|record| record.version == version) {
