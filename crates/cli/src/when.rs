@@ -33,6 +33,8 @@ pub enum When {
     Now,
     /// Seconds from 1970.
     At(u64),
+    /// The same, for words such as `2h`, which mean a later moment each time that they are typed.
+    Ago(u64),
 }
 
 impl When {
@@ -40,7 +42,7 @@ impl When {
     pub fn seconds(self) -> u64 {
         match self {
             Self::Now => now(),
-            Self::At(seconds) => seconds,
+            Self::At(seconds) | Self::Ago(seconds) => seconds,
         }
     }
 }
@@ -101,17 +103,19 @@ fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {
     if text.eq_ignore_ascii_case("now") {
         return Ok(When::Now);
     }
-    let moment = (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
+    let fixed = (text.parse().ok().filter(|seconds| *seconds >= BARE_SECONDS_MIN))
         .and_then(|seconds| Timestamp::from_second(seconds).ok())
         .or_else(|| text.parse().ok())
-        .or_else(|| local_moment(&text.to_lowercase(), now))
+        .or_else(|| local_moment(&text.to_lowercase(), now));
+    let moment = fixed
         .or_else(|| now.timestamp().checked_sub(time_ago(text)?).ok())
         .ok_or("say now, 3h (ago), 14:30, \"yesterday 2pm\" or \"2027-01-31 14:30\"")?;
     // Nothing has happened since then, so a report would wrongly come out clean.
     if moment > now.timestamp() {
         return Err(format!("that is in the future: here it is {}", now.strftime("%F %R")));
     }
-    Ok(When::At(moment.as_second().try_into().unwrap_or(0)))
+    let seconds = moment.as_second().try_into().unwrap_or(0);
+    Ok(if fixed.is_some() { When::At(seconds) } else { When::Ago(seconds) })
 }
 
 /// A day means its start, and a time of day alone means the last time that it came round.
@@ -155,7 +159,7 @@ mod tests {
     fn moments_are_local_unless_they_say_otherwise() {
         let now: Zoned = "1970-01-03T12:00+02:00[+02:00]".parse().unwrap();
         let hours = |text| match moment_from(text, &now) {
-            Ok(When::At(seconds)) => Some(seconds / 3600),
+            Ok(When::At(seconds) | When::Ago(seconds)) => Some(seconds / 3600),
             _ => None,
         };
         assert_eq!(hours("Yesterday"), Some(22));

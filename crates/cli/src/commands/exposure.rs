@@ -86,10 +86,45 @@ impl Lost {
         let since = since.map_or(u64::MAX, When::seconds);
         Suspects { device: device.id, since, trust_its_clock: self.trust_its_clock }
     }
+
+    /// Speaks up if `since` leaves out changes that stand, and that the device made after the moment
+    /// which its revocation named. That fails if `since` has moved on by itself, as `2h` does.
+    pub async fn check_since(
+        &self,
+        session: &Session,
+        device: &DeviceInfo,
+        since: When,
+        cx: &Context,
+    ) -> Result<()> {
+        let lost = session.space.lost_since(device.id).filter(|lost| *lost < since.seconds());
+        let Some(lost) = lost else { return Ok(()) };
+        let standing = async |since| {
+            let all = session.folder.exposure(self.suspects(device, Some(since))).await?.changed;
+            let all = all.into_iter().filter(|one| one.fate == Fate::Standing);
+            anyhow::Ok(BTreeSet::from_iter(all.map(|one| (one.before, one.after))))
+        };
+        let missed = standing(When::At(lost)).await?.difference(&standing(since).await?).count();
+        if missed == 0 {
+            return Ok(());
+        }
+        let message = format!(
+            "{} was revoked as lost since {}, and this later --since leaves out {} that it made",
+            words::device(device),
+            words::moment(lost),
+            words::count(missed, "change")
+        );
+        let hint = format!("Run this again with `--since {lost}`, which is that moment.");
+        if matches!(since, When::Ago(_)) {
+            return Err(Failure::error(message).hint(hint).into());
+        }
+        cx.warn(format!("{message}. {hint}"));
+        Ok(())
+    }
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (found, coverage) = args.lost.find(cx).await?;
+    let mut outcomes = vec![coverage];
     for (session, device) in found {
         let exposure = session.folder.exposure(args.lost.suspects(&device, args.since));
         let exposure = cx.showing(|| "Reading the history".to_owned(), exposure).await?;
@@ -137,9 +172,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 .push("  Add --since WHEN to see what it changed after it went missing.".into()),
         }
         cx.say(json, lines.join("\n"));
+        if let Some(since) = args.since {
+            outcomes.push(args.lost.check_since(&session, &device, since, cx).await);
+        }
     }
     cx.explain(LIMITS);
-    coverage
+    Ok(Failure::unless_all(outcomes)?)
 }
 
 /// One change in words.

@@ -63,7 +63,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         // One space's refusal neither stops the others nor hides what was done in them.
         cx.explain(format!("{name} in {folder}"));
         match undone.await {
-            Ok(done) => outcomes.extend([report(&session, &done, cx), check_doubts(&done, cx)]),
+            Ok(done) => outcomes.extend([
+                report(&session, &done, cx),
+                check_doubts(&done, cx),
+                args.lost.check_since(&session, &device, args.since, cx).await,
+            ]),
             Err(error) => {
                 cx.warn(format!("NOT UNDONE: {folder}."));
                 outcomes.push(Err(error));

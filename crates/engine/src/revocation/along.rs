@@ -58,6 +58,11 @@ impl Space {
         self.with(|state| state.calendar.reckon(Reading::of(self.clock()), moment))
     }
 
+    /// When a device went missing, if this device's user said so in revoking it.
+    pub fn lost_since(&self, device: DeviceId) -> Option<u64> {
+        self.with(|state| state.local.intents.get(&device)?.since)
+    }
+
     /// Whether this device's user has asked to revoke a device.
     pub fn has_asked_to_revoke(&self, device: DeviceId) -> bool {
         self.with(|state| state.local.intents.contains_key(&device))

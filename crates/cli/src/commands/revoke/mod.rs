@@ -60,7 +60,7 @@ impl Args {
 fn as_since(when: When) -> u64 {
     match when {
         When::Now => u64::MAX,
-        When::At(moment) => moment,
+        When::At(moment) | When::Ago(moment) => moment,
     }
 }
 
