@@ -8,6 +8,9 @@ old. The next `sync` fetched it.
 **Cause.** Replacing one name moves the shared inode's change time, so the other's swap fails with `Trouble::Changed`. That path is put off
 as restless, the pass ends without it, and `check_in_step` does not count what is still to fetch.
 
-**Fix.** None yet.
+**Fix.** A pass tries the restless paths again for as long as that leaves fewer of them (`Folder::settle`). The look at the end of `sync` had
+also cleared them, which is why it exited 0. It now keeps a fetch that is still owed, so `sync` exits 75.
+
+**Cost.** One more try in a pass at a file that keeps changing. Each name of a hard-linked file may be downloaded once for each other name.
 
 **Tests.** In `tests/cases`: `sync-leaves-hard-linked-file-stale`.

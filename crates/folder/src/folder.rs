@@ -263,6 +263,7 @@ impl Folder {
             self.0.space.refresh().await?;
         }
         self.0.state.lock().retry(None);
+        let mut restless = usize::MAX;
         let settled = self.0.drive(|state| {
             if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
                 return Some(Err(Error::Paused(reason.clone())));
@@ -273,6 +274,15 @@ impl Folder {
                 && state.shuffles.deadline.is_none()
                 && state.vanished.deadline().is_none()
                 && !state.vanished.has_ripe();
+            // The pass itself may have disturbed these: replacing one name of a file changes the
+            // stamp of its others. So they are tried again for as long as that leaves fewer.
+            if is_done && (1..restless).contains(&state.restless.paths.len()) {
+                let paths = state.restless.take();
+                restless = paths.len();
+                state.queue.mark(paths);
+                self.0.wake.notify_waiters();
+                return None;
+            }
             // In an outage, retries may overlap for ever.
             let is_stuck = !state.outage.paths.is_empty() && state.round.is_none();
             (is_done || is_stuck && state.failure.is_some())
