@@ -8,6 +8,9 @@ copy held theirs. Both commands exited 0.
 **Cause.** Each side is saved as a new version at the one path. Their new ids decide which gets the name, and nothing makes that the side
 which had it.
 
-**Fix.** None yet.
+**Fix.** The sides of one path are saved as one knot, in the order of their old ranks, and the engine gives the first a higher generation
+(`past/ranks.rs`, `rank_in_order`). If only the copy comes back and would pass the file, the file is saved again with it.
+
+**Cost.** That file gets a version with the same content, and is listed as restored. No change of format.
 
 **Tests.** In `tests/cases`: `restore-swaps-the-sides-of-a-conflict`.

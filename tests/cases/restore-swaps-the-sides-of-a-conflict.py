@@ -1,11 +1,13 @@
 """`restore --at` gives a file the text of its conflict copy, and the copy the text of the file.
 
 Some files have a conflict that nobody has settled. Their folder is deleted, and brought back. `undo` does the same after a thief.
+Then only the copies are deleted, and brought back.
 
 Right: each file holds what it held at that moment.
 CONTROL=1: the conflict copies had been deleted by then.
 """
 
+import os
 import shutil
 import time
 
@@ -34,9 +36,13 @@ def check() -> str:
         time.sleep(2)
         moment = int(time.time())
         time.sleep(2)
-        shutil.rmtree(ana.folder / "desk")
-        ana.do("deletions", ana.folder, "--confirm")
-        ana.do("restore", ana.folder / "desk", "--at", moment)
-        swapped = [name for name in NAMES if ana.tree().get(name) != then[name]]
-        rig.expect(not swapped, f"{len(swapped)} of {len(NAMES)} files come back with the other side's text")
+        for gone in ("desk", "desk/*.conflict-*"):
+            for one in list(ana.folder.glob(gone)):
+                (shutil.rmtree if one.is_dir() else os.unlink)(one)
+            ana.do("deletions", ana.folder, "--confirm")
+            ana.do("restore", ana.folder / "desk", "--at", moment)
+            now = ana.tree()
+            swapped = [name for name in NAMES if now.get(name) != then[name]]
+            rig.expect(not swapped, f"after deleting {gone}, {len(swapped)} of {len(NAMES)} files have the other side's text")
+            rig.expect(sorted(now.values()) == sorted(then.values()), f"after deleting {gone}, the folder has {now}")
         return "each is as it was"

@@ -78,8 +78,12 @@ impl Space {
 
     /// How a version ranks among those that want one name. The least has it.
     pub fn rank(&self, version: VersionRef) -> Result<impl Ord + Copy + use<>> {
-        let generation = self.version_row(version)?.body.map_or(0, |body| body.generation);
-        Ok((Reverse(generation), version))
+        Ok((Reverse(self.generation(version)?), version))
+    }
+
+    /// What a version's rank chiefly rests on. It is above that of each of its parents.
+    pub fn generation(&self, version: VersionRef) -> Result<u32> {
+        Ok(self.version_row(version)?.body.map_or(0, |body| body.generation))
     }
 
     /// One version, if it is kept.

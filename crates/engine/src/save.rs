@@ -45,7 +45,8 @@ impl Space {
     }
 
     /// [`Self::save`] with `knots`: the positions of changes that are saved together or not at all.
-    /// If one fails, the outcome of the others is [`Error::Waiting`].
+    /// If one fails, the outcome of the others is [`Error::Waiting`]. Of those in a knot that want
+    /// one path, the first gets the name.
     ///
     /// `confirm` runs just before the manifest is signed, and its error ends the save. It must not
     /// call back into the space.
@@ -113,6 +114,7 @@ impl Space {
                     ready[*at] = Err(Error::Waiting("a change that it depends on has failed"));
                 }
             }
+            rank_in_order(&mut ready, knot);
         }
         let nodes = ready.iter().flatten().filter_map(|(_, node)| node.as_ref());
         let chunks = nodes.flat_map(|node| match &node.body {
@@ -277,8 +279,7 @@ impl Space {
         let mut plan = Plan::of_new(doc);
         for base in change.base.iter().filter(|base| base.id != START) {
             plan.parents.entry(base.doc).or_default().push(base.id);
-            let generation = self.version_row(*base)?.body.map_or(0, |body| body.generation);
-            plan.generation = plan.generation.max(generation.saturating_add(1));
+            plan.generation = plan.generation.max(self.generation(*base)?.saturating_add(1));
         }
         Ok(Ok(plan))
     }
@@ -337,6 +338,18 @@ fn next_doc(fresh: &mut DocId) -> DocId {
     let (_, counter) = fresh.0.split_last_chunk_mut().expect("an id has more than four bytes");
     *counter = u32::from_be_bytes(*counter).wrapping_add(1).to_be_bytes();
     *fresh
+}
+
+/// Has each change of a knot outrank the later ones that want its path.
+fn rank_in_order(ready: &mut [Result<(Plan, Option<Node>)>], knot: &[usize]) {
+    let mut highest = BTreeMap::new();
+    for at in knot.iter().rev() {
+        if let Ok((plan, Some(node))) = &mut ready[*at] {
+            let above = highest.get(&node.path).map_or(0, |it: &u32| it.saturating_add(1));
+            plan.generation = plan.generation.max(above);
+            highest.insert(node.path.clone(), plan.generation);
+        }
+    }
 }
 
 /// The versions that one change will supersede.

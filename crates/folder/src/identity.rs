@@ -82,7 +82,7 @@ impl Shared {
             let stray = self.space.revision(parting.base[1])?;
             due.extend(stray.is_some_and(|it| it.live).then_some(parting));
         }
-        self.save_in_turn(due).await
+        self.save_in_turn(due, &[]).await
     }
 
     /// If a document has an open link, the path that it follows as far as that is known.

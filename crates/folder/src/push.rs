@@ -240,12 +240,25 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
 impl Shared {
     /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
     pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+        self.save_knotted(changes, &[]).await
+    }
+
+    /// The same with knots, as [`cranny_engine::Space::save_tied`] takes them.
+    pub async fn save_knotted(
+        &self,
+        changes: Vec<Change>,
+        knots: &[Vec<usize>],
+    ) -> Result<Vec<Outcome>> {
         let _turn = self.turns.take(Purpose::Change, &changes).await;
-        self.save_in_turn(changes).await
+        self.save_in_turn(changes, knots).await
     }
 
     /// The same for a caller that has taken its turn.
-    pub async fn save_in_turn(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+    pub async fn save_in_turn(
+        &self,
+        changes: Vec<Change>,
+        knots: &[Vec<usize>],
+    ) -> Result<Vec<Outcome>> {
         if changes.is_empty() {
             return Ok(Vec::new());
         }
@@ -254,7 +267,7 @@ impl Shared {
             is_in_chain = true;
             Batch::new()
         };
-        let saved = self.space.save(changes, remember).await;
+        let saved = self.space.save_tied(changes, knots, || Ok(()), remember).await;
         self.state.lock().has_unlisted |= is_in_chain && saved.is_err();
         Ok(saved?)
     }

@@ -9,6 +9,7 @@ pub mod forerunners;
 mod history;
 mod horizon;
 pub mod lineage;
+mod ranks;
 mod restore;
 mod rewind;
 mod rewrite;

@@ -6,7 +6,7 @@ use cranny_engine::{Change, Revision, Space, Target, VersionRef};
 use cranny_format::{DocPath, VersionId};
 use serde::{Deserialize, Serialize};
 
-use super::lineage::lineage;
+use super::{lineage::lineage, ranks::rivals};
 use crate::{
     Folder, Result, SkipReason, Skipped, Tampered, content,
     knots::{pack, tie},
@@ -79,7 +79,8 @@ impl Folder {
             one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)
         };
         let space = self.0.space.clone();
-        let all = offload(&*self.0.runtime, move || Rewrite::with_logs(&space, all)).await?;
+        let complete = move || Rewrite::with_logs(&space, Rewrite::in_order_of_rank(&space, all)?);
+        let all = offload(&*self.0.runtime, complete).await?;
         let groups = pack(tie(all, |one| vec![one.knot()]), size);
         for batch in groups.iter().flat_map(|(group, _)| group.chunks(ROUND_PATHS_MAX)) {
             let files = batch.iter().flat_map(|one| &one.like).filter(|like| like.file.is_some());
@@ -118,7 +119,8 @@ impl Folder {
                 changes.push(Change { base: one.base_to_save(&self.0.space)?, target });
                 attempted.push((one, self.names_of(&one.base)?));
             }
-            let outcomes = self.0.save_unrecorded(changes).await;
+            let rivals = rivals(&changes);
+            let outcomes = self.0.save_knotted(changes, &rivals).await;
             let now = self.0.runtime.wall().as_secs();
             self.0.note_forerunners(|known| known.asked_at = now)?;
             let outcomes = outcomes?;
