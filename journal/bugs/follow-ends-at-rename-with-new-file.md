@@ -10,6 +10,11 @@ Likewise, a device that had evicted the folder fetched that file and every later
 **Cause.** A new file is saved at once, and moves only after the grace period. So `Shared::census` counts the new file as older than the
 move, and `reach` takes the renamed folder for an older one.
 
-**Fix.** None yet.
+**Fix.** A new file in a folder that has nothing saved yet, and that files are moving to, waits until one of those moves is saved
+(`keep_behind_renames`). `census` counts from the first part of a rename. Guessing from times on the follower was rejected: it would have
+fetched older folders that the user never chose.
 
-**Tests.** In `tests/cases`: `follow-ends-at-rename-with-new-file`.
+**Cost.** Such a file waits for the grace period and for one job of moves, which reads its files. The fix is on the device that renames, so
+an earlier release there still shows the bug.
+
+**Tests.** In `tests/cases`: `follow-ends-at-rename-with-new-file`, `evicted-folder-stays-out-when-renamed`.

@@ -9,7 +9,7 @@ old. The next `sync` fetched it.
 as restless, the pass ends without it, and `check_in_step` does not count what is still to fetch.
 
 **Fix.** A pass tries the restless paths again for as long as that leaves fewer of them (`Folder::settle`). The look at the end of `sync` had
-also cleared them, which is why it exited 0. It still does, for a file whose stamp something else changes at each try.
+also cleared them, which is why it exited 0. It now keeps a fetch that is still owed, so that `sync` exits 75. No case shows that part.
 
 **Cost.** One more try in a pass at a file that keeps changing. Each name of a hard-linked file may be downloaded once for each other name.
 

@@ -1,14 +1,25 @@
 //! Having the user's choices of what to keep follow the folders that they were made for.
 //!
 //! The space knows only files, so a folder's rename is inferred: its files have turned up, under the
-//! same names, in a folder that held nothing before.
+//! same names, in a folder that held nothing before. So whoever renames a folder saves a move into it
+//! before any file that is new there.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use cranny_engine::{Entry, Revision};
 use cranny_format::{DocId, DocPath};
 
-use crate::{Result, Selection, examine::Case, folder::Shared, past::lineage::made_at, plan::Step};
+use crate::{
+    Result, Selection,
+    examine::{Case, ancestors},
+    folder::Shared,
+    past::lineage::made_at,
+    plan::Step,
+    push::Outgoing,
+};
+
+/// How far apart the parts of one rename may be saved, in seconds.
+const RENAME_SECONDS_MAX: u64 = 3600;
 
 /// A document that has moved out from under a choice, to where the opposite holds.
 struct Escape {
@@ -82,6 +93,32 @@ impl Shared {
         self.extend_choices(escapes.filter_map(Result::transpose).collect::<Result<_>>()?)
     }
 
+    /// Takes out the new files in a folder that has nothing saved yet, and that files are moving to.
+    pub fn keep_behind_renames(&self, pushes: &mut Vec<Outgoing>) -> Result<()> {
+        let is_new = |Outgoing { case, moved_from, .. }: &Outgoing| {
+            case.step == Step::Save && case.facts.record.is_none() && moved_from.is_none()
+        };
+        let destinations = {
+            let state = &mut *self.state.lock();
+            state.vanished.destinations(|path| state.queue.contains(path))
+        };
+        let filling: HashSet<_> = destinations.iter().flat_map(ancestors).collect();
+        if filling.is_empty() {
+            return Ok(());
+        }
+        let above = pushes.iter().filter(|it| is_new(it)).flat_map(|it| ancestors(&it.case.path));
+        let mut renamed = HashSet::new();
+        for folder in above.filter(|it| filling.contains(it)).collect::<HashSet<_>>() {
+            renamed.extend(self.index.below(Some(&folder), 0)?.map(|_| folder));
+        }
+        let waits = |one: &mut Outgoing| {
+            is_new(one) && ancestors(&one.case.path).any(|folder| renamed.contains(&folder))
+        };
+        let waiting = Vec::from_iter(pushes.extract_if(.., waits).map(|one| one.case.path));
+        self.state.lock().vanished.wait_for_moves(waiting);
+        Ok(())
+    }
+
     fn escape_of_followed(
         &self,
         doc: DocId,
@@ -153,29 +190,36 @@ impl Shared {
 
     fn census(&self, folder: &DocPath, origin: Option<&DocPath>, by: &Revision) -> Result<Census> {
         let is_in = |one: &Revision, folder| one.path.as_ref().is_some_and(|p| p.is_within(folder));
-        let is_earlier = |one: &Revision| match one.author == by.author {
-            true => one.sequence < by.sequence,
-            false => made_at(one) <= made_at(by),
-        };
-        let mut census = Census::default();
+        let is_long_before = |one: &Revision| made_at(one) + RENAME_SECONDS_MAX < made_at(by);
+        // A rename may be saved in parts, and what counts is when it began.
+        let (mut census, mut began, mut later) = (Census::default(), by.sequence, Vec::new());
         for entry in self.space.entries(Some(folder)) {
             let entry = entry?;
             let history = self.space.history(entry.version.doc)?;
+            let here = || history.iter().filter(|one| is_in(one, folder));
+            let by_mover = here().filter(|one| one.author == by.author);
+            let is_older = |one: &Revision| match one.author == by.author {
+                true => one.sequence < by.sequence && is_long_before(one),
+                false => made_at(one) <= made_at(by),
+            };
             if origin
                 .is_some_and(|origin| history.iter().any(|one| !one.live && is_in(one, origin)))
             {
                 census.moved += 1;
+                began = by_mover.map(|one| one.sequence).fold(began, u64::min);
             } else if entry.file.is_none() {
                 // An empty folder's own document does not move with it.
-            } else if history.iter().any(|one| is_in(one, folder) && is_earlier(one)) {
+            } else if here().any(is_older) {
                 census.older += 1;
             } else {
-                census.newer += 1;
+                later.push(by_mover.map(|one| one.sequence).min().unwrap_or(u64::MAX));
             }
             if origin.is_some() && census.older > 0 {
                 break;
             }
         }
+        census.newer = later.iter().filter(|sequence| **sequence >= began).count();
+        census.older += later.len() - census.newer;
         Ok(census)
     }
 }

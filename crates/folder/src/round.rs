@@ -10,7 +10,7 @@ use cranny_format::{DocPath, enrolment::Role};
 use crate::{
     Event, Result, SkipReason, WaitReason,
     database::{self, Database},
-    disk::{Local, Tree},
+    disk::{Local, Tree, Trouble},
     disputes, doubles,
     examine::{Case, Examiner, Finding, ancestors},
     folder::Shared,
@@ -189,6 +189,10 @@ impl Round<'_> {
                 Step::Fetch if let Some(reason) = self.would_fail(&case) => {
                     self.report.troubles.push((case.path, reason.into()));
                 }
+                // A fetch that was put off is still owed by the pass that tried it.
+                Step::Fetch if self.shared.state.lock().restless.paths.contains(&case.path) => {
+                    self.report.troubles.push((case.path, Trouble::Changed));
+                }
                 step => {
                     behind += u64::from(!matches!(step, Step::Rest | Step::Adopt | Step::Forget));
                     self.report.settled.push(case.path);
@@ -284,6 +288,7 @@ impl Round<'_> {
         }
         let mut pushes = self.find_moves_and_deletions(saves, is_last)?;
         self.shared.state.lock().keep_behind_objects(&mut pushes);
+        self.shared.keep_behind_renames(&mut pushes)?;
         pushes.extend(shuffled);
         self.shared.part_replaced(self.examiner.tree, &mut pushes);
         let mut pushes = knots::tie(pushes, Outgoing::ties);

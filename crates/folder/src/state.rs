@@ -287,6 +287,7 @@ impl State {
             }
         }
         for (path, trouble) in report.troubles {
+            self.vanished.note_trouble(&path);
             match trouble {
                 Trouble::Changed => {
                     self.queued.entry(path.clone()).or_default();

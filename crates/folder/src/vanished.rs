@@ -33,6 +33,10 @@ pub struct Vanished {
     pub brake: Brake,
     /// New paths that wait to learn what became of a vanished one.
     waiting: BTreeSet<DocPath>,
+    /// Where vanished files have turned up, each with where it was. Some may be out of date.
+    turned_up: BTreeMap<DocPath, DocPath>,
+    /// New files that wait for one of those moves to be saved.
+    behind_moves: BTreeSet<DocPath>,
     /// Whether anything has been learned since they were last taken.
     has_news: bool,
 }
@@ -145,7 +149,9 @@ impl Vanished {
         };
         let found =
             clues(path, stamp).filter_map(|clue| self.by_clue.get(&clue)).find(unspoken_for);
-        match found.cloned() {
+        let found = found.cloned();
+        self.turned_up.extend(found.clone().map(|from| (path.clone(), from)));
+        match found {
             Some(from)
                 if self.ripe.remove(&from)
                     || self.held.remove(&from)
@@ -157,6 +163,24 @@ impl Vanished {
             _ => self.waiting.insert(path.clone()),
         };
         Arrival::Wait
+    }
+
+    /// The paths whose moves are not saved yet, and wait out their grace or are `is_in_work`.
+    pub fn destinations(&mut self, is_in_work: impl Fn(&DocPath) -> bool) -> Vec<DocPath> {
+        self.turned_up.retain(|to, from| {
+            self.paths.contains_key(from) && (self.waiting.contains(to) || is_in_work(to))
+        });
+        self.turned_up.keys().cloned().collect()
+    }
+
+    /// Makes new files wait for news of the moves.
+    pub fn wait_for_moves(&mut self, paths: impl IntoIterator<Item = DocPath>) {
+        self.behind_moves.extend(paths);
+    }
+
+    /// Notes that a path has met trouble, so that nothing waits for a move to it.
+    pub fn note_trouble(&mut self, path: &DocPath) {
+        self.has_news |= self.turned_up.remove(path).is_some();
     }
 
     /// When the next grace period ends. A run of deletions is judged as a whole.
@@ -184,7 +208,11 @@ impl Vanished {
 
     /// Takes the paths that were told to wait, if there is news for them.
     pub fn take_waiting(&mut self) -> BTreeSet<DocPath> {
-        if take(&mut self.has_news) { take(&mut self.waiting) } else { BTreeSet::new() }
+        if !take(&mut self.has_news) {
+            return BTreeSet::new();
+        }
+        self.waiting.append(&mut self.behind_moves);
+        take(&mut self.waiting)
     }
 
     /// Applies the brake, and takes up to `limit` paths to delete. Call it only when no new file
