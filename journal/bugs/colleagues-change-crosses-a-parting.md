@@ -1,6 +1,6 @@
 # A colleague's change that crossed a parting was undone
 
-**Found by.** The fixer of [a like case](deletion-after-crossed-rename-is-undone.md), a model, looking for the same mistake elsewhere.
+**Found by.** The fixer of [a like case](edit-after-crossed-rename-revives-old-text.md), a model, looking for the same mistake elsewhere.
 
 **How it showed.** Two people renamed one file differently. One deleted the other's while that one's device gave it a document of its
 own, and it came back on every device.
