@@ -1,0 +1,13 @@
+# A moved folder held a new empty file
+
+**Found by.** The tester of recent fixes to folders and links, which is a model.
+
+**How it showed.** After the folder was copied to another disk, a package was deleted and another begun with an empty `__init__.py`. `sync`
+exited 75, and held the new file and the deletions. A file that was renamed and touched was held too, if an earlier version began with it.
+
+**Cause.** `trace` in the folder's `halves.rs` takes any vanished file of the same name for a new file's origin, and knows an unchanged move only by
+its size and time. It came with [the fix for renamed halves](colleagues-rename-publishes-a-held-half.md).
+
+**Fix.** None yet.
+
+**Tests.** The case of this name.
