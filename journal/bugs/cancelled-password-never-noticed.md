@@ -8,4 +8,7 @@
 
 **Fix.** Where a get needs no login it is tried with a put, and in the end with the listing itself.
 
+**Cost.** Each trial of the old password takes a get with no login and a put more, and the last a listing. The server
+may count those as failed logins.
+
 **Tests.** In `tests/cases`: `cancelled-password-never-noticed`.

@@ -9,4 +9,7 @@ it.
 
 **Fix.** The copy must fail six more times, with another request served before each.
 
+**Cost.** Twelve requests for each bad copy before it is called so. A store that fails half of all requests at random
+still passes for one about once in 4,000 failed gets.
+
 **Tests.** In `tests/cases`: `check-calls-flaky-stores-copies-bad`.

@@ -11,4 +11,6 @@ if the move ended between its survey and its deletions, it left the count to a r
 **Fix.** The survey alone says which way it counts. A finished upload's blobs are counted from the records, unless an
 earlier compaction may have deleted them unrecorded.
 
+**Cost.** None. It takes fewer looks at the stores.
+
 **Tests.** That test.

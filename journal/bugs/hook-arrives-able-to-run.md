@@ -9,4 +9,6 @@ those.
 
 **Fix.** Every file under a folder called `hooks` loses it.
 
+**Cost.** A script under any folder called `hooks`, Git's or not, arrives without the right to run.
+
 **Tests.** In `tests/cases`: `hook-arrives-able-to-run`.

@@ -10,4 +10,6 @@ filled it.
 **Fix.** Only that command creates it. A folder that is missing at its first opening is reported as paused. One that is
 itself the mount point is not told from an empty folder.
 
+**Cost.** A folder that has gone missing before its first opening must be made again by its user.
+
 **Tests.** In `tests/cases`: `join-fills-bare-mount-point`.

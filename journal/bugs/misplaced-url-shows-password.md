@@ -10,4 +10,6 @@ in the error. The same tester saw errors capitalise a path.
 **Fix.** Every error is stripped, as it is printed, of the login of any argument that looks like a URL and is no file. A
 sentence that begins with a path keeps its spelling.
 
+**Cost.** None.
+
 **Tests.** In `tests/cases`: `misplaced-url-shows-password`. Also `a_sentence_keeps_the_spelling_of_a_path`.

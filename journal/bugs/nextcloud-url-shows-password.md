@@ -9,4 +9,6 @@ wrong host.
 
 **Fix.** Each is.
 
+**Cost.** None.
+
 **Tests.** In `tests/cases`: `nextcloud-url-shows-password`.

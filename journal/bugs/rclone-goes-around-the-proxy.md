@@ -10,4 +10,7 @@ only where no request could be exempt.
 **Fix.** The remote's address is read from its settings. If it is on this machine and due to go through a proxy, or
 rclone hides it, that proxy is forced.
 
+**Cost.** With a proxy set, each start of rclone runs it once more to read the address. A remote whose address is hidden
+goes through the proxy even if `no_proxy` exempts it.
+
 **Tests.** The case `rclone-goes-around-the-proxy`.

@@ -9,4 +9,7 @@
 **Fix.** One that has answered nothing for 10 s, or lets a request time out, gets no more requests. It ends with its
 last one, and a new process takes over. The file now arrives after 22 s.
 
+**Cost.** A remote that is merely slow also gets a new process and new connections, and the old one runs beside it until
+its requests end.
+
 **Tests.** The case `rclone-stuck-after-network-change`.

@@ -8,4 +8,6 @@
 
 **Fix.** `recover` refuses a kit's file in its folder. It does not search the folder for other copies.
 
+**Cost.** A kit's file in the folder must be moved out first.
+
 **Tests.** In `tests/cases`: `recover-shares-its-own-kit`.

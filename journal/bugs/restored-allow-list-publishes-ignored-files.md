@@ -10,4 +10,6 @@ allows to everyone.
 **Fix.** `may_uncover` also counts a `!` rule that is new, or that now follows a rule which outranked it. Such a copy pauses the
 folder until its user saves it again.
 
+**Cost.** A copy that was meant to add such a rule pauses the folder too, until it is saved again.
+
 **Tests.** The case of this name.

@@ -9,4 +9,6 @@ called saved.
 
 **Fix.** Only an empty answer with a strong ETag does.
 
+**Cost.** A server that answers a put with a body or a weak ETag cannot be a store.
+
 **Tests.** In `tests/cases`: `s3-gateways-200-with-etag-is-saved`.

@@ -10,5 +10,8 @@ after `done`.
 **Fix.** The listing trials send a malformed policy, which changes nothing. A complaint about its form shows the power.
 The manual's key may write only under the prefix.
 
+**Cost.** One more request in each listing trial of an S3 store. A SeaweedFS key that may write to the whole bucket now
+counts as one that can list.
+
 **Tests.** In `tests/cases`: `seaweed-narrow-key-can-list`. The conformance suite's SeaweedFS key is now the manual's
 new one.

@@ -8,4 +8,6 @@
 
 **Fix.** It is also noted once it is 3 s behind the others.
 
+**Cost.** A note in the local database for each copy that lags by 3 s.
+
 **Tests.** In `tests/cases`: `slow-stores-copy-is-never-made`.

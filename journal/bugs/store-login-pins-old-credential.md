@@ -9,4 +9,6 @@ missed the next change.
 
 **Fix.** `join` and `recover` drop it too.
 
+**Cost.** On a device that has logins of its own, `join` and `recover` end by opening its other spaces.
+
 **Tests.** In `tests/cases`: `store-login-pins-old-credential`.

@@ -8,4 +8,6 @@
 
 **Fix.** The check is left out while a home is out. It could not have found a record lost then.
 
+**Cost.** While a home is out, the check mends no record on the others.
+
 **Tests.** In `tests/cases`: `travel-crawls-with-one-store-out`.

@@ -9,4 +9,6 @@
 
 **Fix.** `undelete=yes` is recorded. A `rate` or `settle` that differs is refused, with the way to get it.
 
+**Cost.** Changing `rate` or `settle` takes a move to another path on that server.
+
 **Tests.** In `tests/cases`: `undelete-option-silently-dropped`.

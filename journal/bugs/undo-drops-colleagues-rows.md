@@ -10,6 +10,9 @@ before the loss went too. The history still has them.
 adds the old main file, over whatever is there.
 
 **Fix.** `Rewrite::spare_databases` takes a log out of the plan if it would return alone to a database that has other bytes or
-another log by now. It is named as left alone. Where a log returns alone, planning reads the catalogue once more.
+another log by now. It is named as left alone.
+
+**Cost.** Where a log returns alone, planning reads the catalogue once more. The rows of a log that is left alone do not
+come back.
 
 **Tests.** The case of this name.

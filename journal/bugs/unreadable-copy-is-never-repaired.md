@@ -9,4 +9,6 @@
 **Fix.** A copy that fails while its store serves others is bad, provided that a good one has been read elsewhere. It is
 never evidence of loss.
 
+**Cost.** A further request after each failed get, and [more since](check-calls-flaky-stores-copies-bad.md).
+
 **Tests.** In `tests/cases`: `unreadable-copy-is-never-repaired`.
