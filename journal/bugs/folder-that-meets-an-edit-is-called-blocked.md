@@ -12,4 +12,6 @@ and nothing looks at the path again when the file takes its conflict name. `pull
 **Fix.** A round holds a fetch back while a file in the place of one of its folders is still in work, and the path comes up again
 when that work ends. So only what really stays in the way is reported.
 
+**Cost.** Such a fetch waits for the work on the file that is in its way.
+
 **Tests.** In `tests/cases`: `folder-that-meets-an-edit-is-called-blocked`.

@@ -5,4 +5,5 @@
   the keys stayed.
 - **Cause:** the process no longer listened for the request to start afresh.
 - **Fix:** it listens while it stays, and ends when asked.
+- **Cost:** none.
 - **Tests:** the case of this name.

@@ -5,4 +5,5 @@
 - **Cause:** JSON lines came only when the slowest space advanced. Each space's own line was for people only.
 - **Fix:** when an outage has held one space behind for 3 s, the line is repeated with each space's stage. Its
   `state` stays that of the slowest: a space that cannot be read may have let the device in.
+- **Cost:** a script can see the same `state` on more than one line.
 - **Tests:** the case of this name.

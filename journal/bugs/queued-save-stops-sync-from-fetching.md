@@ -10,4 +10,6 @@ first fetch also waited for all that was queued, to be sure that its statement o
 **Fix.** The pass runs as soon as the news is read, beside the puts. A first fix ran it after they had failed, which
 takes 15 s for each on a store that says 503. The statement is now known by its manifest.
 
+**Cost.** No more requests. The fetches share the link with the queued puts.
+
 **Tests.** The case `queued-save-stops-sync-from-fetching`.

@@ -11,5 +11,8 @@ failed, and so did the whole read, with the saved entries before it.
 read that had asked only those. A wiped store's denial, or a corrupt copy, does not count. A cut-off takes in such an
 entry of the lost device's without a copy, since it may announce a pickup.
 
+**Cost.** After a failed copy, a read asks every home, and those that lack the object twice. That takes at most one
+lease.
+
 **Tests.** The cases `two-full-stores-hide-saved-files`, `two-full-stores-never-cut-off`,
 `two-full-stores-cannot-be-compacted` and `half-put-commit-stops-all-reading`.
