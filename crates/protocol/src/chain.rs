@@ -151,9 +151,9 @@ impl Chain {
     ) -> Option<Self> {
         let (mut reset, mut rotation) = (Reset::default(), wish);
         for rival in rivals.iter().filter(|rival| !self.covers(rival)) {
-            let base = self.first(self.shared_with(rival));
-            self.keep_records(rival, &base, &mut reset);
-            self.keep_rights(rival, base.roster(), &mut rotation);
+            let shared = self.shared_with(rival);
+            self.keep_records(rival, shared, &mut reset);
+            self.keep_rights(rival, &self.roster_at_fork(shared), &mut rotation);
         }
         for (device, sponsor) in vouchers {
             spare(&mut rotation, (*device, *sponsor), rivals.iter().copied().chain([self]));
@@ -170,7 +170,7 @@ impl Chain {
         }
         let mut trusted: BTreeSet<_> = other.roster.signers().collect();
         let mut roster = self.first(shared).roster;
-        let was_admin: BTreeSet<_> = roster.signers().collect();
+        let was_admin: BTreeSet<_> = self.roster_at_fork(shared).signers().collect();
         // A thief may begin its fork with another admin's losing ballot.
         let forkers = &was_admin & &other.after(shared).map(|record| record.signer).collect();
         let mut is_closed = false;
@@ -205,8 +205,8 @@ impl Chain {
     }
 
     /// Adds to a reset the records and epochs that only `rival` has.
-    fn keep_records(&self, rival: &Self, base: &Self, reset: &mut Reset) {
-        for (hash, record) in &rival.records[base.records.len()..] {
+    fn keep_records(&self, rival: &Self, shared: usize, reset: &mut Reset) {
+        for (hash, record) in &rival.records[shared..] {
             reset.supersedes.insert(*hash);
             if let Change::Reset(earlier, _) = &record.change {
                 reset.supersedes.extend(&earlier.supersedes);
@@ -248,6 +248,14 @@ impl Chain {
                 spared.retain(|child| now.spared.contains(child));
             }
         }
+    }
+
+    /// Who was in where a rival parts from it, after `shared` records. Two upgrades have nobody in
+    /// common, so this chain's own stands for both.
+    fn roster_at_fork(&self, shared: usize) -> Roster {
+        let first = self.records().next();
+        let is_upgraded = first.is_some_and(|it| matches!(it.change, Change::Upgrade(..)));
+        self.first(shared.max(is_upgraded.into())).roster
     }
 
     /// How many records both begin with.

@@ -33,12 +33,12 @@ impl Proven {
                 require(known.history.founding == founding, Refusal::Forged)?;
                 let same = known.history.records.iter().zip(&records).take_while(|(a, b)| a == b);
                 let shared = same.count();
-                // A second upgrade could list anyone.
-                let upgrades_again = known.history.is_upgraded()
-                    && shared == 0
-                    && known.len() > 0
-                    && !records.is_empty();
-                require(!upgrades_again, Refusal::Forged)?;
+                // A second upgrade could list anyone. It counts as a fork by one of the first's admins.
+                let upgrades_again = known.history.is_upgraded() && shared == 0 && known.len() > 0;
+                if let Some(second) = records.first().filter(|_| upgrades_again) {
+                    let signer = second.unverified().map_err(|_| Refusal::Forged)?.signer;
+                    require(known.chain.first(1).roster().may_sign(signer), Refusal::Forged)?;
+                }
                 (known.first(shared), shared)
             }
             None => {

@@ -193,10 +193,7 @@ impl Space {
         };
         outbox.sender.send(wrapped);
         while let Some((position, letter)) = outbox.sender.poll_put() {
-            let place = self.letter(peer, true, position);
-            let sealed = place.seal(letter, &mut self.rng());
-            let _sending = Sending(self);
-            self.reach.put_quorum(&Cover::READ_LEASE, &peer.homes, place.name, sealed).await?;
+            self.put_letter(peer, position, letter).await?;
             outbox.sender.handle_ack();
         }
         Ok(())
@@ -243,17 +240,38 @@ impl Space {
         let sent_at = *self.admin.sent_at.lock();
         let visible = sent_at.map(|at| at + self.staleness());
         self.clock().sleep_until(self.writer.quiet_at().max(visible.unwrap_or_default())).await;
-        let from = self.spread_length(peer)?.saturating_sub(1);
+        let spread = self.spread_length(peer)?;
+        let mut from = spread.saturating_sub(1);
         let mut letters = self.letters((peer, true), from, Need::Wary).await?;
+        if letters.is_empty() && spread > 0 {
+            self.blank_lost_letters(peer, spread).await?;
+            (from, letters) = (spread, self.letters((peer, true), spread, Need::Wary).await?);
+        }
         let length = from + letters.len() as u64;
         let last = letters.pop().and_then(|mut found| found.values.pop());
-        // The stores may have lost more than the last letter, and a gap would hide all later ones.
-        let sender = if last.is_none() && from > 0 {
-            Sender::at(from)
-        } else {
-            Sender::resume(length, last)
-        };
-        Ok(Outbox { sender, told: None, has_voted: false })
+        Ok(Outbox { sender: Sender::resume(length, last), told: None, has_voted: false })
+    }
+
+    /// Puts blanks where the stores have lost the last of the first `length` letters. A peer that has
+    /// not read them would stop at the gap, and one that has would miss any letter that was put there.
+    async fn blank_lost_letters(&self, peer: &Peer, length: u64) -> Result<()> {
+        let mut first_gone = length - 1;
+        while first_gone > 0
+            && self.letters((peer, true), first_gone - 1, Need::Wary).await?.is_empty()
+        {
+            first_gone -= 1;
+        }
+        for position in first_gone..length {
+            self.put_letter(peer, position, &None).await?;
+        }
+        Ok(())
+    }
+
+    async fn put_letter(&self, peer: &Peer, position: u64, letter: &Letter<Bytes>) -> Result<()> {
+        let place = self.letter(peer, true, position);
+        let sealed = place.seal(letter, &mut self.rng());
+        let _sending = Sending(self);
+        self.reach.put_quorum(&Cover::READ_LEASE, &peer.homes, place.name, sealed).await.map(drop)
     }
 
     /// Puts on every home store the letters of this admin's that only some have.

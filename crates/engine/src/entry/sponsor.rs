@@ -432,8 +432,12 @@ impl Space {
     async fn refuse(&self, offered: Offered) -> Result<()> {
         if let Stage::Enrolled(request) = &offered.stage {
             let id = request.identity.id();
-            let is_in = self.with(|state| !state.standing.revoked.contains(&id));
-            if is_in && self.check_revocable(id).is_ok() {
+            // One that has written was answered, and this disk is a backup that has forgotten it.
+            self.catch_up_once().await?;
+            let waits = self.with(|state| {
+                !state.standing.revoked.contains(&id) && state.chains.get(id).head.sequence == 0
+            });
+            if waits && self.check_revocable(id).is_ok() {
                 self.revoke(&[id], Some(0))?;
             }
         }

@@ -61,9 +61,13 @@ impl State {
     fn past_leads(&self) -> Vec<Lead> {
         let (chain, homes) = (&self.authority.own.chain, &self.standing.top.stratum.homes);
         let (mut counts, mut leads) = (chain.roster().rotations().clone(), Vec::new());
+        let is_from_format_1 =
+            self.roster.devices.get(&self.me).is_some_and(|me| self.is_former_epoch(me.epoch));
         for record in chain.chain().records().rev() {
             let admitted = match &record.change {
                 Change::Admit(admitted) => &admitted[..],
+                // It lists the devices of format 1 too, and they follow a grant to it.
+                Change::Upgrade(..) if is_from_format_1 => &[],
                 change => change.rotation().map_or(&[][..], |it| &it.admit),
             };
             if admitted.iter().any(|it| it.device == self.me) {

@@ -39,10 +39,15 @@ impl Space {
         let lease = self.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
         if stratum.id == lost.manifest.epoch {
-            self.reach.rare("an erased manifest was put again");
             if lost.manifest.author == self.me {
                 self.doubt_uploads(&lost.manifest)?;
             }
+            // No put goes in a contested epoch, and the reset must not wait for one. What its
+            // closing lacks is carried.
+            if self.with(|state| state.is_contested()) {
+                return Ok(());
+            }
+            self.reach.rare("an erased manifest was put again");
             let place = stratum.key.log(lost.manifest.author, lost.manifest.position);
             let put = self.put_leased(&lease, place.name, place.seal(&lost.entry, &mut self.rng()));
             self.announced(&lease, &lost.manifest, put).await?;

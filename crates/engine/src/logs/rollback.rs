@@ -21,6 +21,7 @@ use crate::{
     state::{
         State,
         chains::{ManifestRow, Verified},
+        standing::FORKED,
     },
     tables::{self, Table},
     tasks::try_concurrently,
@@ -235,7 +236,9 @@ impl Space {
                 }
             }
         }
-        match is_mended && self.recheck_epoch().await?.epoch.id() != top {
+        match is_mended
+            && (self.recheck_epoch().await?.epoch.id() != top || self.with(State::is_contested))
+        {
             true => Err(NOT_IN_THE_STORES),
             false => Ok(()),
         }
@@ -246,6 +249,9 @@ impl Space {
         self.recheck_epoch().await?;
         if self.with(State::is_abandoned) {
             return Ok(());
+        }
+        if self.with(State::is_contested) {
+            return Err(FORKED);
         }
         let entries = self.saved_entries_of(log.0, log.1)?;
         self.put_entries_again(positions.iter().filter_map(|at| entries.get(at)).collect()).await

@@ -6,7 +6,7 @@ use cranny_format::{
 };
 
 use super::*;
-use crate::{proven::Proven, roster::Refusal};
+use crate::{chain::Choice, proven::Proven, roster::Refusal};
 
 /// The kit, the founder and a stranger.
 fn cast() -> [DeviceKeys; 3] {
@@ -91,7 +91,7 @@ fn a_record_needs_its_signers_signature_for_this_space() {
 
 #[test]
 fn an_upgrade_needs_the_kits_word_for_each_root_and_is_never_replaced() {
-    let [kit, founder, _] = cast();
+    let [kit, founder, stranger] = cast();
     let settings = Signed::new(&Endorsement(Hash::default()), space(), &kit);
     let empty = start(Start::Upgraded(settings), &kit).unwrap();
     assert_eq!(signed(&empty, &founder, upgrade(2, &founder)).err(), Some(Refusal::Forged));
@@ -99,5 +99,34 @@ fn an_upgrade_needs_the_kits_word_for_each_root_and_is_never_replaced() {
     let [first, second] = [2, 3].map(|it| signed(&empty, &founder, upgrade(it, &kit)).unwrap());
     let read = |known| Proven::new(space(), second.history().clone(), Some(known)).err();
     assert_eq!(read(&empty), None);
-    assert_eq!(read(&first), Some(Refusal::Forged));
+    // One of the first's admins may have been restored, so its second is a fork that a reset ends.
+    assert_eq!(read(&first), None);
+    let (first_chain, second_chain) = (first.chain(), second.chain());
+    assert_eq!(first_chain.choose(&[second_chain]), Choice::Fork);
+    let ended = second_chain.reset(founder.id(), &[first_chain], rotation(4, &[])).unwrap();
+    assert_eq!(first_chain.choose(&[&ended]), Choice::Follow(0));
+
+    let Change::Upgrade(past, mut listed) = upgrade(5, &kit) else { unreachable!() };
+    listed.admit.push(admission(stranger.id(), Role::Admin, &[founder.id()]));
+    let forged = signed(&empty, &stranger, Change::Upgrade(past, listed)).unwrap();
+    let read = Proven::new(space(), forged.history().clone(), Some(&first));
+    assert_eq!(read.err(), Some(Refusal::Forged));
+}
+
+#[test]
+fn a_second_upgrade_is_void_once_its_signer_is_removed_and_closed() {
+    let [kit, founder, heir] = cast();
+    let settings = Signed::new(&Endorsement(Hash::default()), space(), &kit);
+    let empty = start(Start::Upgraded(settings), &kit).unwrap();
+    let [first, second] = [2, 3].map(|number| {
+        let Change::Upgrade(past, mut listed) = upgrade(number, &kit) else { unreachable!() };
+        listed.admit.push(admission(heir.id(), Role::Admin, &[founder.id()]));
+        signed(&empty, &founder, Change::Upgrade(past, listed)).unwrap()
+    });
+    let revoke = [(founder.id(), [heir.id()].into())].into();
+    let removal = Change::Rotate(Rotation { revoke, ..rotation(4, &[]) });
+    let removed = signed(&first, &heir, removal).unwrap();
+    assert_eq!(removed.chain().choose(&[second.chain()]), Choice::Fork);
+    let closed = signed(&removed, &heir, Change::Close([epoch(1), epoch(2)].into())).unwrap();
+    assert_eq!(closed.chain().choose(&[second.chain()]), Choice::Stay);
 }

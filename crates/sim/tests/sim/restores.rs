@@ -275,3 +275,27 @@ fn a_running_admin_sweeps_a_store_that_is_restored_without_an_outage_within_minu
         assert!(!is_stored(cluster, entry));
     });
 }
+
+/// The invite has ended with the revocation of its user's former entry, but was answered long before.
+#[test]
+fn a_restored_sponsor_does_not_revoke_a_joiner_that_it_has_forgotten_answering() {
+    play(setup(), async |cluster| {
+        let (admin, [sponsor]) = team(cluster, [Writer]).await;
+        let former = cluster.join_mine(&sponsor, Writer).await;
+        former.insist(async |space| space.refresh().await).await.unwrap();
+        former.travel().await.unwrap();
+        admin.crash();
+        let joiner = cluster.readmit(&sponsor, &former, Writer).await.unwrap();
+        until(cluster, "it waits", || !sponsor.space().waiting().unwrap().is_empty()).await;
+        cluster.world().sleep(secs(5)).await;
+        let backup = sponsor.snapshot();
+        admin.start();
+        joiner.opened().await.unwrap();
+        joiner.write("before", "").await.unwrap();
+        revoke(&admin, &former).await;
+        sponsor.restore(backup);
+        sponsor.start();
+        cluster.world().sleep(secs(120)).await;
+        joiner.write("after", "").await.unwrap();
+    });
+}
