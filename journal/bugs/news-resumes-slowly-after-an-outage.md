@@ -3,7 +3,7 @@
 **Found by.** The replay `faults --devices 40 --latency-ms 150 1500`. **It is not fixed.**
 
 **How it showed.** Three seeds had 1,009, 0 and 61 late sightings, on a busy machine. The second release, taking turns, had 165, 0
-and 384, which is too scattered to show a regression or rule one out.
+and 384, which is too scattered to show a regression or rule one out. On an idle machine six seeds had 37 in all, against 43.
 
 **Cause.** In the three records that were read, one home store had lost its disk and another then went out twice for 9 s. No device
 can renew its lease in such a time, which the checker counts as reachable. That leaves windows of 9 s, and devices took 2 to 8 s of

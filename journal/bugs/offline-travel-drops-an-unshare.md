@@ -12,6 +12,5 @@ with the database.
 store, which were dropped in the same way. `travel` and `forget` refuse while there is one. With `--force` they say what they drop.
 
 **Cost.** A disk shows that such a request waits, and nothing of its subject. Earlier releases cannot read the device file meanwhile.
-The note of an `unshare` is written when the space closes, or within 10 s under `run`. A kill before that leaves none until the space next opens.
 
-**Tests.** The case of this name, which failed before the fix.
+**Tests.** The case of this name, and `killed-unshare-is-dropped-by-travel`. Each failed before its fix.

@@ -45,6 +45,7 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     let mut request = |docs: &BTreeSet<DocId>| {
         for doc in docs {
             space.unshare(*doc)?;
+            session.note_errands()?;
             *is_recorded = true;
             say_pending(cx);
         }
