@@ -10,7 +10,11 @@ draft, with no history, under the new one.
 path was judged alone, as a new file. Only moves onto or away from a shared path waited for their other end.
 
 **Fix.** The new path of any renamed file is judged together with its old one, and waits while a job has that. That left 3 failures in 68 runs at a load
-of 200: a file that is renamed just after the swap is on no record yet. So while a landing file is missing, every new file waits.
+of 200: a file that is renamed just after the swap is on no record yet. So while a landing file is missing, every new file waits. A log of each round then showed a third window: the job
+ended after the round had failed to claim the old path, and before it asked whether that was busy. A path that is only marked now counts as busy.
+
+**What is left.** In 5 of 200 runs at a load of 200, the check ended with one of the editor's own drafts as a conflict copy, after
+several merges had crossed. Nothing was lost. That is not traced. The third window has no test of its own.
 
 **Cost.** Such a rename is saved one grace period later. The old path gets one more look.
 

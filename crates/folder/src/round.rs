@@ -412,7 +412,8 @@ impl Round<'_> {
     /// Takes out the cases of files that moved into one another's places.
     fn untangle(&mut self, cases: Vec<Box<Case>>) -> (Vec<Box<Case>>, Vec<Outgoing>) {
         let state = &mut *self.shared.state.lock();
-        let is_busy = |path: &DocPath| state.queue.is_claimed(path) && !self.claimed.contains(path);
+        // A job may have ended since this round found a partner claimed, which has left that marked.
+        let is_busy = |path: &DocPath| state.queue.contains(path) && !self.claimed.contains(path);
         let mut landing =
             state.doubted.iter().filter(|it| is_busy(it) && state.arrivals.expects(it));
         let is_landing = landing.any(|path| self.examiner.tree.look(path) == Local::Absent);
