@@ -9,6 +9,9 @@ The link gave it, with no warning.
 need only be its beginning. It came with [the fix that asks for proof](link-shows-office-file-moved-over-it.md). A save that keeps less than a quarter of
 the draft's private part is shown too, as it was before.
 
-**Fix.** None yet.
+**Fix.** A rival counts if the two share half of the shorter one.
 
-**Tests.** The case of this name.
+**Cost.** A short file that changed in the same sync, and is quoted in the shared one, can hold the link. A save that keeps under a
+quarter of the private part still passes.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -8,6 +8,8 @@ waited. `revoke` said `done`, and up to five of six files were in no store. 503 
 **Cause.** `move_blob` in revocation/pieces.rs keeps a blob's bytes only if its deletion succeeds. One that times out returns early, before `keep_copy_on`,
 though it may still take effect.
 
-**Fix.** None yet.
+**Fix.** The new copy is looked for, and put again, after a failed deletion too.
 
-**Tests.** The case of this name.
+**Cost.** A failed deletion holds the blob's bytes while the outage lasts, up to the same limit as a repeated one.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -8,6 +8,8 @@ had taken 5 s. With a 503 for one request in twenty and no outage, they took up 
 **Cause.** `mend_log_before` in logs/rollback.rs looks for the entry before each one that is put, for 60 s after an outage and after any refusal. That entry
 was put a moment ago, so a stale store says that it is absent, and the save sleeps for the whole bound. The outbox then drains by one manifest in each S.
 
-**Fix.** None yet.
+**Fix.** It looks once for each outage, and not for a minute after it.
 
-**Tests.** The case of this name.
+**Cost.** A manifest that follows a refusal can still wait S, so a stale store that refuses often stays slower than before.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -3,7 +3,7 @@
 The editor's file has a new inode and new bytes, so nothing ties the new name to the document. It is the same under
 `run`, while the stores are out.
 
-Right: a link follows an edit, and a rename in its folder.
+Right: the link keeps its last version, since another file might look the same, and goes on once the file is shared again.
 CONTROL=1 syncs between the two.
 """
 
@@ -28,6 +28,10 @@ def check() -> str:
         draft.rename(ana.folder / "final.txt")
         world.settle(ana)
         outsider, opened = world.device("outsider", init=False), world.root / "opened"
+        if not CONTROL:
+            outsider.do("open", link, world.root / "held")
+            rig.expect((world.root / "held").read_bytes() == TEXT, "the link does not keep its last version")
+            ana.do("share", ana.folder / "final.txt")
         outsider.do("open", link, opened)
         rig.expect(opened.read_bytes() == TEXT + b"the end\n", "the link does not show the edit")
         return "the link shows the edit"

@@ -1,6 +1,6 @@
 """An editor saves a shared file and its user renames it, just as the store goes out under `run`. The old name's deletion is queued.
 
-Right: a link follows an edit, and a rename in its folder.
+Right: the link keeps its last version, since another file might look the same, and goes on once the file is shared again.
 CONTROL=1 leaves the store up.
 """
 
@@ -27,6 +27,9 @@ def check() -> str:
         world.store.down = False
         world.settle(ana)
         outsider, opened = world.device("outsider", init=False), world.root / "opened"
+        outsider.do("open", link, opened)
+        rig.expect(opened.read_bytes() == prose("report", 200).encode(), "the link does not keep its last version")
+        ana.do("share", final)
 
         def shows_edit() -> bool:
             opened.unlink(missing_ok=True)

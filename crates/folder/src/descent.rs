@@ -77,7 +77,8 @@ impl Shared {
     }
 
     /// Lets a new file continue one that has vanished from its folder, if it alone is nearly the same.
-    /// An editor's save and a rename leave no other trace.
+    /// An editor's save and a rename leave no other trace. But so does another letter from the same form,
+    /// so the link waits for its user's word.
     async fn find_heir(
         self: &Arc<Self>,
         tree: &Arc<Tree>,
@@ -106,6 +107,7 @@ impl Shared {
             let found = places.into_iter().zip(self.compare(tree, files, &record).await?);
             if let [(at, _)] = Vec::from_iter(found.filter(|(_, it)| *it == Likeness::Close))[..] {
                 pushes[at].succeeds = Some((from, record));
+                pushes[at].descent = Descent::Doubted;
             }
         }
         Ok(())

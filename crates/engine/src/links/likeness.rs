@@ -25,7 +25,7 @@ pub fn compare(new: &[u8], old: &[u8], rivals: &[Vec<u8>]) -> Likeness {
         let rival = substance(rival);
         let in_rival = runs(&rival, scale);
         let peculiar = &in_rival - &in_old;
-        is_mostly(in_new.intersection(&in_rival).count(), in_new.len())
+        is_mostly(in_new.intersection(&in_rival).count(), in_new.len().min(in_rival.len()))
             && 4 * in_new.intersection(&peculiar).count() > peculiar.len()
     };
     let common = in_new.intersection(&in_old).count();

@@ -29,8 +29,8 @@ pub(crate) struct Writer {
     pub(super) bridging: tokio::sync::Mutex<()>,
     /// When the stores last had the log with no gap at its end.
     pub(super) whole_at: Mutex<Option<Duration>>,
-    /// How often a sole store had refused a request when it last had the log with no gap.
-    pub(super) refusals: Mutex<u64>,
+    /// A sole store's count of refusals and its last outage, when it last had the log with no gap.
+    pub(super) outages: Mutex<(u64, Option<Duration>)>,
     /// Whether the stores were found to have lost some of it.
     pub(super) stores_went_back: Mutex<bool>,
 }
@@ -51,7 +51,7 @@ impl Writer {
             yielding,
             bridging: Default::default(),
             whole_at,
-            refusals: Default::default(),
+            outages: Default::default(),
             stores_went_back,
         }
     }

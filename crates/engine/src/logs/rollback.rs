@@ -153,16 +153,16 @@ impl Space {
     /// last. It may be back with a backup, and readers would stop at the gap.
     pub(super) async fn mend_log_before(&self, manifest: &Manifest) -> Result<()> {
         let Some(store) = self.sole_store() else { return Ok(()) };
-        let (log, refusals) = ((manifest.epoch, self.me), self.reach.refusals(store));
-        let was_out =
-            *self.writer.refusals.lock() != refusals || self.reach.had_an_outage_lately(store);
+        let log = (manifest.epoch, self.me);
+        let outages = (self.reach.refusals(store), self.reach.last_outage(store));
+        let was_out = *self.writer.outages.lock() != outages;
         if let Some(last) = manifest.position.checked_sub(1).filter(|_| was_out)
             && self.read_entry(log, last, Need::Quorum).await?.is_empty()
         {
             self.clock().sleep(self.staleness()).await;
             self.mend_log(log, manifest.position).await?;
         }
-        *self.writer.refusals.lock() = refusals;
+        *self.writer.outages.lock() = outages;
         Ok(())
     }
 

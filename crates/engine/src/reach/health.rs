@@ -46,6 +46,10 @@ impl Health {
         self.unreachable_at.is_some_and(|at| now < at + OUTAGE_NEWS_TIME)
     }
 
+    pub fn last_outage(&self) -> Option<Duration> {
+        self.unreachable_at
+    }
+
     pub fn note_slow(&mut self, now: Duration) {
         self.slow_until = now + SHUN_FOR;
     }

@@ -197,6 +197,11 @@ impl Reach {
         self.with_health(store, |health| health.had_an_outage_lately(self.now()))
     }
 
+    /// When a store was last found unreachable.
+    pub fn last_outage(&self, store: StoreId) -> Option<Duration> {
+        self.with_health(store, |health| health.last_outage())
+    }
+
     /// A store's count of [refusals](Store::refusals).
     pub fn refusals(&self, store: StoreId) -> u64 {
         self.client(store).map_or(0, |client| client.refusals())

@@ -456,11 +456,14 @@ impl Round {
         // The store's client repeats a deletion through an outage, after which the store may have a
         // backup with only the old copy. So the bytes are kept until the deletion is over.
         let put_at = space.now();
-        let deleted = self.erase(&Task::Blob(row.clone(), blob)).await?;
-        if space.reach.refusals(store) != refusals || space.now() >= put_at + RESTORE_TIME_MIN {
+        let deleted = self.erase(&Task::Blob(row.clone(), blob)).await;
+        if deleted.is_err()
+            || space.reach.refusals(store) != refusals
+            || space.now() >= put_at + RESTORE_TIME_MIN
+        {
             self.keep_copy_on(store, from, blob, copy).boxed().await?;
         }
-        Ok(Moved::Replaced(deleted))
+        deleted.map(Moved::Replaced)
     }
 
     /// Puts a blob's new copy again unless a store shows it, and sits out an outage for that.
