@@ -1,0 +1,30 @@
+"""Alice's shared letter is deleted, and Bob's is written from the same form and shared. Alice's link then gives Bob's.
+
+Right: sharing another file makes another link.
+CONTROL=1 syncs between the deletion and the next letter.
+"""
+
+import rig
+from offices import prose
+
+
+def letter(name: bytes, pay: bytes) -> bytes:
+    return b"Dear " + name + b",\n" + prose("form", 150).encode() + b"\nWe offer you " + pay + b".\n"
+
+
+@rig.bar
+def check() -> str:
+    with rig.Rig() as world:
+        ana, opened = world.found("ana"), world.root / "opened"
+        ana.write("offers/alice.txt", letter(b"Alice", b"50,000"))
+        ana.write("offers/notes.txt", b"notes\n")
+        ana.do("sync")
+        link = ana.field("link", "share", ana.folder / "offers/alice.txt")
+        (ana.folder / "offers/alice.txt").unlink()
+        if rig.CONTROL:
+            world.settle(ana)
+        ana.write("offers/bob.txt", letter(b"Bob", b"90,000"))
+        ana.do("share", ana.folder / "offers/bob.txt")
+        status, _ = world.device("alice", init=False).attempt("open", link, opened)
+        rig.expect(status or b"90,000" not in opened.read_bytes(), "Alice's link gives Bob's letter")
+        return "Alice's link does not give Bob's letter"
