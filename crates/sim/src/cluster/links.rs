@@ -10,9 +10,10 @@ use super::{Cluster, Node};
 use crate::promises;
 
 impl Node {
-    /// Makes a link to what the device shows at `path`.
+    /// Makes a link to what the device shows at `path`. Like `cranny share`, it refuses a conflict copy.
     pub async fn share(&self, path: &str) -> Result<Link> {
-        let shared = self.entry(path).ok_or(Error::Missing)?.version;
+        let entry = self.entry(path).filter(|entry| entry.conflict_of.is_none());
+        let shared = entry.ok_or(Error::Missing)?.version;
         let link = self.call(async |space| space.share(shared.doc).await).await?;
         let (id, mut history) = (link.signer.id(), self.history());
         history.links.insert(id, (shared, link.clone()));

@@ -34,9 +34,9 @@ impl Node {
         let (space, device) = (self.caught_up().await?, stolen.id());
         let since = self.history().cases.get(&device).map_or(0, |case| case.stolen_at);
         let suspects = Suspects { device, since, trust_its_clock: false };
-        let (_, rewrites) = suspects.assess(&space).map_err(refusal)?;
-        past::check_undo(self, &space, &suspects, &rewrites);
-        self.rewrite(rewrites).await
+        let plan = suspects.assess(&space).map_err(refusal)?;
+        past::check_undo(self, &space, &suspects, &plan);
+        self.rewrite(plan.1).await
     }
 
     async fn caught_up(&self) -> Result<Space> {

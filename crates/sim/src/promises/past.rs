@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use cranny_engine::{Revision, Space, VersionRef};
-use cranny_folder::{Rewind, Rewrite, Suspects, history_at};
+use cranny_folder::{Exposure, Fate, Rewind, Rewrite, Suspects, Tampered, history_at};
 use cranny_format::{DeviceId, DocPath};
 
 use super::demand;
@@ -74,8 +74,14 @@ pub(crate) fn check_rewind(node: &Node, space: &Space, rewind: &Rewind, rewrites
 }
 
 /// Checks that an undo supersedes only what a thief may have written, leaves none of the thief's
-/// files, and brings back each file that only the thief has changed.
-pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrites: &[Rewrite]) {
+/// files, and brings back each file that only the thief has changed. A file whose path somebody else
+/// has given to another since the theft may be named to the user instead.
+pub(crate) fn check_undo(
+    node: &Node,
+    space: &Space,
+    suspects: &Suspects,
+    (exposure, rewrites): &(Exposure, Vec<Rewrite>),
+) {
     let history = node.history();
     let is_puppet = |author| {
         let mut cases =
@@ -120,17 +126,33 @@ pub(crate) fn check_undo(node: &Node, space: &Space, suspects: &Suspects, rewrit
             && !has_it(&last_honest(&history, version, by_thief))
     };
     let after = outcome(&history, space, rewrites);
+    let gives_way = |version: VersionRef, path: &DocPath| {
+        let is_named = |it: &Tampered| it.fate == Fate::BuiltOn && it.before.as_ref() == Some(path);
+        let is_successor = |(it, write): (VersionRef, &Write)| {
+            it.doc != version.doc
+                && write.wall >= suspects.since
+                && !by_thief(write)
+                && file_of(write).is_some_and(|file| file.0 == path && after.contains(&file))
+        };
+        exposure.changed.iter().any(is_named) && kept(&history, space).any(is_successor)
+    };
     for (version, write) in kept(&history, space) {
         let Some(file) = file_of(write) else { continue };
         let changes = history.descendants(version).into_iter();
         let changes: Vec<_> = changes.filter(|it| history.is_seen(space, *it)).collect();
         if by_thief(write) && changes.is_empty() {
-            demand!(Views, bases.contains(&version), "{node}'s undo leaves {version:?} standing");
+            let mut before = last_honest(&history, version, by_thief).into_iter();
+            let is_left = before.any(|it| it.path.as_ref().is_some_and(|at| gives_way(version, at)));
+            demand!(
+                Views,
+                bases.contains(&version) || is_left,
+                "{node}'s undo leaves {version:?} standing"
+            );
         } else if !is_theirs(write.author)
             && !goes_back_to_thiefs(version, write)
             && changes.iter().all(|it| by_thief(&history.writes[it]))
         {
-            demand!(Retention, after.contains(&file), "{node}'s undo does not restore {version:?}");
+            demand!(Retention, after.contains(&file) || gives_way(version, file.0), "{node}'s undo does not restore {version:?}");
         }
     }
 }
