@@ -1,10 +1,18 @@
-# A replay with faults counts a false `done`
+# A grant that was on its way outlasted `done`
 
-**Found by.** The replay `faults --devices 40 --latency-ms 150 1500`, run for its timings. **It is not traced, and not fixed.**
+**Found by.** The record checker, in the replay `faults --devices 40 --latency-ms 150 1500`, seed 880105. The first two sightings kept only
+their counts, and four reruns had none. A fifth, on a busy machine, had it and kept its record.
 
-**How it showed.** `false_done` was 1 with seed 880105 at d140b29, and 2 with seed 880103 at the second release. The other ten runs
-had none. Only the counts were kept, so it is not known what was served, or whether the checker was right.
+**How it showed.** Two admins revoked two devices in the same second. The first one's rotation still included the other's target, and
+granted it the new key. That admin then deleted its grants to the target. One put reached its store 0.7 s after the deletion, and the
+thief was served it after `done`. Its key opened nothing, since that epoch had been emptied too.
 
-**Attempt.** Three more runs of 880105 and one of 880103, with their records kept and on a busy machine, had none.
+**Cause.** A grant counts once a quorum has it, and its last copy goes on in the background. `withdraw_grants` did not wait for that, and
+runs once.
 
-**Test.** None yet.
+**Fix.** Every put that gives a device keys holds a token, and the withdrawal waits until none is left. A put that its sender has given
+up can still land later, which is a [stated limit](../../docs/security.md#2-a-request-that-is-on-its-way-can-land-after-done).
+
+**Cost.** `done` can wait for one request to time out. `cut off` does not wait.
+
+**Test.** `a_grant_that_is_on_its_way_when_its_device_is_revoked_is_deleted`, in the simulator's `leftovers.rs`.

@@ -12,6 +12,7 @@ mod votes;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -54,12 +55,27 @@ pub(crate) struct Admin {
     passed_on: Mutex<BTreeSet<Hash>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
+    /// For each device, what lives for as long as a put that gives it keys is under way.
+    granting: Mutex<BTreeMap<DeviceId, Weak<()>>>,
     lacks: lacks::Lacks,
 }
 
 impl Admin {
     pub fn is_rotating(&self) -> bool {
         *self.is_rotating.lock()
+    }
+
+    /// Whether this run may still be sending keys to a device.
+    pub fn is_granting(&self, to: DeviceId) -> bool {
+        self.granting.lock().get(&to).is_some_and(|it| it.strong_count() > 0)
+    }
+
+    /// Makes [`Self::is_granting`] true until the result is dropped.
+    fn begin_granting(&self, to: DeviceId) -> Arc<()> {
+        let mut granting = self.granting.lock();
+        let token = granting.get(&to).and_then(Weak::upgrade).unwrap_or_default();
+        granting.insert(to, Arc::downgrade(&token));
+        token
     }
 
     /// Lets a founder decide its first record in one step.

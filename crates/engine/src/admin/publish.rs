@@ -240,6 +240,7 @@ impl Space {
         everywhere: bool,
     ) -> Result<Vec<Rest>> {
         let to = grant.to;
+        let _granting = self.admin.begin_granting(to);
         let Some((name, bytes)) = self.wrap_grant(grant).await? else { return Ok(Vec::new()) };
         let cover = self.cover_grants(to).await?.repeatable();
         let mut rests = Vec::new();
@@ -288,7 +289,9 @@ impl Space {
 
     /// Covers what gives a device keys for as long as it is in, since nobody would delete what came later.
     pub(crate) async fn cover_grants(&self, to: DeviceId) -> Result<Cover> {
-        self.cover_while(move |state| state.authority.roster().is_in(to)).await
+        let granting = self.admin.begin_granting(to);
+        let cover = self.cover_while(move |state| state.authority.roster().is_in(to)).await?;
+        Ok(cover.keeping(granting))
     }
 
     /// Covers a put for as long as each look for grants leaves a condition true.

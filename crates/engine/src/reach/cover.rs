@@ -17,6 +17,7 @@ pub(crate) struct Cover {
     until: Duration,
     renew: Option<Arc<Renewal>>,
     is_repeatable: bool,
+    _token: Option<Arc<()>>,
 }
 
 impl Cover {
@@ -25,7 +26,7 @@ impl Cover {
 
     /// Something that is known only until a moment.
     pub const fn until(until: Duration) -> Self {
-        Self { until, renew: None, is_repeatable: false }
+        Self { until, renew: None, is_repeatable: false, _token: None }
     }
 
     /// Something that is known until a moment, after which `renew` gives a later one or fails.
@@ -39,6 +40,11 @@ impl Cover {
     /// Lets a slow put be sent again. The object must do no harm if a copy lands after its deletion.
     pub fn repeatable(self) -> Self {
         Self { is_repeatable: true, ..self }
+    }
+
+    /// Keeps a token alive until every put under this cover has ended, even one in the background.
+    pub fn keeping(self, token: Arc<()>) -> Self {
+        Self { _token: Some(token), ..self }
     }
 }
 

@@ -282,6 +282,10 @@ impl Space {
 
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
     async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
+        // No put begins once the device is cut off, but an earlier one could land after the deletion.
+        while self.admin.is_granting(device) {
+            self.clock().sleep(RETRY_PAUSE).await;
+        }
         let (identity, count) = self.with(|state| {
             (state.identity(device), state.authority.roster().rotations().get(&self.me).copied())
         });

@@ -142,7 +142,8 @@ pub(crate) fn check_undo(
         let changes: Vec<_> = changes.filter(|it| history.is_seen(space, *it)).collect();
         if by_thief(write) && changes.is_empty() {
             let mut before = last_honest(&history, version, by_thief).into_iter();
-            let is_left = before.any(|it| it.path.as_ref().is_some_and(|at| gives_way(version, at)));
+            let is_left =
+                before.any(|it| it.path.as_ref().is_some_and(|at| gives_way(version, at)));
             demand!(
                 Views,
                 bases.contains(&version) || is_left,
@@ -152,7 +153,11 @@ pub(crate) fn check_undo(
             && !goes_back_to_thiefs(version, write)
             && changes.iter().all(|it| by_thief(&history.writes[it]))
         {
-            demand!(Retention, after.contains(&file) || gives_way(version, file.0), "{node}'s undo does not restore {version:?}");
+            demand!(
+                Retention,
+                after.contains(&file) || gives_way(version, file.0),
+                "{node}'s undo does not restore {version:?}"
+            );
         }
     }
 }

@@ -448,3 +448,22 @@ fn limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off() {
         assert!(is_stored(cluster, late.caught()[0].name));
     });
 }
+
+#[test]
+fn a_grant_that_is_on_its_way_when_its_device_is_revoked_is_deleted() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, other]) = team(cluster, [Writer, Writer]).await;
+        let names = grants(&admin, &laptop);
+        let is_grant = named(names.clone());
+        let slow = move |it: &Request| it.store == 2 && is_grant(it);
+        let held = on(cluster, Action::Hold, (&admin, Verb::Put), slow);
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        caught(cluster, &held, 1).await;
+        admin.revoke(&laptop).await.unwrap();
+        admin.reach(&laptop, Stage::CutOff).await;
+        cluster.world().sleep(secs(2)).await;
+        held.release();
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(!names.iter().any(|name| is_stored(cluster, *name)));
+    });
+}
