@@ -37,11 +37,11 @@ impl Shared {
     pub fn grow_older(&self, tree: &Tree, is_final: bool) -> Result<()> {
         let _turn = self.aging.lock();
         let old = tree.dating().map_err(|trouble| self.disk_error(trouble))?.age;
-        if !self.index.ages()?.contains(&old) {
-            return Err(replaced());
-        }
+        let ages = self.index.ages()?;
+        let at = ages.iter().position(|age| *age == old).ok_or_else(replaced)?;
         let new = draw(old);
-        self.index.set_ages(&[old, new], true)?;
+        // A killed run may not have flushed the age that is there, so a power cut can bring back an earlier one.
+        self.index.set_ages(&[&ages[..=at], &[new]].concat(), true)?;
         tree.date(new).map_err(|trouble| self.disk_error(trouble))?;
         self.index.set_ages(&[new], is_final)
     }
