@@ -13,4 +13,5 @@ also draws about 64 MiB of files to read again. Reading all would make each `syn
 overwritten meanwhile. Damage by such a disk now passes for an edit, unless it leaves only zeros. A write through a
 memory map is still unnoticed until the kernel stamps it, which tmpfs may never do.
 
-**Tests.** In `tests/cases`: `edit-with-old-time-is-lost-on-exfat`.
+**Tests.** In `tests/cases`: `edit-with-old-time-is-lost-on-exfat`. Open: `edit-with-old-time-shows-late-on-exfat` and
+`write-through-a-memory-map-is-not-saved`. The second passes on an ordinary disk, where a save's flush has the next write stamped.

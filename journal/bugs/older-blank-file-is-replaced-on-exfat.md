@@ -11,4 +11,4 @@
 **Cost.** None. Two cases are left, which no stamp tells from a remnant: a blank file with exactly the recorded time,
 and, on such a disk, an older one over a file that this device wrote. Publishing those would publish true remnants.
 
-**Tests.** In `tests/cases`: `older-blank-file-is-replaced-on-exfat`.
+**Tests.** In `tests/cases`: `older-blank-file-is-replaced-on-exfat`. Open: `zeros-with-the-old-time-are-fetched-again`.

@@ -23,13 +23,13 @@ class Drive:
 
 
 @contextlib.contextmanager
-def mounted(kind: str, place: Path) -> Iterator[Drive]:
+def mounted(kind: str, place: Path, size: str = "32M") -> Iterator[Drive]:
     """An empty drive at `place`."""
     rig.need_root()
     (mkfs, *options), driver = PROGRAMS[kind]
     mkfs, driver, image = rig.need(mkfs), rig.need(driver), place.with_suffix(".img")
     place.mkdir(exist_ok=True)
-    run("truncate", "-s", "32M", image)
+    run("truncate", "-s", size, image)
     device = subprocess.run(["losetup", "--find", "--show", image], check=True, capture_output=True, text=True).stdout.strip()
     try:
         run(mkfs, *options, device)

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from rig import Word, present
+from rig import Word, after, present, wait_until
 from world import Device, Store, World
 
 
@@ -54,6 +54,20 @@ def opened(world: World, link: str) -> bytes | None:
 def settle(*devices: Device) -> None:
     for device in devices * 2:
         device.do("sync")
+
+
+def outlive_history(admin: Device, other: Device) -> None:
+    """Waits until a space with a short history period has freed all that is superseded by now."""
+    for text in (b"first", b"second"):
+        put(admin, "clock", text)
+        settle(admin, other)
+    other.do("compact", other.folder)
+    wait_until(
+        lambda: after(3) and admin.do("compact", admin.folder) and len(admin.do("history", admin.folder / "clock")) == 1,
+        90,
+        "setting up: the old versions are not freed",
+    )
+    settle(admin, other)
 
 
 def texts(device: Device) -> dict[str, str]:

@@ -26,7 +26,7 @@ use crate::{
     ignores::{self, Ignores},
     index::{Index, LocalCopy, Record},
     job::Meter,
-    latecomers,
+    latecomers::{self, RESTORE_NS_MAX},
     past::lineage::each_history,
     plan::Facts,
     state::State,
@@ -80,6 +80,22 @@ pub struct Likenesses {
     is_complete: bool,
 }
 
+/// The record that a file had when it came to be ignored.
+pub struct Shelved {
+    pub record: Record,
+    /// Whether the file still has the recorded time. Otherwise only its bytes can tell.
+    pub has_time: bool,
+}
+
+impl Shelved {
+    /// The record that the file deserves, if it has the recorded bytes.
+    pub fn recognise(self, hash: Hash, stamp: Stamp, trusted: bool) -> Option<Record> {
+        let info = self.record.file?.info;
+        let file = Some(LocalCopy { info, stamp, trusted });
+        (info.hash == hash).then_some(Record { file, ..self.record })
+    }
+}
+
 /// A version that a path seems to hold.
 pub struct Likeness {
     version: VersionRef,
@@ -124,6 +140,7 @@ pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fi
     let synced = Mutex::new(&tally::saved(root) | &tally::former(root));
     // Copying gives every file a new fingerprint. In doubt, one from before that is not published.
     if let Some(dated_ns) = dating.copied_from_ns {
+        let latest_ns = dating.retimed_ns.map_or(dated_ns, |it| it.saturating_add(RESTORE_NS_MAX));
         tree.walk(None, &Ignores::default(), &|path, local| {
             let (stamp, modified_ns) = match local {
                 Local::File(stamp) => (stamp, stamp.modified_ns),
@@ -139,7 +156,7 @@ pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fi
                 }
                 _ => return,
             };
-            if modified_ns <= dated_ns
+            if modified_ns <= latest_ns
                 && !(is_known && index.record(path).is_ok_and(|record| record.is_none()))
             {
                 synced.lock().insert(tally::fingerprint(path, &stamp));
@@ -252,8 +269,8 @@ impl Examiner<'_> {
         found.and_then(|all| all.paths.get(path)).map_or(&[], Vec::as_slice)
     }
 
-    /// The record that an ignore rule took from a file, if that is untouched since.
-    pub fn shelved(&self, path: &DocPath, facts: &Facts) -> Result<Option<Record>> {
+    /// The record that an ignore rule took from a file, if that may be untouched since.
+    pub fn shelved(&self, path: &DocPath, facts: &Facts) -> Result<Option<Shelved>> {
         let Some(stamp) = facts.stamp().filter(|_| facts.record.is_none() && !facts.ignored) else {
             return Ok(None);
         };
@@ -261,14 +278,14 @@ impl Examiner<'_> {
         let Some(LocalCopy { info, stamp: was, .. }) = record.file else { return Ok(None) };
         let has_time = has_time_of(&FileInfo { attributes: was.attributes(), ..info }, &stamp);
         // On another disk it has another inode. The next look reads it, to be sure.
-        let is_copy = self.likenesses.is_some() && was.size == stamp.size && has_time;
+        let is_copy = self.likenesses.is_some() && was.size == stamp.size;
         let is_uncovered = || {
             let mut rules = self.shared.index.rules()?.into_iter();
             let covers =
                 |text| Ignores::parse(text, &self.shared.root).covers(path.as_str(), false);
             Ok::<_, Error>(rules.any(covers))
         };
-        Ok((was == stamp || is_copy && is_uncovered()?).then_some(record))
+        Ok((was == stamp || is_copy && is_uncovered()?).then_some(Shelved { record, has_time }))
     }
 
     /// Whether an unrecorded file may be a copy of a version that the space no longer keeps.

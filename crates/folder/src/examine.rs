@@ -144,16 +144,19 @@ impl Examiner<'_> {
         let likenesses = if likenesses.is_empty() { late } else { likenesses };
         facts.outdated = likenesses.iter().any(|one| one.file.is_none())
             || self.is_outdated_folder(path, &facts);
-        let (mut trusted, mut deserved) = (true, self.shelved(path, &facts)?);
+        let mut shelved = self.shelved(path, &facts)?;
+        let (mut trusted, mut deserved) =
+            (true, shelved.take_if(|it| it.has_time).map(|it| it.record));
         if let Some(stamp) = facts.stamp().filter(|_| is_read) {
             trusted = stamp.wait_until_telling();
-            if facts.needs_hash() || !likenesses.is_empty() {
+            if facts.needs_hash() || !likenesses.is_empty() || shelved.is_some() {
                 match self.hash(path, stamp) {
                     Ok(hash) => facts.hash = Some(hash),
                     Err(finding) => return Ok(finding),
                 }
                 deserved = deserved
-                    .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted));
+                    .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted))
+                    .or_else(|| shelved?.recognise(facts.hash?, stamp, trusted));
             }
             facts.remnant = match remnant::judge(&facts, &stamp, self.shared.run) {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),

@@ -2,8 +2,8 @@
 //!
 //! A restored folder is adopted as soon as its marker is there, and nothing says when the restore has
 //! ended. So for a day, a file that is made with the path, time and bytes of a version that the space
-//! has left behind is taken for a part of that restore. It gets that version's record. One that
-//! may be the beginning of a version is not judged until it is closed.
+//! has left behind is taken for a part of that restore. It gets that version's record, and such an
+//! empty folder is removed. A file that may be the beginning of a version is not judged until it is closed.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// How long after the marker a backup program may go on writing.
-const RESTORE_NS_MAX: i64 = 24 * 3600 * 1_000_000_000;
+pub const RESTORE_NS_MAX: i64 = 24 * 3600 * 1_000_000_000;
 
 /// Kernels advance file times in ticks of up to this.
 const TICK_NS: i64 = 10_000_000;
@@ -54,7 +54,7 @@ pub fn expect(space: &Space, tree: &Tree) -> Result<()> {
     let dating = tree.dating().unwrap_or_default().beside(&ages);
     let Some(since_ns) = dating.copied_at_ns else { return Ok(()) };
     if let Some(dated_ns) = dating.copied_from_ns.filter(|_| !ages.contains(&dating.age)) {
-        forerunners::find(space, tree, dated_ns, since_ns)?;
+        forerunners::find(space, tree, dated_ns, since_ns, dating.retimed_ns.is_none())?;
     }
     tree.walk(None, &Ignores::default(), &|path, local| {
         let Local::File(stamp) = local else { return };
@@ -216,9 +216,17 @@ impl Examiner<'_> {
     pub fn latecomers(&self, paths: &[DocPath]) -> Result<HashMap<DocPath, Vec<Likeness>>> {
         let (shared, mut found) = (self.shared, HashMap::<_, Vec<_>>::new());
         let Some(restore) = shared.index.restore()? else { return Ok(found) };
-        let mut suspects = HashMap::new();
+        let (mut suspects, mut folders) = (HashMap::new(), HashSet::new());
         for path in paths {
-            let Local::File(stamp) = self.tree.look(path) else { continue };
+            let local = self.tree.look(path);
+            if local == (Local::Folder { empty: true })
+                && shared.index.record(path)?.is_none()
+                && let Ok(node) = self.tree.folder_at(path)
+                && restore.may_have_written(path, &node.into(), false)
+            {
+                folders.insert(path);
+            }
+            let Local::File(stamp) = local else { continue };
             let copy = shared.index.record(path)?.and_then(|record| record.file);
             let has_moved = shared.state.lock().shuffles.place_of(&stamp) == Some(path);
             let was_here = match copy {
@@ -233,7 +241,7 @@ impl Examiner<'_> {
                 suspects.insert(path, (stamp, copy.map(|copy| copy.info.hash)));
             }
         }
-        if suspects.is_empty() {
+        if suspects.is_empty() && folders.is_empty() {
             return Ok(found);
         }
         each_history(&shared.space, |history| {
@@ -242,13 +250,16 @@ impl Examiner<'_> {
                 later.any(|it| it.parents.contains(&one.version.id))
             };
             for one in history.iter().filter(|one| !one.live) {
-                if let (Some(path), Some(file)) = (&one.path, &one.file)
-                    && let Some((stamp, recorded)) = suspects.get(path)
-                    && has_time_of(file, stamp)
-                    && file.size == stamp.size
-                    && *recorded != Some(file.hash)
-                    && !is_own_doing(one)
-                {
+                let Some(path) = &one.path else { continue };
+                let is_like = match &one.file {
+                    Some(file) => suspects.get(path).is_some_and(|(stamp, recorded)| {
+                        has_time_of(file, stamp)
+                            && file.size == stamp.size
+                            && *recorded != Some(file.hash)
+                    }),
+                    None => folders.contains(path),
+                };
+                if is_like && !is_own_doing(one) {
                     found.entry(path.clone()).or_default().push(Likeness::of(one, shared.device));
                 }
             }

@@ -30,6 +30,8 @@ pub struct Dating {
     pub copied_from_ns: Option<i64>,
     /// When the copy was made, if that was plainly later. Some disks give new inodes at every mount.
     pub copied_at_ns: Option<i64>,
+    /// The time that the marker was given, if a copy has not kept its own. It has then kept no file's.
+    pub retimed_ns: Option<i64>,
     /// When it was dated, and when something else than a dating last changed it.
     rewritten_ns: Option<(i64, i64)>,
 }
@@ -64,6 +66,11 @@ impl Tree {
     /// Describes the deepest folder that is there above a path, which may be the top.
     pub fn folder_above(&self, path: &DocPath) -> Result<Node, Trouble> {
         Ok(self.descend(self.nearest_folder(path).as_ref(), false)?.node()?)
+    }
+
+    /// Describes the folder at a path.
+    pub fn folder_at(&self, path: &DocPath) -> Result<Node, Trouble> {
+        Ok(self.descend(Some(path), false)?.node()?)
     }
 
     /// Gives the folder a new age, durably.
@@ -102,6 +109,8 @@ fn read(client: &Directory) -> io::Result<Dating> {
             copied_from_ns: (file != found).then_some(i64::from_le_bytes(written_ns)),
             copied_at_ns: (file != found && made_ns > i64::from_le_bytes(written_ns))
                 .then_some(made_ns),
+            retimed_ns: Some(node.modified_ns)
+                .filter(|it| *it > i64::from_le_bytes(written_ns).saturating_add(COARSE_TICK_NS)),
             rewritten_ns: Some((i64::from_le_bytes(written_ns), node.changed_ns)).filter(
                 |(dated, changed)| {
                     *changed > node.modified_ns.min(dated.saturating_add(COARSE_TICK_NS))

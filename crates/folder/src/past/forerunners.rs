@@ -34,7 +34,15 @@ pub struct Forerunners {
 }
 
 /// Notes the forerunners of a marker that was dated at one time, and came back at another.
-pub fn find(space: &Space, tree: &Tree, dated_ns: i64, came_ns: i64) -> Result<()> {
+///
+/// Unless the backup program `keeps_times`, they are known by their paths and bytes alone.
+pub fn find(
+    space: &Space,
+    tree: &Tree,
+    dated_ns: i64,
+    came_ns: i64,
+    keeps_times: bool,
+) -> Result<()> {
     let index = Index(space.db());
     let mut known = index.forerunners()?;
     let mut recent: HashMap<DocPath, (VersionRef, Stamp)> = HashMap::new();
@@ -42,7 +50,7 @@ pub fn find(space: &Space, tree: &Tree, dated_ns: i64, came_ns: i64) -> Result<(
         // A backup program writes each file once, so one that it has written since was the user's.
         if let Some(stamp) = record.file.map(|copy| copy.stamp)
             && (dated_ns.max(came_ns - LEAD_NS_MAX)..=came_ns).contains(&stamp.changed_ns)
-            && stamp.modified_ns < dated_ns
+            && (stamp.modified_ns < dated_ns || !keeps_times)
             && record.mine
             && tree.look(&path) == Local::File(stamp)
         {
@@ -64,7 +72,7 @@ pub fn find(space: &Space, tree: &Tree, dated_ns: i64, came_ns: i64) -> Result<(
             if let Some((save, stamp)) = old.path.as_ref().and_then(|path| saves.get(path))
                 && old.version != save.version
                 && shape(old) == shape(save)
-                && old.file.is_some_and(|file| has_time_of(&file, stamp))
+                && old.file.is_some_and(|file| has_time_of(&file, stamp) || !keeps_times)
             {
                 // A file that comes out of the trash is older than the backup.
                 let is_written =

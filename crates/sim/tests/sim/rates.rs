@@ -31,6 +31,8 @@ struct Limit {
     per_second: AtomicU32,
     /// The present second, and the requests in it.
     used: Mutex<(u64, u32)>,
+    /// How many of each hundred requests are refused all the same.
+    refused_percent: AtomicU32,
 }
 
 /// A connector, or a store, behind a limit.
@@ -55,7 +57,7 @@ impl Connector for Limited<dyn Connector> {
 
 impl Limited<dyn Store> {
     async fn turn(&self, traffic: Traffic) -> Result<(), StoreError> {
-        let Limit { world, per_second, used } = &*self.limit;
+        let Limit { world, per_second, used, refused_percent } = &*self.limit;
         let deadline = world.now() + PATIENCE;
         let hold_off = match Urgency::of(traffic) {
             Urgency::Lease | Urgency::CutOff => 10,
@@ -76,7 +78,9 @@ impl Limited<dyn Store> {
             let (second, before) = (world.now().as_secs(), *used.lock());
             let count = if before.0 == second { before.1 + 1 } else { 1 };
             *used.lock() = (second, count);
-            if count <= per_second.load(Relaxed) {
+            let percent = refused_percent.load(Relaxed);
+            let is_drawn = percent > 0 && world.fork_rng().random_ratio(percent, 100);
+            if count <= per_second.load(Relaxed) && !is_drawn {
                 return Ok(());
             }
             self.refusals.fetch_add(1, Relaxed);
@@ -122,7 +126,8 @@ impl Store for Limited<dyn Store> {
 /// A space on one store, which has no limit yet.
 async fn on_one_store(world: &World, staleness: Duration) -> (Cluster, Arc<Limit>) {
     let (per_second, used) = (AtomicU32::new(u32::MAX), Mutex::default());
-    let limit = Arc::new(Limit { world: world.clone(), per_second, used });
+    let limit =
+        Arc::new(Limit { world: world.clone(), per_second, used, refused_percent: 0.into() });
     let shared = limit.clone();
     let adapt = Arc::new(move |env: &mut cranny_engine::Env| {
         env.connector = Limited::new(env.connector.clone(), shared.clone());
@@ -155,6 +160,30 @@ fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
 #[should_panic(expected = "Delivery is broken")]
 fn limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late() {
     save_and_cut_off(1..=12, 70);
+}
+
+/// A known issue, which `journal/bugs/revoke-is-slow-on-a-store-that-often-refuses.md` describes.
+#[test]
+#[should_panic(expected = "the revocation is slow")]
+fn limit_a_revocation_takes_minutes_on_a_stale_store_that_refuses_one_request_in_twenty() {
+    let time_to_done = |refused_percent| {
+        simulate(1, async |world| {
+            let (cluster, limit) = on_one_store(&world, secs(4)).await;
+            let (admin, [lost, _]) = team(&cluster, [Writer; 2]).await;
+            for number in 0..100 {
+                admin.write(&format!("photo-{number}"), noise(200_000 + number)).await.unwrap();
+            }
+            lost.crash();
+            let _stale = all_stale(&cluster);
+            limit.refused_percent.store(refused_percent, Relaxed);
+            let asked = world.now();
+            revoke(&admin, &lost).await;
+            world.now() - asked
+        })
+    };
+    let [usual, took] = [0, 5].map(time_to_done);
+    assert!(usual <= secs(60), "with no refusals it takes {usual:.0?}");
+    assert!(took <= secs(120), "the revocation is slow: {took:.0?}, where {usual:.0?} is usual");
 }
 
 /// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.

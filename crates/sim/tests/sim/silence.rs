@@ -269,3 +269,27 @@ fn an_entry_that_one_store_has_is_read_soon_after_a_full_one_gets_room_though_th
         });
     }
 }
+
+/// A known issue, which `journal/bugs/refill-and-an-outage-make-files-late.md` describes.
+#[test]
+#[should_panic(expected = "a file is late")]
+fn limit_files_are_late_while_one_home_is_refilled_and_another_is_out() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, reader]) = team(cluster, [Writer; 2]).await;
+        for number in 0..20 {
+            admin.write(&format!("photo-{number}"), noise(20_000 + number)).await.unwrap();
+        }
+        let refill = on(cluster, Action::Watch, (&admin, Verb::Put), |it| it.store == 0);
+        cluster.store(0).wipe();
+        caught(cluster, &refill, 1).await;
+        cluster.store(1).stop();
+        cluster.world().sleep(secs(5)).await;
+        let deliver = async {
+            while writer.write("note", "").await.is_err() {}
+            sees(cluster, &reader, "note").await;
+        };
+        let is_prompt = tokio::time::timeout(secs(30), deliver).await.is_ok();
+        cluster.store(1).start();
+        assert!(is_prompt, "a file is late");
+    });
+}
