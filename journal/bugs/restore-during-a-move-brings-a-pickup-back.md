@@ -10,6 +10,9 @@ only if one of those is back, so nothing asks for the shares again.
 
 **Fix.** On a sole store, the admin asks for the shares of its cut-offs once more after it has deleted the markers, and repeats any that was undone.
 
-**Cost.** One get for each pickup that this admin has cut off, before each `done`. With more stores, one restored share can still outlast `done`.
+At first that was all, and with two stores one restored share opened the disk after `done`. So with more stores, the leavers' shares are read back with the markers,
+and deleted again. That withdraws no state, since a thief who puts a share back must not hold `done` up.
 
-**Tests.** The case of this name.
+**Cost.** One get for each pickup that this admin has cut off, before each `done`. With more stores, one for each share of that job's leavers.
+
+**Tests.** The case of this name, and `restored-share-outlasts-done`, which failed before the second fix.

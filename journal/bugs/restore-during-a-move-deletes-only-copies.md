@@ -15,7 +15,12 @@ when a read-back finds a deleted object served again, the piece's blobs are move
 **Cost.** On a sole store a blob takes its room in memory until it is deleted, and for up to ten minutes of an outage that follows. A slow or rationed
 store gets one more get for each blob.
 
-**What is left.** A mover that is killed between such a deletion and the second put loses that blob. So does `store remove` if the store that stays goes
-back to a backup from before the move: the old copies are deleted from another store, which the backup does not bring back.
+**A second way in.** A move that was killed and run again found the new copy, and deleted the old name once more without holding the bytes. It now reads them,
+and keeps them in the same way (revocation/pieces/sole.rs).
 
-**Tests.** The case of this name.
+**Still open.** A mover that is killed between such a deletion and the second put loses that blob. A stalled store can carry the deletion out after the mover is
+gone, so only a copy on the mover's disk, written before each deletion, would help. That has not been tried. `store remove` has
+[a gap of its own](restore-during-store-remove-loses-moved-files.md).
+
+**Tests.** The case of this name, and `restore-during-a-resumed-move-deletes-only-copy`, which failed before the second fix.
+`mover-killed-during-a-restore-loses-a-file` is expected to fail.

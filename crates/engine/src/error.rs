@@ -79,6 +79,14 @@ impl From<DiskError> for Error {
 }
 
 impl Error {
+    /// What a recovery kit is told if its stores answer, and have nothing where its signpost points.
+    pub fn no_trace() -> Self {
+        Self::Invalid(
+            "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
+                .into(),
+        )
+    }
+
     /// Whether trying again later can succeed with no action from the user.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Unavailable { .. }) || self.is_waiting()

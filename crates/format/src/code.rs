@@ -66,13 +66,14 @@ pub struct Signpost {
 impl Kit {
     /// Reads a kit from text, starting from the latest signpost in the text if there is one.
     pub fn read(text: &str) -> Result<Self, FormatError> {
-        Self::read_both(text).map(|[likeliest, _]| likeliest)
+        Self::read_all(text).map(|mut kits| kits.swap_remove(0))
     }
 
-    /// The kit from the signpost that is likeliest to be the latest, and from the last in the text.
+    /// The kit from the signpost that is likeliest to be the latest, then from each in the text, last
+    /// first, and then from its own. So there are at least two, which may be equal.
     ///
     /// Numbers order only one admin's signposts, and begin again when a space is upgraded.
-    pub fn read_both(text: &str) -> Result<[Self; 2], FormatError> {
+    pub fn read_all(text: &str) -> Result<Vec<Self>, FormatError> {
         let kit: Self = text.parse()?;
         let (letters, space) = (letters(text), kit.signpost.space);
         let signposts: Vec<_> = bodies("signpost", &letters)
@@ -90,7 +91,8 @@ impl Kit {
         let last = own.last().unwrap_or(&kit.signpost);
         let alike = own.iter().filter(|it| it.issuer == last.issuer);
         let highest = alike.max_by_key(|it| it.number).unwrap_or(last);
-        Ok([highest, last].map(|it| Self { signpost: it.clone(), ..kit.clone() }))
+        let all = [highest].into_iter().chain(own.iter().rev()).chain([&kit.signpost]);
+        Ok(all.map(|it| Self { signpost: it.clone(), ..kit.clone() }).collect())
     }
 }
 

@@ -45,11 +45,9 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let text = cx.read_text(&args.kit_file).await?;
-    let [kit, last] = Kit::read_both(&text).map_err(|error| codes::refusal("kit", &text, error))?;
+    let kits = Kit::read_all(&text).map_err(|error| codes::refusal("kit", &text, error))?;
     cx.check_proxy()?;
-    let is_latest = kit.signpost == last.signpost
-        || matches!(cx.within(cx.device().try_kit(&kit)).await, Some(Ok(_)));
-    let kit = if is_latest { kit } else { last };
+    let kit = choose(&kits, cx).await.clone();
     let Some(folder) = args.folder else { return check(&kit, cx).await };
     let folder = cx.path(&folder);
     super::store::check_folder_for(&folder, &kit.signpost.homes, cx)?;
@@ -89,6 +87,28 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let in_step = synced?;
     super::store::shed_shared(cx).await?;
     Ok(in_step?)
+}
+
+/// The latest of [`Kit::read_all`], unless its stores have no trace of it and an earlier one leads somewhere,
+/// as after a restore. An outage is no reason to go back.
+async fn choose<'a>(kits: &'a [Kit], cx: &Context) -> &'a Kit {
+    let (likeliest, last, earlier) = (&kits[0], &kits[1], &kits[2..]);
+    let tried = |kit| async move { cx.within(cx.device().try_kit(kit)).await };
+    if likeliest != last && matches!(tried(likeliest).await, Some(Ok(_))) {
+        return likeliest;
+    }
+    let is_traceless = !earlier.is_empty()
+        && matches!(tried(last).await, Some(Err(cranny_device::Error::Engine(it))) if it == Error::no_trace());
+    for kit in earlier.iter().filter(|_| is_traceless) {
+        if matches!(tried(kit).await, Some(Ok(_))) {
+            cx.warn(
+                "The stores have no trace of the latest signpost, so the kit starts from an earlier \
+                 one. If they went back to a backup, later changes may be missing.",
+            );
+            return kit;
+        }
+    }
+    last
 }
 
 /// Recovers, and asks of each store that holds that up whether it is gone for good. No option answers

@@ -12,7 +12,7 @@ use cranny_format::{
     keys::Secret,
     limits::{LEASE_MAX, SLOW_LEASE, SMALL_RECORD_BYTES_MAX},
     manifest::Fact,
-    pickup::{Anchor, SealedTicket, Share, Ticket, write_quorum},
+    pickup::{Anchor, SealedTicket, Share, Ticket, read_quorum, write_quorum},
 };
 
 use crate::{
@@ -177,7 +177,7 @@ impl Space {
         };
         // While an older epoch is open, a revoker may not hold the key to this one, and would miss
         // the announcement.
-        if !settled || !self.is_caught_up() {
+        if !settled || !self.is_caught_up() || self.keeps_pickup_for_move() {
             return Ok(Next::Idle);
         }
         let turn = self.staleness() + (spread * devices).mul_f64(self.draw("pickup", top.id()));
@@ -191,6 +191,16 @@ impl Space {
         // The share that was just served may have been a stale answer.
         let is_whole = self.reach.discounted().is_empty();
         Ok(if is_whole { Next::Idle } else { Next::After(self.reach.lease_length()) })
+    }
+
+    /// Whether this admin's pickup waits for a move onto one store, which opens it already. A backup of
+    /// that store would lack a new one, and shut out the device that can put back what the move has lost.
+    fn keeps_pickup_for_move(&self) -> bool {
+        let homes = self.reach.anchor().map(|it| it.ticket.homes).unwrap_or_default();
+        self.with(|state| state.is_acting_admin() && state.is_narrowing_to_one_store())
+            && homes.len() > 1
+            && read_quorum(homes.len()) == 1
+            && self.top().stratum.homes.iter().any(|home| homes.contains(home))
     }
 
     /// The part of this device's read lease that its log has announced.
@@ -238,7 +248,10 @@ impl Space {
             || self.is_under_old_warden()
             || !self.is_resident() && self.with(State::is_pickup_exposed);
         let are_up = new.iter().all(|home| self.reach.trouble(*home).is_none());
-        is_due && are_up && self.with(|state| state.standing.is_settled())
+        is_due
+            && are_up
+            && self.with(|state| state.standing.is_settled())
+            && !self.keeps_pickup_for_move()
             || self.outgrown_tickets().is_ok_and(|all| all.iter().any(|it| self.is_in_reach(it)))
     }
 

@@ -256,9 +256,6 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     match (found.commits.is_empty(), former.epochs.is_empty()) {
         (false, _) => Ok((Reached::Chains(found.commits), found.warden)),
         (true, false) => Ok((Reached::Former(former.epochs), former.warden)),
-        (true, true) => Err(Error::Invalid(
-            "the kit's stores hold no trace of its space; put the latest signpost from `cranny signpost` in the same file"
-                .into(),
-        )),
+        (true, true) => Err(Error::no_trace()),
     }
 }

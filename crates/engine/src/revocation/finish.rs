@@ -122,6 +122,9 @@ impl Space {
 
     /// Deletes the markers, and looks for whatever would make the helpers' word false.
     async fn examine(&self, job: &Job) -> Result<()> {
+        // A new archive would take in the lost log entries, which could then not be put back.
+        self.secure_way_in(job).await?;
+        Box::pin(self.empty_leaving_stores(job)).await?;
         let markers = self.markers(job);
         let stores = markers.iter().map(|(store, _)| *store);
         let stores = stores.filter(|_| !self.stratum(job.below).excluded.is_empty()).collect();
@@ -129,7 +132,6 @@ impl Space {
         let read_back = async {
             let erase =
                 |(store, name): &(StoreId, Name)| self.reach.erase(*store, *name, Traffic::Move);
-            self.secure_way_in(job).await?;
             try_concurrently(STORES_AT_ONCE, markers.iter().map(erase)).await?;
             // The store's client repeats a deletion through an outage.
             self.secure_way_in(job).await?;
@@ -153,7 +155,7 @@ impl Space {
 
     /// Puts back the records that lead to the newest epoch, if a sole store has gone back to a backup
     /// from before them. The job deletes the older way in.
-    async fn secure_way_in(&self, job: &Job) -> Result<()> {
+    pub(super) async fn secure_way_in(&self, job: &Job) -> Result<()> {
         let Some(store) = self.sole_store() else { return Ok(()) };
         if self.reach.holds(store, self.top().stratum.key.commit().name, Traffic::Move).await? {
             return Ok(());
@@ -167,13 +169,15 @@ impl Space {
         Box::pin(self.secure_commit()).await
     }
 
-    async fn read_markers_back(&self, job: &Job, markers: Vec<(StoreId, Name)>) -> Result<()> {
+    async fn read_markers_back(&self, job: &Job, mut markers: Vec<(StoreId, Name)>) -> Result<()> {
         let ends = self.latest_ends();
         self.wait_out_staleness(job).await;
         if let Some(store) = self.sole_store() {
             // A backup that came back before the first deletion shows in no name of the job's.
             Box::pin(self.mend_logs(ends)).await?;
             self.withdraw_cuts_undone_by(store).await?;
+        } else {
+            markers.extend(self.shares_of_leavers(job)?);
         }
         let (gone, restored) =
             (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
@@ -183,6 +187,21 @@ impl Space {
             self.sweep_if_restored_during(job).await?;
         }
         Ok(())
+    }
+
+    /// The pickup shares of those that a job shuts out, on its home stores, if this device has deleted them.
+    fn shares_of_leavers(&self, job: &Job) -> Result<Vec<(StoreId, Name)>> {
+        let mut leavers = self.with(|state| state.leavers(job));
+        self.with(|state| leavers.retain(|id| state.cut_reaches(*id, |cut| cut.everywhere)));
+        let homes = job.from.iter().flat_map(|epoch| self.stratum(*epoch).homes.clone());
+        let (homes, mut shares) = (self.reach.existing(&Vec::from_iter(homes)), BTreeSet::new());
+        for device in leavers {
+            for ticket in self.tickets(device)?.1 {
+                let places = ticket.homes.iter().enumerate().filter(|(_, it)| homes.contains(it));
+                shares.extend(places.map(|(index, home)| (*home, ticket.share_name(index))));
+            }
+        }
+        Ok(Vec::from_iter(shares))
     }
 
     /// Any other admin would first have to hear that this job is over, and might then race this one.

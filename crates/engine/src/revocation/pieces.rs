@@ -1,10 +1,11 @@
 //! The move itself: each retained blob is put under the newest key, and then every old copy of it,
 //! and every closed log, is deleted and read back.
 
+mod sole;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -40,11 +41,6 @@ const OBJECTS_AT_ONCE: usize = 128;
 
 /// About how many stores an object is put on, or deleted from, at once.
 const COPIES: u64 = 3;
-
-/// No store goes back to a backup within this time, unless it turns a request away.
-const RESTORE_TIME_MIN: Duration = Duration::from_secs(1);
-/// How long a move keeps a blob in memory for a sole store that may have lost both its copies.
-const HOLDING_TIME: Duration = Duration::from_secs(600);
 
 const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 
@@ -85,10 +81,22 @@ enum Moved {
     Replaced(Deleted),
 }
 
+/// Which copies a round deletes.
+#[derive(Clone, Copy, PartialEq)]
+enum Pass {
+    /// All, or else those on the [one store that stays](sole).
+    First,
+    /// Those that the first has spared.
+    Last,
+}
+
 /// What the tasks of one round share.
 struct Round {
     space: Space,
     job: Job,
+    pass: Pass,
+    /// The one store that stays, if others are left.
+    last_store: Option<StoreId>,
     recipes: Recipes,
     window: Window,
     leeway: Leeway,
@@ -120,11 +128,7 @@ impl Space {
         let recipes = self.recipes_for(job, pieces, &tasks).await?;
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
-        let (window, rebuilt) = (self.freight.budget.for_move(), Mutex::default());
-        let leeway = Leeway::new(job.helpers.len(), &self.reach);
-        let (space, job) = (self.clone(), job.clone());
-        let (slots, count) = (Semaphore::new(OBJECTS_AT_ONCE), queue.len());
-        let round = &Arc::new(Round { space, job, recipes, window, leeway, slots, rebuilt });
+        let (round, count) = (&Round::new(self, job, recipes, Pass::First), queue.len());
 
         let cleared = stream::iter(queue)
             .map(|(piece, tasks)| async move { (piece, round.try_all(piece, tasks).await) });
@@ -263,9 +267,24 @@ fn progress<'a>(state: &'a State, job: &Job) -> Option<&'a JobState> {
 }
 
 impl Round {
+    fn new(space: &Space, job: &Job, recipes: Recipes, pass: Pass) -> Arc<Self> {
+        let workers = if pass == Pass::First { job.helpers.len() } else { 1 };
+        Arc::new(Self {
+            space: space.clone(),
+            job: job.clone(),
+            pass,
+            last_store: space.last_store_of(job),
+            recipes,
+            window: space.freight.budget.for_move(),
+            leeway: Leeway::new(workers, &space.reach),
+            slots: Semaphore::new(OBJECTS_AT_ONCE),
+            rebuilt: Mutex::default(),
+        })
+    }
+
     /// Whether another helper has reported this piece finished.
     fn is_finished(&self, piece: u16) -> bool {
-        let has = |job: &JobState| job.finished.contains(&piece);
+        let has = |job: &JobState| self.pass == Pass::First && job.finished.contains(&piece);
         self.space.with(|state| progress(state, &self.job).is_some_and(has))
     }
 
@@ -296,15 +315,23 @@ impl Round {
         if let Task::Blob(row, blob) = &task {
             let (space, mut from) = (&self.space, self.job.from.clone());
             space.with(|state| from.retain(|epoch| state.may_hold(row, *epoch)));
-            let stays = !row.is_wanted(blob.index)
-                || from.is_empty()
+            let is_due = row.is_wanted(blob.index) && !from.is_empty();
+            if let Some(stays) = self.last_store.filter(|_| is_due && self.pass == Pass::Last)
+                && let Some(deleted) = self.leave_if_moved(row, *blob, stays).boxed().await?
+            {
+                return Ok(Some(deleted));
+            }
+            let stays = !is_due
                 || match self.move_blob(piece, row, *blob, &from).await? {
                     Moved::Replaced(deleted) => return Ok(Some(deleted)),
                     Moved::Copied => true,
-                    Moved::Unread => {
-                        row.complete.is_some()
-                            && space.stays_common(row, *blob, &self.job.from).await?
-                    }
+                    Moved::Unread if row.complete.is_none() => false,
+                    Moved::Unread => match self.receipt().filter(|_| !self.is_finished(piece)) {
+                        Some(it) => {
+                            return self.replace_moved(it, (row, *blob), &from).boxed().await;
+                        }
+                        None => space.stays_common(row, *blob, &self.job.from).await?,
+                    },
                 };
             if self.is_finished(piece) {
                 return Ok(Some(Deleted::new()));
@@ -316,8 +343,16 @@ impl Round {
     }
 
     async fn erase(&self, task: &Task) -> Result<Deleted> {
+        let mut sites = self.sites(task);
+        if let Some(stays) = self.last_store.filter(|_| self.pass == Pass::First) {
+            sites.iter_mut().for_each(|sites| sites.retain(|(store, _)| *store == stays));
+        }
+        self.erase_at(sites).await
+    }
+
+    async fn erase_at(&self, by_epoch: Vec<Vec<Site>>) -> Result<Deleted> {
         let (reach, mut deleted) = (&self.space.reach, Deleted::new());
-        for sites in self.sites(task) {
+        for sites in by_epoch {
             let deletions = sites.iter().map(|(at, name)| reach.erase(*at, *name, Traffic::Move));
             futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
             deleted.extend(sites);
@@ -443,54 +478,18 @@ impl Round {
             }
         };
         let moved = plain.len() as u64;
-        let sole = space.sole_store().map(|store| (store, space.reach.refusals(store)));
-        let copy = self.put_above(from, blob, plain).await?;
+        let receipt = self.receipt();
+        let (name, sealed) = self.put_above(from, blob, plain).await?;
         if is_local {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
         space.note_found(blob)?;
-        let Some((store, refusals)) = sole.filter(|_| !self.is_finished(piece)) else {
+        let Some(receipt) = receipt.filter(|_| !self.is_finished(piece)) else {
             return Ok(Moved::Copied);
         };
-        // The store's client repeats a deletion through an outage, after which the store may have a
-        // backup with only the old copy. So the bytes are kept until the deletion is over.
-        let put_at = space.now();
-        let deleted = self.erase(&Task::Blob(row.clone(), blob)).await;
-        if deleted.is_err()
-            || space.reach.refusals(store) != refusals
-            || space.now() >= put_at + RESTORE_TIME_MIN
-        {
-            self.keep_copy_on(store, from, blob, copy).boxed().await?;
-        }
-        deleted.map(Moved::Replaced)
-    }
-
-    /// Puts a blob's new copy again unless a store shows it, and sits out an outage for that.
-    async fn keep_copy_on(
-        &self,
-        store: StoreId,
-        from: &[EpochId],
-        blob: BlobId,
-        (name, sealed): (Name, Sealed),
-    ) -> Result<()> {
-        let (space, deadline) = (&self.space, self.space.now() + HOLDING_TIME);
-        loop {
-            let kept = async {
-                if !space.reach.holds(store, name, Traffic::Move).await? {
-                    let sealed = sealed.clone();
-                    let plain = offload(&space.runtime(), move || sealed.reopen()).await?;
-                    self.put_above(from, blob, plain).await?;
-                }
-                Ok(())
-            };
-            match kept.await {
-                Err(Error::Unavailable { .. }) if space.now() < deadline => {
-                    space.clock().sleep(RESTORE_TIME_MIN).await;
-                }
-                kept => return kept,
-            }
-        }
+        let plain = async { offload(&space.runtime(), move || sealed.reopen()).await };
+        self.replace(receipt, (row, blob), from, name, plain).await.map(Moved::Replaced)
     }
 
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.

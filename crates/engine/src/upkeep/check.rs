@@ -165,7 +165,14 @@ impl Space {
         }
         let archive = self.with(State::page_uploads);
         check.records_lost += blobs.iter().filter(|it| archive.contains(&it.upload)).count() as u64;
-        Ok(Check { damaged: self.note_damage(&blobs)?, ..check })
+        let damaged = self.note_damage(&blobs)?;
+        // What only lapsed versions need is no longer owed, and nothing could put it back.
+        blobs.retain(|blob| !archive.contains(&blob.upload));
+        for (_, version) in &damaged {
+            blobs_of(&self.version_row(*version)?).for_each(|blob| _ = blobs.remove(&blob));
+        }
+        check.bad_copies -= blobs.len() as u64;
+        Ok(Check { damaged, ..check })
     }
 
     fn objects(&self, scope: Scope) -> Result<Vec<Object>> {
