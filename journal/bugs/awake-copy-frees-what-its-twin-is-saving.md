@@ -11,4 +11,6 @@ manifest then lands, and counts as saved. This is read from the code and from th
 **Fix.** The copy takes the [seat](../copies.md#the-seat) before it releases anything. The original looks at the seat again after so slow a put, and does not call
 the file saved. [queued-file-outlives-its-content](queued-file-outlives-its-content.md) says what becomes of it then.
 
+**Cost.** A copy takes the seat before it releases, and a slow put is followed by one more look at it. Not measured.
+
 **Tests.** In `tests/cases`: `awake-copy-frees-what-its-twin-is-saving`.

@@ -10,4 +10,6 @@ for good.
 **Fix.** For a store that is in use, the probe raises the staleness bound instead. A revocation leaves objects alone for
 that long before it deletes them.
 
+**Cost.** Every revocation on such a store waits out the higher bound.
+
 **Tests.** In `tests/cases`: `check-cannot-record-settle`.

@@ -5,4 +5,5 @@
 - **Cause:** the `store` commands knew only the stores of committed epochs.
 - **Fix:** they also know those that this device is still adding.
 - **Not covered:** `recover` waits for the dead store if the admin is lost before it has declared it destroyed.
+- **Cost:** None known.
 - **Tests:** the case of this name.

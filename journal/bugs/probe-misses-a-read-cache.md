@@ -8,4 +8,6 @@
 
 **Fix.** Each sample is read three times before its change, also before it exists.
 
+**Cost.** Three more gets for each change of a sample.
+
 **Tests.** In `tests/cases`: `probe-misses-a-read-cache`.

@@ -8,4 +8,6 @@
 
 **Fix.** It shares `sync`'s verdict, as every command that fetches now does, and exits 75 while the file waits.
 
+**Cost.** A script sees 75 where it saw 0.
+
 **Tests.** In `tests/cases`: `restore-at-claims-open-file`.

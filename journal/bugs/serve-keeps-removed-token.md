@@ -8,4 +8,6 @@
 
 **Fix.** The file is read in any encoding. While it cannot be read, its tokens are refused, and the server says so.
 
+**Cost.** Every device is refused while the file cannot be read.
+
 **Tests.** In `tests/cases`: `serve-keeps-removed-token`.

@@ -10,4 +10,6 @@ reported the opposite.
 **Fix.** Both look at what this device still plans, and replace that. Every change of a store is checked afterwards
 against what the space has.
 
+**Cost.** None known.
+
 **Tests.** In `tests/cases`: `store-change-cannot-be-taken-back`.

@@ -10,5 +10,6 @@
 - **Fix:** Only a word from after the latest appointment counts, and whoever empties a vault gives one first. A
   device that is appointed and has no key resigns by itself, and at `lender off`. A recall does not wait for the
   ledger of one that never spoke.
+- **Cost:** A lender gives one more word before it empties a vault.
 - **Tests:** `tests/cases/unfinished-lender-on-blocks-revocations.py`,
   `tests/cases/former-lender-counts-without-its-key.py`; `crates/sim/tests/sim/races/lending/deeds.rs`.
