@@ -1,14 +1,15 @@
-# Settling a conflict as news arrives deletes both sides
+# Two colleagues settle a conflict alike, and both sides are deleted
 
-**Found by.** The tester of the core under load, a model, with ten devices whose users settle conflicts.
+**Found by.** The tester of the core under load, a model, with ten devices whose users settle conflicts, and then with every pair of 25 changes.
 
 **How it showed.** One user deleted the side that had the name. Another, under `run`, moved the conflict copy over the original just as that news
 arrived. Both had chosen the same side, and it was deleted on every device. It stays in the history. A colleague's rename of the original does the same.
+It takes no race if the second user copies the bytes into the original, and deletes the conflict copy.
 
-**Cause.** News has a path examined at once, and the watcher's touches only after 120 ms of quiet. So no survey has told `Shuffles` of the move,
-and `untangle` finds none. The name has the bytes that the space now shows there, so `plan_edited` adopts them. The copy's path has a record of that
-same version and no file, so it vanishes, and `find_moves_and_deletions` deletes the version that has just been adopted.
+**Cause.** The name has the bytes that the space now shows there, so `plan_edited` adopts them. The copy's path has a record of that same version and no
+file, so it vanishes, and `find_moves_and_deletions` deletes the version that has just been adopted. A move is spared only once a survey has told `Shuffles`
+of it. News has a path examined at once, and the watcher's touches only after 120 ms of quiet.
 
-**Fix.** None yet. A vanished path whose version is now recorded at another, with the same inode, could be forgotten instead.
+**Fix.** None yet. A vanished path whose version the folder now holds under another could be forgotten instead.
 
-**Tests.** The case of this name.
+**Tests.** The case of this name, and `settling-by-copying-deletes-both-sides`.
