@@ -1,0 +1,11 @@
+# `unshare` of a folder says `done`
+
+**Found by.** The tester of the clients and connectors, a model.
+
+**How it showed.** `unshare` was given a folder that held a shared file. It said `done`, and the link still opened. A folder that has never been empty is refused.
+
+**Cause.** A folder that has synced while empty has an entry. commands/unshare.rs takes any entry for a file, and finds no link to that one.
+
+**Fix.** None, and none was tried.
+
+**Tests.** The open case of this name.
