@@ -1,0 +1,13 @@
+# A store that was left under an earlier release is never cleared
+
+**Found by.** The tester of the operator's tools, a model, with drawn commands in half-upgraded spaces.
+
+**How it showed.** One store of two was removed while a laptop ran the second release. The laptop upgraded, every device synced twice, and the store was
+switched off, as the manual allows. The laptop's revocation then stayed at `pending`.
+
+**Cause.** It is that of [a space that grew from one store](../../tests/cases/first-store-of-upgraded-space-blocks-cut-off.py). The second release leaves no forward,
+so `is_only_way_in` in entry/retired.rs keeps the old pickup, and the removed store is never cleared.
+
+**Fix.** None yet.
+
+**Tests.** The case of this name.
