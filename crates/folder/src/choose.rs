@@ -195,7 +195,12 @@ impl Folder {
     pub async fn confirm_deletions(&self) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
-        let count = self.0.state.lock().vanished.confirm();
+        let count = {
+            let state = &mut *self.0.state.lock();
+            // One that was overwritten first would be held anew at the next look.
+            state.vanished.held().iter().for_each(|path| state.overwrites.release(path));
+            state.vanished.confirm()
+        };
         self.settle().await.map(|()| count)
     }
 

@@ -45,6 +45,16 @@ impl Overwrites {
         self.judged.remove(path);
     }
 
+    /// Holds a destroyed file under its new name if it was held under the old, and says whether it was.
+    pub fn follow_rename(&mut self, from: &DocPath, to: &Case) -> bool {
+        let renamed = to.facts.stamp().map(|stamp| (to.path.clone(), stamp));
+        let is_held = |it: &_| self.brake.held.contains(from) && !self.confirmed.contains(it);
+        let Some((path, stamp)) = renamed.filter(is_held) else { return false };
+        self.brake.held.insert(path.clone());
+        self.judged.insert(path, stamp);
+        true
+    }
+
     /// Whether the user has given up these bytes.
     pub fn is_undone(&self, path: &DocPath, stamp: Stamp) -> bool {
         !self.undone.is_empty() && self.undone.contains(&(path.clone(), stamp))
@@ -88,6 +98,7 @@ impl Examiner<'_> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
         for (at, case) in cases.iter().enumerate().filter(|(_, case)| case.step == Step::Save) {
             let mut destroyed = self.destroyed(case)?;
+            destroyed.extend(self.renamed_noise(case));
             let state = &mut *self.shared.state.lock();
             if destroyed.is_empty()
                 && let Some(stamp) = case.facts.stamp()
@@ -109,6 +120,14 @@ impl Examiner<'_> {
                 .for_each(|at| cases[at].step = Step::Wait(WaitReason::OverwriteBrake));
         }
         Ok(())
+    }
+
+    /// A file that is held under a new name, and still noise or nothing. Its document may be back at the old one.
+    fn renamed_noise(&self, case: &Case) -> Option<(DocPath, Stamp)> {
+        let stamp = case.facts.stamp().filter(|_| case.facts.record.is_none())?;
+        let is_held = self.shared.state.lock().overwrites.brake.held.contains(&case.path);
+        let is_noise = || noise::is_noise(&self.tree.head(&case.path, &stamp, SAMPLE_BYTES));
+        (is_held && (stamp.size == 0 || is_noise())).then(|| (case.path.clone(), stamp))
     }
 
     /// Whether the file of one case is noise or nothing, and the document recorded in another was not.
@@ -141,27 +160,32 @@ impl Examiner<'_> {
 impl Folder {
     /// Saves the files that the brake on overwriting holds, and counts them.
     pub async fn confirm_overwrites(&self) -> Result<u64> {
-        self.release_overwrites(|overwrites| &mut overwrites.confirmed).await
+        Ok(self.release_overwrites(|overwrites| &mut overwrites.confirmed).await?.len() as u64)
     }
 
-    /// Replaces those files with their saved versions, and counts them.
+    /// Replaces those files with their saved versions, and counts them. One that was renamed is
+    /// only removed, and comes back with its deletion.
     pub async fn undo_overwrites(&self) -> Result<u64> {
-        self.release_overwrites(|overwrites| &mut overwrites.undone).await
+        let mut count = 0;
+        for path in self.release_overwrites(|overwrites| &mut overwrites.undone).await? {
+            count += u64::from(self.0.space.entry(&path)?.is_some());
+        }
+        Ok(count)
     }
 
     async fn release_overwrites(
         &self,
         into: fn(&mut Overwrites) -> &mut HashSet<(DocPath, Stamp)>,
-    ) -> Result<u64> {
+    ) -> Result<Vec<DocPath>> {
         let _driver = self.0.driver();
         self.settle().await?;
-        let count = {
+        let paths = {
             let mut state = self.0.state.lock();
             let held = state.take_held_overwrites();
-            let count = held.len() as u64;
+            let paths = held.iter().map(|(path, _)| path.clone()).collect();
             into(&mut state.overwrites).extend(held);
-            count
+            paths
         };
-        self.settle().await.map(|()| count)
+        self.settle().await.map(|()| paths)
     }
 }

@@ -34,8 +34,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             format!("Deleted {}{} everywhere.", count(deleted, "file"), also.unwrap_or_default()),
         );
     } else if args.undo {
-        let files = cx.retry(|| folder.undo_deletions()).await?
-            + cx.retry(|| folder.undo_overwrites()).await?;
+        // An overwritten file that was renamed is known for one only while its old path is empty.
+        let files = cx.retry(|| folder.undo_overwrites()).await?
+            + cx.retry(|| folder.undo_deletions()).await?;
         let is_held = |reason| matches!(reason, DeletionBrake | OverwriteBrake);
         let others = Vec::from_iter(status.waiting.iter().filter(|it| !is_held(it.reason)));
         let after = super::sync::pass(cx, &session).await?;

@@ -80,6 +80,56 @@ fn renaming_a_held_file_does_not_take_it_past_the_brake() {
 }
 
 #[test]
+fn held_files_that_are_renamed_wait_for_the_users_decision() {
+    for (confirms, restarts) in [(false, false), (false, true), (true, false), (true, true)] {
+        with_two(async |a, b| {
+            let (names, before) = (save_stories(a, b).await, b.tree());
+            names.iter().for_each(|name| a.write(name, noise(1, 900)));
+            a.sync().await;
+            names.iter().for_each(|name| a.rename(name, &format!("{name}.bad")));
+            let damaged = a.tree();
+            for _ in 0..2 {
+                if restarts {
+                    a.restart().await;
+                }
+                assert_eq!(a.sync().await.held_overwrites(), 30);
+            }
+            b.sync().await;
+            assert_eq!(b.tree(), before);
+            a.scan().await.unwrap();
+            if confirms {
+                assert_eq!(a.confirm_deletions().await, Ok(30));
+                a.confirm_overwrites().await.unwrap();
+            } else {
+                assert_eq!(a.undo_overwrites().await, Ok(0));
+                assert_eq!(a.undo_deletions().await, Ok(30));
+            }
+            sync_all(&[a, b]).await;
+            assert_eq!(a.tree(), if confirms { damaged } else { before });
+            assert_eq!(a.tree(), b.tree());
+        });
+    }
+}
+
+#[test]
+fn a_renamed_file_stays_held_when_its_original_is_fetched_again() {
+    with_two(async |a, b| {
+        let (names, before) = (save_stories(a, b).await, b.tree());
+        names.iter().for_each(|name| a.write(name, noise(1, 900)));
+        a.sync().await;
+        a.rename(&names[0], "bad");
+        a.sync().await;
+        a.get(&path(&names[0])).await.unwrap();
+        a.restart().await;
+        sync_all(&[a, b]).await;
+        assert_eq!(b.tree(), before);
+        a.write("bad", story(0));
+        sync_all(&[a, b]).await;
+        assert_eq!(b.read("bad"), a.read(&names[0]));
+    });
+}
+
+#[test]
 fn a_look_at_a_renamed_folder_holds_no_deletion() {
     with_two(async |a, b| {
         let names = save_stories(a, b).await;
