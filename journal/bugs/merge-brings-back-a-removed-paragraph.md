@@ -6,6 +6,9 @@
 
 **Cause.** To a merge of lines a move is a deletion and an insertion, and the deletion agrees with the other side's.
 
-**Fix.** None yet. `prose::merge` could refuse a result that has a line which one side removed.
+**Fix.** `prose::merge` counts each line that is not blank, and gives up unless the result has it as often as both sides' changes make it. Both versions
+are then kept. That also covers a line that both sides move to different places, which was doubled.
 
-**Tests.** The case of this name.
+**Cost.** Those edits leave a conflict copy. An author with an older version still merges them.
+
+**Tests.** The case of this name, which failed before the fix, and a unit test in prose.rs.

@@ -3,6 +3,8 @@
 //! Two edits to different lines of code or data can each be sound and together be broken, and no
 //! rule for lines can tell. So only prose is merged, and for anything else both sides are kept.
 
+use std::collections::HashMap;
+
 use cranny_format::DocPath;
 
 const EXTENSIONS: [&str; 10] =
@@ -34,9 +36,29 @@ pub fn as_text(bytes: Vec<u8>) -> Option<String> {
 /// Both sides' changes, if they are to different lines and at most one touches data in the text.
 pub fn merge(base: &str, ours: &str, theirs: &str) -> Option<String> {
     let merged = diffy::merge(base, ours, theirs).ok()?;
+    if !keeps_counts([base, ours, theirs, &merged]) {
+        return None;
+    }
     let [was, our_data, their_data, is] = [base, ours, theirs, &merged].map(data_lines);
     let expected = if our_data == was { &their_data } else { &our_data };
     ((their_data == was || their_data == *expected) && is == *expected).then_some(merged)
+}
+
+/// Whether the merge, which comes last, has each line as often as both sides' changes make it. To a
+/// merge of lines a move is a deletion and an insertion, and it lets the other side share the deletion.
+fn keeps_counts(texts: [&str; 4]) -> bool {
+    let mut counts = HashMap::<_, [i64; 4]>::new();
+    for (at, text) in texts.into_iter().enumerate() {
+        for line in text.lines().filter(|line| !line.trim().is_empty()) {
+            counts.entry(line).or_default()[at] += 1;
+        }
+    }
+    counts.into_values().all(|[was, ours, theirs, is]| {
+        let (ours, theirs) = (ours - was, theirs - was);
+        // What both have added, or both removed, may be one change.
+        let shared = if ours * theirs > 0 { ours.abs().min(theirs.abs()) } else { 0 };
+        (is - was - ours - theirs).abs() <= shared
+    })
 }
 
 /// The lines that a program may read: front matter and fenced blocks, or all of a text that begins
@@ -72,6 +94,17 @@ mod tests {
         assert!(["a/story.md", "Notes.TXT", "README"].into_iter().all(is_prose));
         let others = ["a.toml", "a.json", "a.svg", "a.csv", "a.py", "Makefile", "CMakeLists.txt"];
         assert!(!others.into_iter().chain([".git/notes"]).any(is_prose));
+    }
+
+    #[test]
+    fn a_moved_line_is_neither_brought_back_nor_doubled() {
+        let text = |lines: &str| String::from_iter(lines.chars().flat_map(|line| [line, '\n']));
+        let merged = |ours, theirs| merge(&text("abcXdef"), &text(ours), &text(theirs));
+        assert_eq!(merged("abcdef", "Xabcdef"), None);
+        assert_eq!(merged("Xabcdef", "abcdef"), None);
+        assert_eq!(merged("Xabcdef", "abcdefX"), None);
+        assert_eq!(merged("Xabcdef", "abcXdeF"), Some(text("XabcdeF")));
+        assert_eq!(merged("Abcdef", "abcdeF"), Some(text("AbcdeF")));
     }
 
     #[test]
