@@ -7,6 +7,9 @@ that a colleague had given the folder since the last sync.
 
 **Cause.** `evict` reads the news first. The files that it holds then move to the new name, since `escape_of_evicted` carries no choice for a held file.
 
-**Fix.** None yet.
+**Fix.** `evict` notes which documents the disk has there before it syncs. If it then holds any of them elsewhere, it names them and exits 1. It does
+not evict the new place by itself, since that can hold more than the user meant.
 
-**Tests.** The case of this name.
+**Cost.** One more look at each file that is to be evicted.
+
+**Tests.** The case of this name, which failed before the fix.

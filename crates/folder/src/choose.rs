@@ -1,7 +1,7 @@
 //! The user's choices: what to keep on this device, and whether held deletions go.
 
 use cranny_engine::databases::logs_of;
-use cranny_format::DocPath;
+use cranny_format::{DocId, DocPath};
 
 use crate::{
     Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
@@ -114,11 +114,10 @@ impl Folder {
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
     pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
         let _driver = self.0.driver();
-        if let Some(path) = path {
-            let is_folder = self.0.space.entry(path)?.is_none_or(|entry| entry.file.is_none());
-            if Ignores::load(&self.0.root)?.covers(path.as_str(), is_folder) {
-                return Err(left_out(path));
-            }
+        if let Some(path) = path
+            && self.ignores(path)?
+        {
+            return Err(left_out(path));
         }
         self.0.space.note_holding([path.cloned()])?;
         if let Some(path) = path {
@@ -133,6 +132,52 @@ impl Folder {
             it.reason == WaitReason::Lender && path.is_none_or(|path| it.path.is_within(path))
         };
         self.status().waiting.into_iter().find(is_owed).map_or(Ok(()), |it| Err(Error::Waiting(it)))
+    }
+
+    /// Whether the rules leave out what the space has at a path.
+    pub fn ignores(&self, path: &DocPath) -> Result<bool> {
+        let is_folder = self.0.space.entry(path)?.is_none_or(|entry| entry.file.is_none());
+        Ok(Ignores::load(&self.0.root)?.covers(path.as_str(), is_folder))
+    }
+
+    /// The synced files that the disk has at or below a path, each with its document.
+    pub async fn copies_within(&self, scope: &DocPath) -> Result<Vec<(DocPath, DocId)>> {
+        let (shared, scope) = (self.0.clone(), scope.clone());
+        offload(&*self.0.runtime, move || {
+            let mut copies = Vec::new();
+            shared
+                .index
+                .each(Some(&scope), |path, record| copies.push((path, record.version.doc)))?;
+            let tree = shared.open_tree()?;
+            copies.retain(|(path, _)| matches!(tree.look(path), Local::File(_)));
+            Ok(copies)
+        })
+        .await
+    }
+
+    /// Where this device holds those of [`Self::copies_within`] that have since moved out of `scope`.
+    pub async fn copies_moved_out(
+        &self,
+        scope: &DocPath,
+        copies: Vec<(DocPath, DocId)>,
+    ) -> Result<Vec<DocPath>> {
+        let (shared, scope) = (self.0.clone(), scope.clone());
+        offload(&*self.0.runtime, move || {
+            let mut moved = Vec::new();
+            for (path, doc) in copies {
+                if shared.space.entry(&path)?.is_some_and(|entry| entry.version.doc == doc) {
+                    continue;
+                }
+                let live = shared.space.history(doc)?.into_iter().filter(|one| one.live);
+                for to in live.filter_map(|one| one.path).filter(|to| !to.is_within(&scope)) {
+                    if shared.index.record(&to)?.is_some_and(|held| held.version.doc == doc) {
+                        moved.push(to);
+                    }
+                }
+            }
+            Ok(moved)
+        })
+        .await
     }
 
     /// Stops following a folder or a file, saves what changed there, and removes the local copies
