@@ -6,6 +6,10 @@
 
 **Cause.** `Folder::restore` saves the version and then calls `get`, whose refusal replaces the report.
 
-**Fix.** None yet.
+**Fix.** `restore` does not fetch a file that the rules leave out. It reports the restore, and says that only other devices see it, as `restore --at`
+of such a path now does too. If the fetch skips the file for another reason, the error says that everyone else has the version. Refusing beforehand
+was tried and dropped: the manual lets a user restore an ignored path by naming it.
 
-**Tests.** The case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name, which failed before the fix.

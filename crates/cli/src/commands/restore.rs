@@ -37,7 +37,7 @@ pub struct Args {
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (session, scope) = cx.locate(&args.path).await?;
     let (folder, working) = (&session.folder, || progress(&session));
-    let done = match (args.at, scope) {
+    let done = match (args.at, scope.clone()) {
         (Some(at), scope) => {
             let rewind = Rewind { scope, moment: at.seconds(), remove_newer: args.remove_newer };
             cx.showing(working, cx.retry(|| folder.rewind(rewind.clone()))).await?
@@ -49,6 +49,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());
         }
     };
+    if let Some(path) = scope
+        && !done.restored.is_empty()
+        && folder.ignores(&path)?
+    {
+        let path = words::safe(path);
+        cx.warn(format!("The ignore rules leave {path} out, so it changes only on other devices."));
+    }
     report(&session, &done, cx)
 }
 

@@ -20,7 +20,7 @@ impl Folder {
         offload(&*self.0.runtime, move || history_at(&space, &path, every_document)).await
     }
 
-    /// Makes an earlier version the present one at a path, and fetches it.
+    /// Makes an earlier version the present one at a path, and fetches it unless it is ignored.
     ///
     /// `version` is the start of the version's id. With `None`, a deleted file comes back as it
     /// last was. Local changes are saved first, so history keeps them.
@@ -35,8 +35,13 @@ impl Folder {
         let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
         let rewrite = offload(&*self.0.runtime, plan).await?;
         let done = self.rewrite(vec![rewrite], Restored::default()).await?;
-        if done.failed.is_empty() {
-            self.get(path).await?;
+        if done.failed.is_empty() && !self.ignores(path)? {
+            self.get(path).await.map_err(|error| match error {
+                Error::Skipped(_) | Error::Invalid(_) => {
+                    Error::Invalid(format!("{path} is restored for everyone else, but {error}"))
+                }
+                error => error,
+            })?;
         }
         Ok(done)
     }
