@@ -8,6 +8,9 @@ revoked before its next sync, and `done` came while the password on its disk lis
 **Cause.** `login` in commands/store/credentials.rs writes the credential to the device file before `vet` asks, and takes it back only if `vet` returns.
 The admins are told only after the yes.
 
-**Fix.** Open.
+**Fix.** `Device::try_own_credential` keeps the credential in memory while it is vetted, and writes it only after the yes, once the admins can know of it.
+A command that is dropped inside `cranny run` ends the trial too.
 
-**Tests.** The case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -52,6 +52,20 @@ struct Shared {
     /// Held while ties to paired devices are read and changed.
     ties_turn: tokio::sync::Mutex<()>,
     naming: Naming,
+    /// Credentials that are in use, by store URL, and that the device file does not have yet.
+    on_trial: Mutex<BTreeMap<String, String>>,
+}
+
+/// Ends the trial of a credential for this URL, even if whoever began it is dropped.
+struct Trial<'a>(&'a Device, &'a str);
+
+impl Drop for Trial<'_> {
+    fn drop(&mut self) {
+        if self.0.0.on_trial.lock().remove(self.1).is_some() {
+            let device = self.0.clone();
+            self.0.options().runtime.spawn(Box::pin(async move { device.reopen().await }));
+        }
+    }
 }
 
 /// Where a slot's session is kept.
@@ -66,8 +80,8 @@ impl Device {
     /// Takes hold of a home directory. Fails with [`Error::Busy`] if another process has it.
     pub fn open(home: &Path, options: Options) -> Result<Self> {
         let home = Arc::new(Home::open(home)?);
-        let (berths, changed, ties_turn, naming) = Default::default();
-        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn, naming })))
+        let (berths, changed, ties_turn, naming, on_trial) = Default::default();
+        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn, naming, on_trial })))
     }
 
     /// Names the device and its owner.
@@ -130,7 +144,9 @@ impl Device {
 
     /// The device's own credentials, by store URL.
     pub fn own_credentials(&self) -> Result<BTreeMap<String, String>> {
-        self.home().read(|file| file.own_credentials.clone())
+        let mut own = self.home().read(|file| file.own_credentials.clone())?;
+        own.extend(self.0.on_trial.lock().clone());
+        Ok(own)
     }
 
     /// Sets or removes its own credential for a store. Open spaces close, and reopen with it.
@@ -139,9 +155,36 @@ impl Device {
             Some(credential) => file.own_credentials.insert(url.to_owned(), credential),
             None => file.own_credentials.remove(url),
         })?;
+        self.reopen().await;
+        Ok(())
+    }
+
+    /// Uses a credential while `vet` runs, and writes it to the disk only if that succeeds.
+    pub async fn try_own_credential<E: From<Error>>(
+        &self,
+        url: &str,
+        credential: &str,
+        vet: impl Future<Output = Result<(), E>>,
+    ) -> Result<(), E> {
+        let _trial = Trial(self, url);
+        self.0.on_trial.lock().insert(url.to_owned(), credential.to_owned());
+        self.reopen().await;
+        let kept = vet.await.and_then(|()| {
+            self.home()
+                .update(|file| file.own_credentials.insert(url.into(), credential.into()))?;
+            Ok(())
+        });
+        self.0.on_trial.lock().remove(url);
+        if kept.is_err() {
+            self.reopen().await;
+        }
+        kept
+    }
+
+    /// Has the spaces open anew, with the credentials of the moment.
+    async fn reopen(&self) {
         self.close().await;
         self.0.changed.notify_waiters();
-        Ok(())
     }
 
     /// Closes every space and drops every key, until [`Self::unlock`].

@@ -115,12 +115,7 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
     own.can_undelete |= has_trash;
     // A space that opens without it is asked before anything uses it.
     spaces_showing(&own, cx).await?;
-    let earlier = cx.device().own_credentials()?.remove(&own.url);
-    cx.device().set_own_credential(&own.url, Some(own.credential.clone())).await?;
-    if let Err(refusal) = vet(&own, cx).await {
-        cx.device().set_own_credential(&own.url, earlier).await?;
-        return Err(refusal);
-    }
+    cx.device().try_own_credential(&own.url, &own.credential, vet(&own, cx)).await?;
     shed_shared(cx).await?;
     match cx.device().own_credentials()?.contains_key(&own.url) {
         true => cx.say(json!({"own_credential": true}), "This device now uses its own credential."),
