@@ -55,7 +55,8 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
     for (log, stamp) in found.ignored_logs.iter().filter(|(log, _)| holds_rows(&tree, log)) {
         count(log, *stamp);
     }
-    Ok(other.into_inner().max(saved.len().saturating_sub(same.into_inner())) as u64)
+    let changed = other.into_inner().max(saved.len().saturating_sub(same.into_inner()));
+    Ok((changed + tree.count_unseen_writes()) as u64)
 }
 
 /// The fingerprints of the files that were saved.

@@ -13,7 +13,7 @@ use cranny_platform::{
     directory::{Writers, rename_new},
 };
 
-use super::{Tree, marker::OWNER_FILE};
+use super::{Stamp, Tree, marker::OWNER_FILE, staging::describe_displaced};
 
 /// How their names begin. No job has to do with these any more.
 const MARK: &str = "unseen.";
@@ -37,6 +37,18 @@ impl Tree {
                 let _ = self.discard_leftover(name);
             }
         }
+    }
+
+    /// How many of them hold a write that no look has brought back yet.
+    pub fn count_unseen_writes(&self) -> usize {
+        let is_written = |name: &str| {
+            let stamp = self.staging.stat(name).map(Stamp::from);
+            stamp.is_ok_and(|stamp| !name.ends_with(&describe_displaced(&stamp)))
+        };
+        let entries = self.staging.entries().into_iter().flatten().flatten();
+        entries
+            .filter(|it| it.name.to_str().is_some_and(|it| it.starts_with(MARK) && is_written(it)))
+            .count()
     }
 
     fn may_have_unseen_writer(&self, name: &str) -> std::io::Result<bool> {
