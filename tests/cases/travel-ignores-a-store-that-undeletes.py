@@ -5,20 +5,12 @@ The bucket keeps versions, from the start or only since later. The key in a back
 Right: both commands succeed, and the backup opens nothing all the same. CONTROL=1 keeps no versions.
 """
 
-import re
 import shutil
 
-from hosted import ask, crack, pair
+from hosted import crack, pair
 from rig import CONTROL, Rig, bar, expect
-from servers import ENV, KEY, SECRET, minio, s3, s3_url
-
-VERSIONING = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
-
-
-def undelete(endpoint: str) -> None:
-    listing = ask(endpoint, (KEY, SECRET), "GET", "/bar?versions=")[1].decode()
-    for name, version in re.findall(r"<DeleteMarker>.*?<Key>(.*?)</Key>.*?<VersionId>(.*?)</VersionId>", listing):
-        s3(endpoint, "DELETE", f"/bar/{name}?versionId={version}")
+from servers import ENV, minio, s3, s3_url
+from versions import VERSIONING, undelete
 
 
 def play(command: str, is_known: bool) -> None:

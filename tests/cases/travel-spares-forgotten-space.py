@@ -29,4 +29,6 @@ def check() -> str:
         read = ben.crack(backup / "home").get("documents")
         figure = f"`travel` exits {status} and says {said!r}; the backup reads {read} later files"
         rig.expect(status or not read, figure)
+        ben.do("travel", "--revoked")
+        ben.do("travel")
         return figure

@@ -19,18 +19,24 @@ impl Session {
         self.exposed_pickup().is_ok_and(|seed| seed.is_some())
     }
 
-    /// Ends that, unless the device has an earlier entry that must be revoked. If it fails, call it again.
-    pub async fn retire_old_copies(&self) -> Result<()> {
-        let Some(seed) = self.exposed_pickup()? else { return Ok(()) };
+    /// Ends that, unless the device has an earlier entry that must be revoked. It says `false` while the
+    /// stores can bring the old keys back. If it fails, call it again.
+    pub async fn retire_old_copies(&self) -> Result<bool> {
+        let Some(seed) = self.exposed_pickup()? else { return Ok(true) };
         if seed != renewed() {
             self.space.renew_pickup().await?;
             self.replace_exposed_pickup(&seed, Some(renewed()))?;
         }
-        self.space.retire_pickups().await?;
-        if self.earlier_entries().await?.is_empty() {
-            self.replace_exposed_pickup(&renewed(), None)?;
+        let is_purged = self.space.retire_pickups().await?;
+        if is_purged && self.earlier_entries().await?.is_empty() {
+            self.forget_old_copies()?;
         }
-        Ok(())
+        Ok(is_purged)
+    }
+
+    /// Stops trying once the old keys are deleted. Its user must know if they can be brought back.
+    pub fn forget_old_copies(&self) -> Result<()> {
+        self.replace_exposed_pickup(&renewed(), None)
     }
 
     fn replace_exposed_pickup(&self, old: &Secret, new: Option<Secret>) -> Result<()> {

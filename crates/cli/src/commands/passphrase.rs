@@ -56,21 +56,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let folder = words::path(slot.folder());
         cx.warn(format!("What is read back from this disk can STILL OPEN {folder}."));
     }
-    let abandoned = check_abandoned(args.revoked, cx);
-    Ok(Failure::unless_all(retired.into_iter().chain([abandoned]))?)
-}
-
-/// Fails while backups may open a space that this device has left. It has no way left to look.
-fn check_abandoned(is_revoked: bool, cx: &Context) -> Result<(), Failure> {
-    if is_revoked {
+    if args.revoked {
         cx.device().forget_abandoned_keys()?;
     }
-    if !cx.device().has_abandoned_keys()? {
-        return Ok(());
-    }
-    let why = "older backups of this device may still open a space that it left without destroying its keys";
-    Err(Failure::error(why)
-        .hint("Have an admin there revoke it, and run this again with --revoked."))
+    let abandoned = super::travel::check_abandoned(cx);
+    Ok(Failure::unless_all(retired.into_iter().chain([abandoned]))?)
 }
 
 async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
@@ -84,7 +74,7 @@ async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
         error = session.space.run() => Err((&error).into()),
     };
     let is_purged = match &retired {
-        Ok(()) => cx.retry(|| session.space.purge_earlier_pickups()).await?,
+        Ok(is_purged) => *is_purged,
         Err(_) => !session.space.can_pickups_return().map_err(|error| Failure::from(&error))?,
     };
     if !is_purged {
@@ -93,7 +83,10 @@ async fn retire_old_copies(slot: &Slot, cx: &Context) -> Result<(), Failure> {
     retired.map_err(unfinished)?;
     match super::travel::other_entries(&session, cx).await? {
         Some((why, cure)) => Err(Failure::error(why).hint(format!("{cure}."))),
-        None if !is_purged => Err(super::travel::keys_can_return()),
+        None if !is_purged => {
+            session.forget_old_copies()?;
+            Err(super::travel::keys_can_return())
+        }
         None => Ok(()),
     }
 }

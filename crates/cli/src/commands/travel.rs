@@ -34,15 +34,24 @@ pub struct Args {
     /// until you revoke it from another
     #[arg(long)]
     offline: bool,
+    /// Say that this device is revoked from each space that it left without destroying its keys
+    #[arg(long)]
+    revoked: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (slots, leftovers) = choose(&args.folders, cx)?;
+    if args.revoked {
+        cx.device().forget_abandoned_keys()?;
+    }
+    // Whoever names only spaces that are in use asks about no others.
+    let minds_all =
+        args.folders.is_empty() || !leftovers.is_empty() || !slots.iter().all(Slot::is_in_use);
     let of_slots = slots.iter().map(|slot| slot.folder().to_owned());
     let folders = Vec::from_iter(of_slots.chain(leftovers));
     if folders.is_empty() {
         cx.explain("This device has no spaces, so there is nothing to remove.");
-        return Ok(());
+        return check_keys_gone(&args, cx);
     }
     // Unsaved work or no way back, in any space, refuses the lot.
     for slot in slots.iter().filter(|slot| slot.is_in_use()) {
@@ -75,7 +84,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let question =
         format!("This removes from this device, and from no other:\n{list}{doubt}Go ahead?");
     cx.confirm(&question).await.map_err(|error| still_here(error.into(), &folders))?;
-    let (mut unclear, mut can_return) = (Vec::new(), false);
+    let (mut unclear, mut can_return, mut is_in_doubt) = (Vec::new(), false, false);
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
             let is_resumed = leftover_at(folder, cx)?.is_some();
@@ -84,6 +93,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 Some(slot) => {
                     let (removed, earlier) = leave(slot, args.force, cx).await?;
                     can_return |= earlier == EarlierPickups::Restorable;
+                    is_in_doubt |= earlier == EarlierPickups::Unknown;
                     removed
                 }
                 None => 0,
@@ -104,12 +114,36 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
          To come back, run `cranny pair` on another of your devices, or ask an admin for an invite.",
     );
     if unclear.is_empty() {
-        return if can_return && !args.force { Err(keys_can_return().into()) } else { Ok(()) };
+        return match can_return {
+            true if args.force => Ok(()),
+            true => Err(keys_can_return().into()),
+            false if minds_all || is_in_doubt => check_keys_gone(&args, cx),
+            false => Ok(()),
+        };
     }
     let failure = Failure::error("files are left that may hold the spaces' text");
     let hint = "Move what you need off this device, and run this again with --delete-unsynced. To keep a \
                 folder, run `cranny forget FOLDER`.";
     Err(still_here(failure.hint(hint), &unclear).into())
+}
+
+/// Ends a journey. Options that let keys stay in the stores make a warning of that.
+fn check_keys_gone(args: &Args, cx: &Context) -> Result<()> {
+    match check_abandoned(cx) {
+        Err(failure) if args.force || args.offline => cx.warn(failure.in_full()),
+        checked => checked?,
+    }
+    Ok(())
+}
+
+/// Fails while backups may open a space that this device has left. It has no way left to look.
+pub fn check_abandoned(cx: &Context) -> Result<(), Failure> {
+    if !cx.device().has_abandoned_keys()? {
+        return Ok(());
+    }
+    let why = "older backups of this device may still open a space that it left without destroying its keys";
+    Err(Failure::error(why)
+        .hint("Have an admin there revoke it, and run this again with --revoked."))
 }
 
 /// The spaces that are meant, and the folders that an earlier journey has left of others.

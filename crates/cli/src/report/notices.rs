@@ -18,7 +18,8 @@ pub const SIGNPOST_OWED: &str = "The RECOVERY KIT may no longer work. Run `crann
 
 const OLD_COPIES: &str = "What is read back from this disk can still open this space without the \
                           passphrase. A sync with every store up ends that, once any earlier entry \
-                          of this device in `cranny devices` is revoked.";
+                          of this device in `cranny devices` is revoked. If it does not, \
+                          `cranny passphrase` says why.";
 
 const TEMPORARY_KEY: &str = "A store's key is a temporary one, and syncing stops when it expires. Put a \
                              lasting key in the environment, and have an admin run `cranny store \

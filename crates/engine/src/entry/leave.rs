@@ -8,7 +8,7 @@ use cranny_format::{
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::purge::known_keepers;
+use super::purge::{Keeping, known_keepers};
 use crate::{
     DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
     reach::Reach,
@@ -147,8 +147,9 @@ impl Space {
     /// Destroys every pickup that this device has had, so that no remnant or backup of its disk opens
     /// anything. The space must not be open on this device. If this fails, call it again.
     ///
-    /// `record` is called once only the present pickup is left. The caller keeps that durably and says
-    /// so in `only_last`, since a pickup that is half destroyed may never open again.
+    /// `record` is called once only the present pickup is left, and `anchor` tells all that it takes to
+    /// destroy that. The caller keeps that durably and says so in `only_last`, since a pickup that is
+    /// half destroyed may never open again.
     pub async fn destroy_own_pickups(
         env: &Env,
         anchor: &Anchor,
@@ -158,7 +159,8 @@ impl Space {
         let (mut earlier, mut last) = (EarlierPickups::Destroyed, anchor.clone());
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
-        let mut keepers = known_keepers(&anchor.homes);
+        let known = known_keepers(&anchor.homes);
+        let mut keepers = known.clone();
         // Only the database lists the earlier pickups, so the one that opens it goes last.
         if anchor.joining.is_none() {
             match Self::open_to_leave(env, anchor).await {
@@ -186,8 +188,14 @@ impl Space {
                     space.close().await;
                     if !purged? {
                         earlier = EarlierPickups::Restorable;
+                    } else if last
+                        .ticket
+                        .homes
+                        .iter()
+                        .all(|home| keepers.get(home).is_none_or(|it| known.get(home) == Some(it)))
+                    {
+                        record()?;
                     }
-                    record()?;
                 }
                 Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
                 Err(Error::PickupLost) if only_last => {}
@@ -201,7 +209,11 @@ impl Space {
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
-            if !reach.purge_shares(&last.ticket, &keepers).await {
+            if earlier == EarlierPickups::Unknown {
+                // An earlier call may have found more keepers, and been stopped.
+                let all = last.ticket.homes.iter().map(|home| (*home, Keeping::Tried)).collect();
+                reach.purge_shares(&last.ticket, &all).await;
+            } else if !reach.purge_shares(&last.ticket, &keepers).await {
                 earlier = EarlierPickups::Restorable;
             }
         }
@@ -233,17 +245,17 @@ impl Space {
         self.move_pickup(present, confidants.ok_or(waiting)?, false).await
     }
 
-    /// Makes every copy of this device's disk from before [`Self::renew_pickup`] worthless. If this
-    /// fails, call it again.
-    pub async fn retire_pickups(&self) -> Result<()> {
+    /// Makes every copy of this device's disk from before [`Self::renew_pickup`] worthless, and says
+    /// whether no undelete can change that. If this fails, call it again.
+    pub async fn retire_pickups(&self) -> Result<bool> {
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
         let present = self.reach.anchor().ok_or(Error::Closed)?.ticket;
         self.destroy_earlier_pickups(&present).await?;
         self.retire_tickets(Some(&present)).await?;
-        self.purge_earlier_pickups().await?;
+        let is_purged = self.purge_earlier_from(&self.keepers().await?).await?;
         self.clock().sleep(self.staleness()).await;
-        Ok(())
+        Ok(is_purged)
     }
 
     async fn destroy_earlier_pickups(&self, present: &Ticket) -> Result<()> {

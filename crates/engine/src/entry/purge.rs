@@ -37,10 +37,6 @@ pub(super) fn known_keepers(stores: &[StoreSpec]) -> Keepers {
 impl Space {
     /// Purges every pickup of this device's but the present one, once those are deleted. Says whether
     /// none of them can be brought back.
-    pub async fn purge_earlier_pickups(&self) -> Result<bool> {
-        self.purge_earlier_from(&self.keepers().await?).await
-    }
-
     pub(super) async fn purge_earlier_from(&self, keepers: &Keepers) -> Result<bool> {
         let present = self.reach.anchor().map(|anchor| anchor.ticket.seed);
         let (_, mut tickets) = self.tickets(self.me)?;
@@ -50,13 +46,17 @@ impl Space {
     }
 
     /// Those of the stores that have had a share of this device's. Versioning can be turned on at any
-    /// time, so each that answers is tried again.
+    /// time, so each is tried again, and only a plain answer counts as "cannot".
     pub(super) async fn keepers(&self) -> Result<Keepers> {
         let (_, tickets) = self.tickets(self.me)?;
         let mut stores = self.stores();
         stores.retain(|it| {
             it.state != StoreState::Destroyed && tickets.iter().any(|of| of.homes.contains(&it.id))
         });
+        let homes = self.reach.anchor().map(|anchor| anchor.ticket.homes).unwrap_or_default();
+        let is_out = |store: &StoreId| self.reach.trouble(*store).is_some();
+        // Nobody waits for stores that are out, while those are too few to open the present pickup.
+        let must_ask = homes.iter().filter(|it| is_out(it)).count() >= read_quorum(homes.len());
         let looks = stores.iter().map(async |store| {
             if self.is_declared_to_undelete(store.id)? {
                 return Ok(Some((store.id, Keeping::Declared)));
@@ -65,8 +65,8 @@ impl Space {
             let trial = self.grants(store, Power::Undelete, Traffic::Control);
             let keeps = store.can_undelete
                 || login.is_some_and(|it| it.can_undelete)
-                || self.reach.trouble(store.id).is_none()
-                    && self.clock().timeout(PATIENCE, trial).await == Some(Ok(true));
+                || (!is_out(&store.id) || must_ask && homes.contains(&store.id))
+                    && self.clock().timeout(PATIENCE, trial).await != Some(Ok(false));
             Ok(keeps.then_some((store.id, Keeping::Tried)))
         });
         join_all(looks).await.into_iter().filter_map(Result::transpose).collect()
