@@ -32,6 +32,11 @@ pub(crate) trait Backend: Send + Sync {
         Ok(())
     }
 
+    /// Why no new store may be here, if its address and settings show that.
+    async fn unfitness(&self) -> Option<&'static str> {
+        None
+    }
+
     /// Makes the place for a new store's objects, where that is a separate step. Nothing else may:
     /// a place that has gone missing can come back with all that it held.
     async fn make_place(&self) -> Result<(), StoreError> {

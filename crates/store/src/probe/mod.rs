@@ -141,6 +141,9 @@ pub async fn examine(
     };
     spec.staleness = cached;
     let client = connector.client(&spec).map_err(failed)?;
+    if is_new && let Some(reason) = client.backend().unfitness().await {
+        return Err(unfit(reason));
+    }
     client.logins().forget();
     experiment::begin(&client, is_new).await.map_err(failed)?;
     let seen = experiment::run(&client).await.map_err(failed)?;

@@ -3,9 +3,12 @@
 //! `rclone serve restic --stdio` offers put, get and delete by name as HTTP/2 on its standard
 //! streams. It opens no port, ends when this process does, and keeps the drive's login to itself.
 
+mod places;
 mod route;
 
-use std::{collections::BTreeMap, io, pin::pin, process::Stdio, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap, io, path::Path, pin::pin, process::Stdio, sync::Arc, time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -40,6 +43,10 @@ const ARGUMENTS: [&str; 7] = [
     "--drive-use-trash=false",
     "--b2-hard-delete",
 ];
+
+/// These make rclone skip a put that it acknowledges, or use its standard streams for something else.
+/// No option overrides them: rclone ignores one that only repeats its default.
+const UNWANTED_VARIABLES: [&str; 3] = ["RCLONE_DRY_RUN", "RCLONE_INTERACTIVE", "RCLONE_PROGRESS"];
 
 /// rclone answers 500 to whatever a drive says, and that is mostly that it wants fewer requests.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -91,12 +98,18 @@ impl Rclone {
 
     async fn start(&self) -> Result<Process, StoreError> {
         let (name, path) = self.remote.split_once(':').unwrap_or_default();
-        let remotes = rclone().args(["listremotes", "--long"]).output().await.map_err(unstarted)?;
-        let kind = kind_of(name, &String::from_utf8_lossy(&remotes.stdout));
-        let kind = kind.ok_or_else(|| self.stopped())?;
+        let remotes = list_remotes().await?;
+        let kind = kind_of(name, &remotes).ok_or_else(|| self.stopped())?;
+        // rclone would make it here, and it would pass for the store after a wipe.
+        let folders = places::relative_folders(&self.remote, &remotes).await?;
+        if let Some(folder) = folders.iter().find(|it| !Path::new(".").join(it).is_dir()) {
+            return Err(unreachable(format!(
+                "its folder {folder:?} is relative, and not in this directory: run Cranny where it is"
+            )));
+        }
         let endpoint = match self.proxies.is_empty() {
             true => None,
-            false => endpoint_of(name, &kind).await?,
+            false => setting_of(name, &kind, &["url", "endpoint"]).await?,
         };
         let route = route::route(&kind, endpoint.as_deref(), &self.proxies).map_err(unreachable)?;
         *self.kind.lock() = kind;
@@ -179,6 +192,15 @@ impl Backend for Rclone {
         Ok(Answer::DOUBTFUL)
     }
 
+    async fn unfitness(&self) -> Option<&'static str> {
+        let remotes = list_remotes().await.ok()?;
+        let folders = places::relative_folders(&self.remote, &remotes).await.ok()?;
+        (!folders.is_empty()).then_some(
+            "a relative folder on a local remote is another one in each directory that Cranny runs \
+             from. Give its full path",
+        )
+    }
+
     /// rclone cannot show that a drive keeps no trash or versions, and the common ones all do.
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
         foregone(power != Power::ListOpenly)
@@ -201,26 +223,33 @@ impl Backend for Rclone {
 fn rclone() -> Command {
     let mut command = Command::new("rclone");
     command.env("AWS_EC2_METADATA_DISABLED", "true").kill_on_drop(true);
+    for name in UNWANTED_VARIABLES {
+        command.env_remove(name);
+    }
     command.stdin(Stdio::null()).stderr(Stdio::null());
     command
 }
 
-/// The address that a remote's settings give, if any. rclone hides its login, and some addresses too.
-async fn endpoint_of(name: &str, kind: &str) -> Result<Option<String>, StoreError> {
-    const KEYS: [&str; 2] = ["url", "endpoint"];
+async fn list_remotes() -> Result<String, StoreError> {
+    let remotes = rclone().args(["listremotes", "--long"]).output().await.map_err(unstarted)?;
+    Ok(String::from_utf8_lossy(&remotes.stdout).into_owned())
+}
+
+/// What a remote has under one of these keys, if any. rclone hides its login, and some addresses too.
+async fn setting_of(name: &str, kind: &str, keys: &[&str]) -> Result<Option<String>, StoreError> {
     let variable = |prefix: String| {
         let name = |key| format!("RCLONE_{prefix}_{key}").to_uppercase();
-        KEYS.iter().find_map(|key| std::env::var(name(key)).ok())
+        keys.iter().find_map(|key| std::env::var(name(key)).ok())
     };
     // Variables go before the file.
-    if let Some(url) = variable(format!("CONFIG_{name}")).or_else(|| variable(kind.to_owned())) {
-        return Ok(Some(url));
+    if let Some(value) = variable(format!("CONFIG_{name}")).or_else(|| variable(kind.to_owned())) {
+        return Ok(Some(value));
     }
     let shown =
         rclone().args(["config", "redacted", "--", name]).output().await.map_err(unstarted)?;
     let shown = String::from_utf8_lossy(&shown.stdout);
     let mut settings = shown.lines().filter_map(|line| line.split_once(" = "));
-    Ok(settings.find(|(key, _)| KEYS.contains(key)).map(|(_, url)| url.to_owned()))
+    Ok(settings.find(|(key, _)| keys.contains(key)).map(|(_, value)| value.to_owned()))
 }
 
 fn failed() -> Failure {
