@@ -64,7 +64,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let waiting =
         || "Waiting for the inviter's device to sync (and an admin's, if it is not one)".to_owned();
     let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
-        Failure::unfinished("this device has not been let in yet").hint(
+        let failure = Failure::unfinished("this device has not been let in yet");
+        // The inviter's clock decides, and it may have taken the request in time.
+        if crate::when::now() > invite.expires {
+            return failure.hint(
+                "By this device's clock, the invite has expired. Unless the inviter's device has \
+                 taken the request already, ask for a new one.",
+            );
+        }
+        failure.hint(
             "The request stands. Run `cranny sync` on the inviter's device, which says if it needs \
              an admin's too. Then run `cranny sync` here.",
         )
