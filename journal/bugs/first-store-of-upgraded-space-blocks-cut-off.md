@@ -21,6 +21,9 @@ Splitting the sealed shares again over the present homes was designed next, and 
 A device cannot know that it is such a backup. So a revoked admin with a credential could send any sleeping device to a server of its choice, and learn
 where that is. Any fix therefore needs the user: to name the new stores at the restore, or to give those backups up, as `passphrase` does.
 
+No other design escapes that. A backup from before the change knows only the first store, and must open with it. A store that is out for the
+revoker may be up for the thief. Nothing that the revoker does then reaches either, so the two still give the keys, and `cut off` would be false.
+
 **Cost.** `cut off` waits for that store, or until it is declared destroyed. `cranny passphrase` on a device destroys its old pickups.
 
 **Tests.** The case of this name, which is expected to fail.

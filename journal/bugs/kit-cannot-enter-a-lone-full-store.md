@@ -10,4 +10,8 @@
 object that each space keeps in reserve would help from then on, and was not built. It would be a new kind of stored object, which
 every move, sweep and removal of a store has to know, and it helps no space that is full already.
 
+Making room from records alone was measured, and cannot work. In the case, all that is not content comes to 10 kB. With 16 kB of room the
+recovery still fails, and with 64 kB it passes. A fix is possible, but is a new feature: the reserve, or a recovery that only reads. That
+one was not built either. Its files would belong to no device, so `exposure` and `travel` would miss them, and a later `recover` would publish them as new.
+
 **Tests.** The case `kit-cannot-enter-a-lone-full-store`, which is expected to fail.
