@@ -12,8 +12,7 @@ other space's shared one.
 `join`, `recover`, `store add`, `store credential` and `store login` tell the other spaces before they end, and a joiner tells its
 sponsor. A login that can list counts even if it cannot get. One that is shown another folder does not count.
 
-**Cost.** A few requests and one manifest, once for each such login and store. While two spaces change a shared credential that can
-list, one after the other, a device of both notes the new one as its own in the second. Its revocation there then also takes
-`store cancelled`. A note that could be taken back would let a thief take it back. A joiner can speak only of the home stores.
+**Cost.** A few requests and one manifest, once for each such login and store. It caused
+[another bug](login-of-two-spaces-holds-done.md). A joiner can speak only of the home stores.
 
 **Tests.** The case of this name and `login-that-only-lists-is-not-waited-for`, which failed before the fix.

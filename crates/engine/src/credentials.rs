@@ -270,7 +270,7 @@ impl State {
     }
 
     /// The strong credentials of the trusted epochs. Where they disagree, the worse case stands.
-    fn recorded_credentials(&self) -> Vec<StrongCredential> {
+    pub fn recorded_credentials(&self) -> Vec<StrongCredential> {
         let mut merged = BTreeMap::<_, StrongCredential>::new();
         let newest = self.authority.own.epoch.iter().chain([&self.standing.top]);
         let listed = newest.flat_map(|epoch| &epoch.strong_credentials);
@@ -366,6 +366,10 @@ impl Space {
         });
         logins.into_iter().filter(|(_, it)| it.store == store).try_for_each(|(device, login)| {
             let power = if login.can_undelete { Power::Undelete } else { Power::List };
+            // The successor may be one of those, and this note would outlast that.
+            if self.with(|state| state.has_only_spares_with(device, store, power)) {
+                return Ok(());
+            }
             self.note_of_store(Note(store, Word::JoinersLogin(device, Some(power))))
         })
     }
@@ -403,6 +407,7 @@ impl Space {
 
     /// Checks this device's own logins, and tests the replaced credentials that revocations wait for.
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
+        self.note_spares_now_shared()?;
         if !self.owes_login_checks()? {
             return self.test_replaced().await;
         }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_format::{
-    Hash,
+    Hash, encode,
     epoch::{StoreSpec, StoreState},
 };
 use futures::future::join_all;
@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::{
     Env, Error, Power, Result, Space, StoreErrorKind,
     own_logins::{Finding, tag_of},
-    state::store_notes::{Note, Word},
+    state::store_notes::{Note, Word, seal},
 };
 
 /// How long a login is left alone that a working store has given no clear answer to.
@@ -125,6 +125,27 @@ impl Space {
         self.shared_logins_in_doubt().into_iter().try_for_each(|note| self.note_of_store(note))
     }
 
+    /// Two spaces take up a new login one after the other, and meanwhile it is a spare one in the second.
+    /// Its device then shows which it was, and an admin checks that, since a thief could say the same.
+    pub(crate) fn note_spares_now_shared(&self) -> Result<()> {
+        let has_spares = |store| self.with(|state| state.spares(self.me, store).next().is_some());
+        if self.stores().iter().any(|store| has_spares(store.id)) {
+            for login in self.shared_logins() {
+                let salt = self.salt_of(&login);
+                let spare = (seal(salt, &login.credential), None);
+                if self.with(|state| state.spares(self.me, login.id).any(|it| it == spare)) {
+                    self.note_of_store(Note(login.id, Word::Salt(self.me, salt)))?;
+                }
+            }
+        }
+        let shown = self.with(|state| state.is_acting_admin().then(|| state.spares_shown_shared()));
+        shown.into_iter().flatten().try_for_each(|note| self.note_of_store(note))
+    }
+
+    fn salt_of(&self, login: &StoreSpec) -> Hash {
+        Hash::of(&encode(&("salt", self.keys.root(), login.id, &login.credential)))
+    }
+
     /// Whatever leaves the trial open leaves the login noted as not tried.
     async fn tell_of_spare(&self, spare: &Spare) -> Result<()> {
         let (there, tag) = (&spare.there, tag_of(&self.keys, &spare.there));
@@ -162,10 +183,12 @@ impl Space {
         // One that only lists finds the names for another to get.
         let lists = self.allows(there, Power::List).await?;
         let undeletes = can_get && (*has_trash || self.allows(there, Power::Undelete).await?);
+        let word =
+            |power| Word::Spare(self.me, seal(self.salt_of(there), &there.credential), power);
         let words = [
-            (can_get || lists, Word::HasLogin),
-            (lists, Word::LoginLists),
-            (undeletes, Word::LoginUndeletes),
+            (can_get || lists, word(None)),
+            (lists, word(Some(Power::List))),
+            (undeletes, word(Some(Power::Undelete))),
         ];
         Ok(words.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect())
     }

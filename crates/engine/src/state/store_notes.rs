@@ -9,7 +9,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocPath, Hash, StoreId,
+    DeviceId, DocPath, Hash, StoreId, encode,
     enrolment::Role,
     epoch::{StoreSpec, StoreState, StrongCredential},
 };
@@ -23,7 +23,8 @@ use crate::{
 /// How the path of every note begins.
 pub(crate) const PREFIX: &str = "\u{1}cranny store/";
 
-/// One statement about one store. Nothing takes it back, but for a trial that was left open.
+/// One statement about one store. Nothing takes it back, but for a trial that was left open and a
+/// spare login that is shown to be a shared one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Note(pub StoreId, pub Word);
 
@@ -42,12 +43,23 @@ pub(crate) enum Word {
     Untried(DeviceId, Hash, Power),
     /// The author has said all that there is to say of that login.
     Tried(Hash),
+    /// The device, which is the author, has a spare login with this power. It is named by its [`seal`].
+    Spare(DeviceId, Hash, Option<Power>),
+    /// The salt of such a seal, now that the space shares the login.
+    Salt(DeviceId, Hash),
+    /// An admin has seen that the device's revocation waits for the sealed login as a shared one.
+    Shared(DeviceId, Hash),
     /// An admin's user says that this revoked device's own login is cancelled.
     Cancelled(DeviceId),
     /// An admin's user says that the store can undelete, whatever a probe finds.
     Undeletes,
     /// An admin has seen that this removed store holds nothing that a revocation would delete.
     Vacated,
+}
+
+/// Hides a login from whoever lacks the salt. Not even a thief can make it stand for another.
+pub(crate) fn seal(salt: Hash, credential: &str) -> Hash {
+    Hash::of(&encode(&(salt, credential)))
 }
 
 impl Note {
@@ -64,6 +76,13 @@ impl Note {
             Word::Untried(device, tag, Power::Undelete) => format!("may undelete {tag} {device}"),
             Word::Untried(device, tag, _) => format!("may list {tag} {device}"),
             Word::Tried(tag) => format!("tried {tag}"),
+            Word::Spare(device, seal, None) => format!("spare {seal} {device}"),
+            Word::Spare(device, seal, Some(Power::Undelete)) => {
+                format!("spare undeletes {seal} {device}")
+            }
+            Word::Spare(device, seal, Some(_)) => format!("spare lists {seal} {device}"),
+            Word::Salt(device, salt) => format!("salt {salt} {device}"),
+            Word::Shared(device, seal) => format!("shared {seal} {device}"),
             Word::Cancelled(device) => format!("cancelled {device}"),
             Word::Undeletes => "undeletes".to_owned(),
             Word::Vacated => "vacated".to_owned(),
@@ -90,12 +109,17 @@ impl Note {
                     "login undeletes" => Word::JoinersLogin(device, Some(Power::Undelete)),
                     _ => {
                         let (word, tag) = word.rsplit_once(' ')?;
-                        let power = match word {
-                            "may list" => Power::List,
-                            "may undelete" => Power::Undelete,
+                        let tag = tag.parse().ok()?;
+                        match word {
+                            "may list" => Word::Untried(device, tag, Power::List),
+                            "may undelete" => Word::Untried(device, tag, Power::Undelete),
+                            "spare" => Word::Spare(device, tag, None),
+                            "spare lists" => Word::Spare(device, tag, Some(Power::List)),
+                            "spare undeletes" => Word::Spare(device, tag, Some(Power::Undelete)),
+                            "salt" => Word::Salt(device, tag),
+                            "shared" => Word::Shared(device, tag),
                             _ => return None,
-                        };
-                        Word::Untried(device, tag.parse().ok()?, power)
+                        }
                     }
                 }
             }
@@ -141,6 +165,53 @@ impl State {
 
     /// Whether a device, its sponsor or an admin has said that it has a login of its own, with this power if any.
     pub fn has_login(&self, device: DeviceId, store: StoreId, power: Option<Power>) -> bool {
+        self.has_other_login(device, store, power)
+            || self.spares(device, store).any(|(_, it)| it == power)
+    }
+
+    /// Whether all of a device's logins are spare ones, each known to have this power by itself.
+    pub fn has_only_spares_with(&self, device: DeviceId, store: StoreId, power: Power) -> bool {
+        let spares = BTreeSet::from_iter(self.spares(device, store));
+        !self.has_other_login(device, store, None)
+            && spares.iter().all(|(seal, _)| spares.contains(&(*seal, Some(power))))
+    }
+
+    /// The seals of a device's spare logins that no admin has seen shared, once more for each power.
+    pub fn spares(
+        &self,
+        device: DeviceId,
+        store: StoreId,
+    ) -> impl Iterator<Item = (Hash, Option<Power>)> {
+        let end = |byte, power| Note(store, Word::Spare(device, Hash([byte; _]), power));
+        let notes = self.store_notes.0.range(end(0, None)..=end(u8::MAX, Some(Power::Undelete)));
+        notes.filter_map(move |(note, authors)| {
+            let Word::Spare(_, seal, power) = note.1 else { return None };
+            let is_shared = self.has_admins_word(device, Note(store, Word::Shared(device, seal)));
+            (authors.contains(&device) && !is_shared).then_some((seal, power))
+        })
+    }
+
+    /// What an admin can note of spare logins that revocations wait for as shared ones anyway.
+    pub fn spares_shown_shared(&self) -> Vec<Note> {
+        let mut shown = Vec::new();
+        for Note(store, word) in self.store_notes.0.keys() {
+            let Word::Salt(device, salt) = *word else { continue };
+            let spares = BTreeSet::from_iter(self.spares(device, *store));
+            for shared in self.recorded_credentials() {
+                let seal = seal(salt, &shared.secret);
+                if shared.store == *store
+                    && !shared.denied.contains(&device)
+                    && spares.contains(&(seal, None))
+                    && (shared.can_undelete || !spares.contains(&(seal, Some(Power::Undelete))))
+                {
+                    shown.push(Note(*store, Word::Shared(device, seal)));
+                }
+            }
+        }
+        shown
+    }
+
+    fn has_other_login(&self, device: DeviceId, store: StoreId, power: Option<Power>) -> bool {
         let own = match power {
             None => Word::HasLogin,
             Some(Power::Undelete) => Word::LoginUndeletes,
@@ -191,18 +262,20 @@ impl State {
         let has = |power| self.has_login(device, store.id, power);
         let can_undelete = store.can_undelete || has(Some(Power::Undelete));
         let is_strong = can_undelete || store.can_list || has(Some(Power::List));
-        // An admin that was lost together with the device does not speak for it.
-        let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
-        let counts = |by: DeviceId| {
-            !self.standing.revoked.contains(&by) || last_epoch(by) > last_epoch(device)
-        };
-        let mut confirmers = self.admins_that_noted(Note(store.id, Word::Cancelled(device)));
-        (has(None) && is_strong && !confirmers.any(counts)).then(|| StrongCredential {
+        let is_cancelled = self.has_admins_word(device, Note(store.id, Word::Cancelled(device)));
+        (has(None) && is_strong && !is_cancelled).then(|| StrongCredential {
             store: store.id,
             secret: String::new(),
             can_undelete,
             denied: BTreeSet::new(),
         })
+    }
+
+    /// Whether an admin has noted this of a device. One that was lost together with it does not speak for it.
+    fn has_admins_word(&self, device: DeviceId, note: Note) -> bool {
+        let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
+        self.admins_that_noted(note)
+            .any(|by| !self.standing.revoked.contains(&by) || last_epoch(by) > last_epoch(device))
     }
 
     fn admins_that_noted(&self, note: Note) -> impl Iterator<Item = DeviceId> {
@@ -231,6 +304,14 @@ mod tests {
         }
         for power in [None, Some(Power::List), Some(Power::Undelete)] {
             let note = Note(StoreId([1; 4]), Word::JoinersLogin(DeviceId([7; 16]), power));
+            assert_eq!(Note::at(&Some(note.path())), Some(note));
+        }
+        let (device, hash) = (DeviceId([7; 16]), Hash::of(b"seal"));
+        let spares = [None, Some(Power::List), Some(Power::Undelete)];
+        let spares = spares.map(|power| Word::Spare(device, hash, power));
+        for word in spares.into_iter().chain([Word::Salt(device, hash), Word::Shared(device, hash)])
+        {
+            let note = Note(StoreId([1; 4]), word);
             assert_eq!(Note::at(&Some(note.path())), Some(note));
         }
         let untried = |power| Word::Untried(DeviceId([7; 16]), Hash::of(b"tag"), power);
