@@ -10,9 +10,10 @@ thief was served it after `done`. Its key opened nothing, since that epoch had b
 **Cause.** A grant counts once a quorum has it, and its last copy goes on in the background. `withdraw_grants` did not wait for that, and
 runs once.
 
-**Fix.** Every put that gives a device keys holds a token, and the withdrawal waits until none is left. A put that its sender has given
-up can still land later, which is a [stated limit](../../docs/security.md#2-a-request-that-is-on-its-way-can-land-after-done).
+**Fix.** Every put that gives a device keys holds a token, and the withdrawal waits until none is left. That alone passed in the simulator
+and failed on the real program: a slow grant is sent again, and the copy that was overtaken was dropped with its token. It now runs to its end.
+A put that has timed out, or whose program has ended, can still land later, which is a [stated limit](../../docs/security.md#2-a-request-that-is-on-its-way-can-land-after-done).
 
 **Cost.** `done` can wait for one request to time out. `cut off` does not wait.
 
-**Test.** `a_grant_that_is_on_its_way_when_its_device_is_revoked_is_deleted`, in the simulator's `leftovers.rs`.
+**Tests.** The case `grant-on-its-way-outlasts-done`, and `a_grant_that_is_on_its_way_when_its_device_is_revoked_is_deleted`, in the simulator's `leftovers.rs`.

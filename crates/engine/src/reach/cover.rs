@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{Name, StoreId};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, StreamExt, future::BoxFuture};
 
 use super::Reach;
 use crate::{Error, Lease, Result, Traffic};
@@ -37,7 +37,7 @@ impl Cover {
         Self { renew: Some(Arc::new(move || renew().boxed())), ..Self::until(until) }
     }
 
-    /// Lets a slow put be sent again. The object must do no harm if a copy lands after its deletion.
+    /// Lets a slow put be sent again. A copy may land after another is acknowledged: see [`Self::keeping`].
     pub fn repeatable(self) -> Self {
         Self { is_repeatable: true, ..self }
     }
@@ -76,8 +76,19 @@ impl Reach {
         traffic: Traffic,
     ) -> Result<()> {
         self.may_write(store).await?;
-        let once = || self.put_once(cover, store, name, bytes.clone(), traffic);
-        if cover.is_repeatable { self.promptly(store, once).await } else { once().await }
+        if !cover.is_repeatable {
+            return self.put_once(cover, store, name, bytes, traffic).await;
+        }
+        let copy = || {
+            let (reach, cover, bytes) = (self.clone(), cover.clone(), bytes.clone());
+            async move { reach.put_once(&cover, store, name, bytes, traffic).await }
+        };
+        let (outcome, overtaken) = self.race_copies(store, copy).await;
+        // They may still land, so they hold the cover's token until they have ended.
+        if !overtaken.is_empty() {
+            self.spawn(overtaken.count().map(drop));
+        }
+        outcome
     }
 
     async fn put_once(

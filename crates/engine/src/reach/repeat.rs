@@ -32,6 +32,15 @@ impl Reach {
         store: StoreId,
         request: impl Fn() -> F,
     ) -> Result<T> {
+        self.race_copies(store, request).await.0
+    }
+
+    /// The first outcome of `request` to a store, and the copies of it that are still on their way.
+    pub(super) async fn race_copies<T, F: Future<Output = Result<T>>>(
+        &self,
+        store: StoreId,
+        request: impl Fn() -> F,
+    ) -> (Result<T>, FuturesUnordered<F>) {
         let (first, mut flight) = (self.now(), FuturesUnordered::from_iter([request()]));
         let mut latest = first;
         loop {
@@ -40,7 +49,8 @@ impl Reach {
                 false => Some(flight.next().await),
             };
             if let Some(outcome) = outcome.flatten() {
-                return outcome.inspect(|_| self.with_health(store, |it| it.note_answer(first)));
+                let note = |_: &T| self.with_health(store, |it| it.note_answer(first));
+                return (outcome.inspect(note), flight);
             }
             // Where requests queue, none overtakes another, and more would only lengthen the queue.
             if self.with_health(store, |health| health.has_overtaken(latest))
