@@ -6,6 +6,8 @@
 
 **Cause.** device/paths.rs `resolve` lets the end of a path be missing, but not lie below a file.
 
-**Fix.** None, and none was tried.
+**Fix.** A path below a file counts as missing.
 
-**Tests.** The open case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name.

@@ -9,6 +9,8 @@ did not finish a space of 409 objects, which took the second release 9 s.
 **Cause.** `empty_leaving_stores` in revocation/pieces/sole.rs goes over all 256 pieces, and notes only that all have passed, in memory. So one request that
 fails, or the end of the process, loses all of its progress. The larger the space, the rarer a failure that is enough. Every later move waits behind this one.
 
-**Fix.** None yet. Noting each piece that has passed, on disk, would end it.
+**Fix.** The admin notes each piece that has passed in its database, and a later pass or run takes only the others. The case then makes 643 deletions.
+
+**Cost.** Up to 256 small writes to the database for each such move.
 
 **Tests.** The case of this name.

@@ -10,6 +10,8 @@ It takes no race if the second user copies the bytes into the original, and dele
 file, so it vanishes, and `find_moves_and_deletions` deletes the version that has just been adopted. A move is spared only once a survey has told `Shuffles`
 of it. News has a path examined at once, and the watcher's touches only after 120 ms of quiet.
 
-**Fix.** None yet. A vanished path whose version the folder now holds under another could be forgotten instead.
+**Fix.** A conflict copy that has vanished is forgotten, and not deleted, if the folder now holds that very version under the name (`has_taken_its_name` in round.rs).
+
+**Cost.** If two users each delete a different side, the side that has reached the name by then can stay.
 
 **Tests.** The case of this name, and `settling-by-copying-deletes-both-sides`.

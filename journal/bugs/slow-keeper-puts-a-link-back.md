@@ -8,6 +8,10 @@ his, and she went offline. The link showed the text that he had removed, althoug
 **Cause.** Both keepers read the same head, and gave their editions the same number. links/stale.rs `is_behind` compares only numbers, and
 links/audit.rs, which compares versions too, reads a link back only after this device's own put has failed.
 
-**Fix.** None, and none was tried. The slow keeper mends the link when it next hears the news.
+**Fix.** Both ask `has_gone_back`: an edition with this device's number and another version that it knows is put again.
 
-**Tests.** The open case of this name.
+**Cost.** One more edition in that case.
+
+**What is left.** The older text shows until the slow keeper hears the news, or an admin's device looks the store over, as it does at a `sync` and while it runs.
+
+**Tests.** The case of this name.

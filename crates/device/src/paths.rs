@@ -1,7 +1,7 @@
 //! Turning the paths that people type into ones that can be compared.
 
 use std::{
-    io,
+    io::ErrorKind::{NotADirectory, NotFound},
     path::{Component, Path, PathBuf},
 };
 
@@ -18,7 +18,7 @@ pub fn resolve(path: &Path) -> Result<PathBuf> {
         }
         match resolved.canonicalize() {
             Ok(real) => resolved = real,
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if matches!(error.kind(), NotFound | NotADirectory) => {}
             Err(cause) => return Err(Error::Io { path: resolved, cause }),
         }
     }

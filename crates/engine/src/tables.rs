@@ -172,6 +172,8 @@ pub enum Table {
     SeenOn = 0x6f,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
+    /// The epoch below which a job clears: the pieces that this admin has emptied off the stores that it leaves.
+    Emptied = 0x77,
     /// Hash of a mailbox, head of a chain: one that its letters told of, and that was not listened to.
     SetAside = 0x78,
     /// Admin: that device, and the least depth below which it has called epochs empty.

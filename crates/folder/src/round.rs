@@ -548,7 +548,7 @@ impl Round<'_> {
                 } else {
                     pushes.push(Outgoing::new(to, Some(case)));
                 }
-            } else if case.facts.outdated {
+            } else if case.facts.outdated || self.has_taken_its_name(&case)? {
                 // An edit beats a deletion.
                 self.forget(&case)?;
             } else {
@@ -557,6 +557,20 @@ impl Round<'_> {
         }
         self.report.again.extend(moves.into_values().map(|case| case.path));
         Ok(pushes)
+    }
+
+    /// Whether a conflict copy's version has won its name meanwhile, and the folder holds it there.
+    /// Deleting the copy would then take that file too.
+    fn has_taken_its_name(&self, copy: &Case) -> Result<bool> {
+        let Some(Record { version, conflict_of: Some(name), .. }) = &copy.facts.record else {
+            return Ok(false);
+        };
+        let holder = match self.report.edits.iter().rfind(|edit| edit.path == *name) {
+            Some(edit) => edit.new.clone(),
+            None => self.shared.index.record(name)?,
+        };
+        let is_it = |it: Record| it.version == *version || it.twins.contains(version);
+        Ok(holder.is_some_and(is_it) && matches!(self.examiner.tree.look(name), Local::File(_)))
     }
 
     fn hand_over(&mut self, work: Work, claimed: Vec<DocPath>, loans: Vec<Arc<Loan>>, bytes: u64) {

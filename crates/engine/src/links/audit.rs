@@ -82,10 +82,6 @@ impl Space {
             Err(error) => return Err(error),
         };
         let head = self.read_head(&ticket).await?;
-        // A put that failed and the one that made up for it can have one number.
-        let is_earlier = |(version, number)| {
-            head.is_none_or(|it| it.number < number || it.number == number && it.version != version)
-        };
-        Ok(!is_whole || kept.row.shown.is_some_and(is_earlier))
+        Ok(!is_whole || self.has_gone_back(kept, head)?)
     }
 }

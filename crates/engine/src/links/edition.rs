@@ -13,7 +13,7 @@ use cranny_format::{
 
 use super::{Kept, open::parse_head};
 use crate::{
-    Error, LinkStage, Result, Space, Traffic, VersionRef,
+    Error, LinkStage, Result, Space, Traffic,
     blobs::Transfer,
     content::{self, Wanted},
     reach::{Cover, Need},
@@ -50,9 +50,7 @@ impl Space {
                 self.clock().sleep_until(visible).await;
                 return Ok(());
             }
-            let row = self.version_row(VersionRef { doc: kept.doc, id: head.version })?;
-            // A version that has not reached this device yet is newer than any that has.
-            let is_ahead = row.body.is_none() && !row.dropped;
+            let is_ahead = self.is_ahead(kept.doc, head.version)?;
             if head.version == present.version.id || is_ahead {
                 // The edition that is ahead must still count as news when its version arrives.
                 let shown = (present.version.id, head.number - u64::from(is_ahead));

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use cranny_format::{StoreId, limits::SMALL_RECORD_BYTES_MAX, pickup::Ticket};
+use cranny_format::{
+    DocId, StoreId, VersionId, limits::SMALL_RECORD_BYTES_MAX, link::Edition, pickup::Ticket,
+};
 
 use super::{Kept, open::parse_head, suits_links};
-use crate::{Error, LinkStage, Result, Space, Traffic};
+use crate::{Error, LinkStage, Result, Space, Traffic, VersionRef};
 
 /// A removed store may be switched off, and a link's next edition does not wait longer for it.
 const REMOVED_STORE_PATIENCE: Duration = Duration::from_secs(5);
@@ -51,13 +53,31 @@ impl Space {
         self.reach.spec(store).is_some_and(|spec| suits_links(&spec))
     }
 
+    /// Whether a version has yet to reach this device, which makes it newer than any that has.
+    pub(super) fn is_ahead(&self, doc: DocId, id: VersionId) -> Result<bool> {
+        let row = self.version_row(VersionRef { doc, id })?;
+        Ok(row.body.is_none() && !row.dropped)
+    }
+
+    /// Whether a link's head is gone, or from before this device's last edition. Two keepers can give
+    /// their editions one number, and so can a put that failed and the one that made up for it.
+    pub(super) fn has_gone_back(&self, kept: &Kept, head: Option<Edition>) -> Result<bool> {
+        let Some((version, number)) = kept.row.shown else { return Ok(false) };
+        let Some(head) = head.filter(|head| head.number >= number) else { return Ok(true) };
+        Ok(head.number == number
+            && head.version != version
+            && !self.is_ahead(kept.doc, head.version)?)
+    }
+
     async fn is_behind(&self, kept: &Kept, ticket: &Ticket, store: StoreId) -> Result<bool> {
-        let Some((_, number)) = kept.row.shown else { return Ok(false) };
+        if kept.row.shown.is_none() {
+            return Ok(false);
+        }
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         let is_earlier = async || {
             let get = self.reach.get(store, key.head().name, SMALL_RECORD_BYTES_MAX, Traffic::Move);
             let head = get.await?.and_then(|bytes| parse_head(&key, &signer, bytes));
-            Ok::<_, Error>(head.is_none_or(|head| head.number < number))
+            self.has_gone_back(kept, head)
         };
         if !is_earlier().await? {
             return Ok(false);

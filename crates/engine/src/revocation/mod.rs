@@ -41,8 +41,6 @@ pub(crate) struct Revoker {
     cutting: Mutex<BTreeMap<DeviceId, Option<Error>>>,
     /// For each draining epoch, the revoked devices that may have got no grant of it.
     stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
-    /// The jobs, by the epoch below which they clear, whose leaving stores this run has emptied.
-    left: Mutex<BTreeSet<EpochId>>,
     /// When this device last reported on a job.
     reported_at: Mutex<Duration>,
 }

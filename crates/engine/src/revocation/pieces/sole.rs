@@ -3,23 +3,26 @@
 //! A mover holds each blob while it deletes the old copy there. The stores that are being left keep all
 //! of theirs until every piece is moved, and the job's admin then empties them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
     document::BlobId,
+    encode,
     epoch::EpochId,
     layout::Layout,
     manifest::{JOB_PIECES, Job},
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use super::{Deleted, Pass, Round, Task};
 use crate::{
-    Error, Result, Space, Traffic,
+    Batch, Error, Result, Space, Traffic,
     blobs::Recipes,
     state::{State, uploads::UploadRow},
+    tables::{self, Table},
     tasks::concurrently,
 };
 
@@ -51,23 +54,29 @@ impl Space {
         (job.moves && stores.iter().any(|store| *store != stays)).then_some(stays)
     }
 
-    /// Deletes what the helpers have spared, once in a run. Each blob that the store which stays no
-    /// longer shows is moved again first.
+    /// Deletes what the helpers have spared, and notes each piece that is done. Each blob that the store
+    /// which stays no longer shows is moved again first.
     pub(in crate::revocation) async fn empty_leaving_stores(&self, job: &Job) -> Result<()> {
-        if self.last_store_of(job).is_none() || self.revoker.left.lock().contains(&job.below) {
+        let key = Table::Emptied.key(job.below);
+        let emptied: BTreeSet<u16> = tables::get(&*self.db, &key)?.unwrap_or_default();
+        let due = Vec::from_iter((0..JOB_PIECES).filter(|piece| !emptied.contains(piece)));
+        if self.last_store_of(job).is_none() || due.is_empty() {
             return Ok(());
         }
+        let (key, emptied) = (&key, &Mutex::new(emptied));
         let round = &Round::new(self, job, Recipes::default(), Pass::Last);
-        let tasks = self.tasks(job, &Vec::from_iter(0..JOB_PIECES))?;
-        let pieces = tasks.into_iter().map(|(piece, tasks)| async move {
-            round.confirm(piece, round.try_all(piece, tasks).await).await
+        let pieces = self.tasks(job, &due)?.into_iter().map(|(piece, tasks)| async move {
+            round.confirm(piece, round.try_all(piece, tasks).await).await?;
+            let mut emptied = emptied.lock();
+            emptied.insert(piece);
+            // A crash can only cost deletions that were not needed.
+            Ok(self.db.write(Batch::from([(key.0.clone(), Some(encode(&*emptied)))]), false)?)
         });
         concurrently(JOB_PIECES.into(), pieces)
             .boxed()
             .await
             .into_iter()
             .collect::<Result<()>>()?;
-        self.revoker.left.lock().insert(job.below);
         self.secure_way_in(job).await
     }
 }
