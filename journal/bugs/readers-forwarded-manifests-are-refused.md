@@ -17,3 +17,4 @@ and forwards it after each closing, until it has been carried in a way that all 
 ([carried records](stolen-writer-carries-revoked-records.md)). Earlier releases still refuse these manifests, and get them from the next archive.
 
 **Tests.** `what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked`. The stock program signs no such manifest.
+With `SCRIPT_SEEDS=16` it fails once: the running writer reads the forgery too and forwards it, so it is no longer only a reader's word.
