@@ -7,6 +7,8 @@ state as `stopped`. The next one listed the file as skipped, and exited 0. Nothi
 
 **Cause.** The round that planned the save took the device for a writer. The manifest is then refused with `Forbidden`, which fails the pass.
 
-**Fix.** None yet. Those paths could be examined again under the new role.
+**Fix.** Those paths are examined again under the new role.
+
+**Cost.** None.
 
 **Tests.** The case of this name.

@@ -10,6 +10,9 @@ exited 0. The admin never got that file, and her `status` said `SAFE`. The kit b
 counts as abandoned, and then nothing is put back. The colleague finds no commit, and stays where he was. After a short outage the admin mostly refills the
 store first.
 
-**Fix.** None yet.
+**Fix.** If the new homes show nothing, the device also asks each former home for the marker of an epoch that has yet to be emptied. Emptied
+epochs do not count, since nobody would sweep a marker that a thief put back on a store that has left.
+
+**Cost.** A few more gets before an epoch counts as abandoned, and one time-out if a former home is silent.
 
 **Tests.** The case of this name.

@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use cranny_engine::{Batch, Change, Outcome, Target, Written};
-use cranny_format::{DocPath, document::Descent};
+use cranny_format::{DocPath, document::Descent, enrolment::Role};
 use futures::future::{Either, select};
 
 use crate::{
@@ -183,6 +183,12 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
             (outcomes, saved.err())
         }
         (_, Err(error)) if error == OVERRULED => return Ok(Report { again: paths, ..report }),
+        // The device was demoted after the round had planned this.
+        (_, Err(cranny_engine::Error::Forbidden(_)))
+            if shared.space.status().role < Role::Writer =>
+        {
+            return Ok(Report { again: paths, ..report });
+        }
         (_, saved) => (saved?, None),
     };
     let (mut items, mut moved) = (Vec::new(), Vec::new());

@@ -12,6 +12,7 @@ use cranny_format::{
     epoch::{Epoch, EpochId},
     manifest::Vector,
 };
+use futures::future::join_all;
 
 use super::SLOW_EPOCH_LEASE;
 use crate::{
@@ -118,7 +119,22 @@ impl Space {
             return Ok(true);
         }
         let looks = markers.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
-        Ok(try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true))
+        let is_marked = try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true);
+        Ok(is_marked || self.is_marked_on_a_former_home(epoch).await)
+    }
+
+    /// Whether an earlier epoch that has yet to be emptied has its marker on a store that is being left.
+    async fn is_marked_on_a_former_home(&self, epoch: &Epoch) -> bool {
+        let live = self.with(|state| BTreeSet::from_iter(state.live_epochs()));
+        let earlier = epoch.ancestors.iter().rev().filter(|it| live.contains(&it.id));
+        let mut places = Vec::new();
+        for it in earlier.take(EARLIER_EPOCHS_MAX) {
+            let mut former = self.reach.existing(&it.homes);
+            former.retain(|home| !epoch.stratum.homes.contains(home));
+            places.extend(former.into_iter().map(|home| ([home], it.key.marker().name)));
+        }
+        let looks = places.iter().map(|(home, name)| self.shows(home, *name, Need::One));
+        join_all(looks).await.contains(&Ok(true))
     }
 
     pub(crate) async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
