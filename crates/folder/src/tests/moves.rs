@@ -87,6 +87,17 @@ fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
     }
 }
 
+/// What a link gives, if that is one part.
+#[derive(Default)]
+struct Opened(parking_lot::Mutex<Vec<u8>>);
+
+impl cranny_engine::Sink for Opened {
+    fn write_at(&self, _: u64, bytes: &[u8]) -> std::io::Result<()> {
+        *self.0.lock() = bytes.to_vec();
+        Ok(())
+    }
+}
+
 #[test]
 fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
     for is_moved in [false, true] {
@@ -96,14 +107,19 @@ fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
             a.write("private", &private);
             a.sync().await;
             let doc = a.doc("shared");
-            a.space().share(doc).await.unwrap();
+            let link = a.space().share(doc).await.unwrap();
             a.remove("private");
-            let longer = [shared, noise(3, 1000)].concat();
+            let longer = [&shared[..], &noise(3, 1000)].concat();
             a.write("editor's", if is_moved { &private[..1000] } else { &longer });
             a.rename("editor's", "shared");
             assert!(a.sync().await.is_in_sync());
             assert_eq!((a.names(), a.doc("shared")), (vec!["shared".into()], doc));
             assert_eq!(a.space().links()[0].is_in_doubt, is_moved);
+            a.space().tend().await.unwrap();
+            a.world.sleep(PATIENCE).await;
+            let (env, opened) = (a.process.env(), Opened::default());
+            cranny_engine::open_link(env.runtime, &*env.connector, &link, &opened).await.unwrap();
+            assert_eq!(opened.0.into_inner(), if is_moved { shared } else { longer });
         });
     }
 }

@@ -77,6 +77,7 @@ impl Player {
             Op::Write { device, ref path, .. }
             | Op::Append { device, ref path, .. }
             | Op::Edit { device, ref path, .. }
+            | Op::Revise { device, ref path, .. }
             | Op::Rename { device, ref path, .. }
             | Op::Delete { device, ref path }
             | Op::Read { device, ref path } => self.use_file(device, path, op).await?,

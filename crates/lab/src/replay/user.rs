@@ -39,6 +39,7 @@ pub(super) fn paths(op: &Op) -> Vec<DocPath> {
         Op::Write { path, .. }
         | Op::Append { path, .. }
         | Op::Edit { path, .. }
+        | Op::Revise { path, .. }
         | Op::Delete { path, .. }
         | Op::Read { path, .. } => vec![path.clone()],
         _ => Vec::new(),
@@ -102,8 +103,10 @@ impl User {
         let (device, place, path) = (self.device, self.place(path), path.clone());
         let existing = || self.content(&place)?.ok_or(io::Error::from(io::ErrorKind::NotFound));
         let (before, after) = match *op {
-            Op::Write { size, seed, .. } => {
-                let (draft, bytes) = (self.disk.0.join("draft"), bytes(size, seed));
+            Op::Write { size, seed, .. } | Op::Revise { size, seed, .. } => {
+                let kept = matches!(op, Op::Revise { .. }).then(|| fs::read(&place)).transpose()?;
+                let bytes = [kept.unwrap_or_default(), bytes(size, seed)].concat();
+                let draft = self.disk.0.join("draft");
                 fs::write(&draft, &bytes)?;
                 (self.put(&draft, &place)?, Some(self.hash(&bytes)))
             }

@@ -27,6 +27,8 @@ pub enum Op {
     Append { device: DeviceNo, path: DocPath, size: u64, seed: u64 },
     /// Overwrites part of a file in place.
     Edit { device: DeviceNo, path: DocPath, offset: u64, size: u64, seed: u64 },
+    /// Extends a file as many editors do, by renaming a longer copy over it.
+    Revise { device: DeviceNo, path: DocPath, size: u64, seed: u64 },
     /// Renames a file.
     Rename { device: DeviceNo, path: DocPath, to: DocPath },
     /// Deletes a file.

@@ -108,10 +108,10 @@ impl Builder {
         self.at(t, Op::Write { device, path, size, seed });
     }
 
-    /// Has `device` write as much in place. A link follows no new file that is unlike its own.
-    pub fn rewrite(&mut self, t: f64, device: DeviceNo, path: DocPath) {
+    /// Has `device` replace a file by one that is as much longer. A link follows none that is unlike its own.
+    pub fn revise(&mut self, t: f64, device: DeviceNo, path: DocPath) {
         let (size, seed) = (self.rng.random_range(DESK_BYTES), self.seed());
-        self.at(t, Op::Edit { device, path, offset: 0, size, seed });
+        self.at(t, Op::Revise { device, path, size, seed });
     }
 
     /// Steals a device's disk and keys, and revokes it a little later.

@@ -81,7 +81,7 @@ fn links(b: &mut Builder, edited: f64) {
     for (number, device) in [(0, last), (1, b.writer(0)), (2, last)] {
         b.at(b.part(0.01), Op::Share { device, path: archived(number) });
         for moment in [0.2, edited] {
-            b.rewrite(b.part(moment), 0, archived(number));
+            b.revise(b.part(moment), 0, archived(number));
         }
         for moment in [0.1, 0.4, 0.7] {
             b.at(b.part(moment), Op::Open { path: archived(number) });
