@@ -8,6 +8,9 @@ exited 75, and held the new file and the deletions. A file that was renamed and 
 **Cause.** `trace` in the folder's `halves.rs` takes any vanished file of the same name for a new file's origin, and knows an unchanged move only by
 its size and time. It came with [the fix for renamed halves](colleagues-rename-publishes-a-held-half.md).
 
-**Fix.** None yet.
+**Fix.** An empty file is traced by its name alone only if the other's folder is gone, and its own is old enough to be that one.
+A file with all the bytes of the version that it was moved from is no half.
+
+**Cost.** Such a file is hashed once more.
 
 **Tests.** The case of this name.

@@ -158,7 +158,7 @@ impl Examiner<'_> {
     /// Finds the files that each may have been moved from, and drops those that have only moved.
     ///
     /// A backup program may have made a new inode, so a file that is gone also counts if it had the
-    /// same name, or was held.
+    /// same name, or was held. An empty file begins every other, so a name alone does not do for that.
     fn trace(&self, suspects: Vec<Suspect>) -> Result<Vec<Suspect>> {
         let mut named: HashMap<_, _> =
             suspects.iter().map(|it| (it.path.file_name().to_owned(), Vec::new())).collect();
@@ -181,6 +181,10 @@ impl Examiner<'_> {
                 if (was.size, was.modified_ns) == (stamp.size, stamp.modified_ns) {
                     continue 'suspects;
                 }
+                let is_namesake = moved.is_none() && !held.contains(from);
+                if is_namesake && stamp.size == 0 && !self.may_have_moved_folder(from, &was, path) {
+                    continue;
+                }
                 suspect.origins.push((from.clone(), record.version));
             }
             // An empty file that replaces nothing shows nothing old.
@@ -190,6 +194,13 @@ impl Examiner<'_> {
             }
         }
         Ok(traced)
+    }
+
+    /// Whether the folder of a recorded file is gone, and that of `to` is old enough to be it.
+    fn may_have_moved_folder(&self, from: &DocPath, was: &Stamp, to: &DocPath) -> bool {
+        from.parent().is_some_and(|folder| self.tree.look(&folder) == Local::Absent)
+            && to.parent().is_some()
+            && self.tree.folder_above(to).is_ok_and(|it| it.born_ns <= was.changed_ns)
     }
 
     /// For each file the versions that it may be a part of: those of its documents, whatever their
@@ -248,6 +259,15 @@ impl Comparison {
         Ok(Report { again, ..Report::default() })
     }
 
+    /// Whether it has only been moved and touched.
+    async fn is_whole_base(&self, shared: &Shared, local: &Arc<FileSource>) -> Result<bool> {
+        let base = self.base.map(|it| shared.space.revision(it)).transpose()?.flatten();
+        let file = base.and_then(|it| it.file).filter(|it| it.size == self.stamp.size);
+        let Some(file) = file else { return Ok(false) };
+        let (local, key) = (local.clone(), shared.space.content_key());
+        offload(&*shared.runtime, move || Ok(local.hash(&key) == Ok(file.hash))).await
+    }
+
     async fn judge(&self, shared: &Shared, local: &Arc<FileSource>) -> Result<Verdict> {
         let is_longer = |size: &u64| *size > self.stamp.size;
         let source = local.clone();
@@ -256,7 +276,7 @@ impl Comparison {
                 .await?;
         let older =
             Vec::from_iter(self.older.iter().filter(|(_, size)| has_gap || is_longer(size)));
-        if older.is_empty() {
+        if older.is_empty() || self.is_whole_base(shared, local).await? {
             return Ok(Verdict::Edit);
         } else if self.stamp.size == 0 {
             return Ok(Verdict::Doubtful);
