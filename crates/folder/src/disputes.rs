@@ -17,6 +17,7 @@ use crate::{
     job::Report,
     limits::SAVE_PATIENCE,
     merge::{self, Texts},
+    sides,
 };
 
 /// How many documents' texts are kept for their next merge, and how much of each.
@@ -211,7 +212,9 @@ fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
     let now = shared.runtime.wall().as_secs();
     let live = merge::contenders(history, shared.device, now);
     let has_strays = live.is_some() && !shared.own_strays(history)?.is_empty();
-    let live = live.filter(|live| has_strays || !shared.shows_conflict(doc, live));
+    let live = live.filter(|live| {
+        has_strays || !shared.shows_conflict(doc, live) || sides::has_old_draft(history)
+    });
     let mut state = shared.state.lock();
     Ok(match live {
         None => {

@@ -76,6 +76,18 @@ pub fn by_path(history: &[Revision]) -> BTreeMap<&DocPath, Vec<&Revision>> {
     sides
 }
 
+/// Whether a live version only repeats a draft that another at its path has replaced, as a `touch`
+/// or a merge does that crossed an edit. That is no conflict, even if it has been shown as one.
+pub fn has_old_draft(history: &[Revision]) -> bool {
+    let is_behind = |ours, theirs| {
+        let fork = Fork::of(history, &[ours], &[theirs]);
+        !fork.bases.is_empty() && fork.ours.content != fork.theirs.content
+    };
+    by_path(history).values().any(|all| {
+        (1..all.len()).any(|at| all[..at].iter().any(|other| is_behind(all[at], *other)))
+    })
+}
+
 /// The live versions that are another file than the one which keeps the document. That is the one
 /// that was not renamed, or else the first by name, so that all devices agree.
 pub fn strays(history: &[Revision]) -> Vec<&Revision> {

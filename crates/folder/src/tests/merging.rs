@@ -1,5 +1,7 @@
 //! Concurrent changes to one document.
 
+use rand::RngExt;
+
 use super::*;
 
 /// Ten lines, some of them replaced.
@@ -149,8 +151,7 @@ fn authors_who_keep_editing_their_own_lines_never_conflict_or_see_them_go_back()
             let edit = async |(desk, line): (&Desk, usize)| {
                 let mut rng = world.fork_rng();
                 for count in 1..=40 {
-                    let pause =
-                        rand::RngExt::random_range(&mut rng, pause_ms / 2..pause_ms * 3 / 2);
+                    let pause = rng.random_range(pause_ms / 2..pause_ms * 3 / 2);
                     world.sleep(Duration::from_millis(pause)).await;
                     let [old, new] = [count - 1, count].map(|it| format!("\n{line} {it}\n"));
                     let text = desk.read("notes.txt").unwrap();
@@ -166,5 +167,49 @@ fn authors_who_keep_editing_their_own_lines_never_conflict_or_see_them_go_back()
                 assert!(desk.status().is_in_sync());
             }
         });
+    }
+}
+
+#[test]
+fn a_rename_or_touch_that_crosses_autosaves_is_no_conflict() {
+    for seed in random::seeds() {
+        simulate(seed, async |world| cross_autosaves(&world, seed).await);
+    }
+}
+
+/// One user saves again and again, while another renames the file and touches it.
+async fn cross_autosaves(world: &World, seed: u64) {
+    let (mut rng, a) = (world.fork_rng(), Desk::create(world).await);
+    let b = a.invite(Role::Writer, Selection::all()).await;
+    a.write("draft", "\0");
+    sync_all(&[&a, &b]).await;
+    [&a, &b].iter().for_each(|desk| desk.start(Watch::Nudges));
+    let pause_ms = rng.random_range(200..4000);
+    let latency = Duration::from_millis(20 << (seed % 7));
+    world.stores().iter().for_each(|store| store.tune(|it| it.latency = latency));
+    let renamed_at = rng.random_range(0..10);
+    let name = |desk: &Desk| if desk.at("draft").exists() { "draft" } else { "final" };
+    for count in 1..=12 {
+        a.write(name(&a), format!("\0{count}"));
+        a.touch(&path(name(&a)));
+        world.sleep(Duration::from_millis(rng.random_range(0..pause_ms))).await;
+        if count == renamed_at + 1 {
+            b.rename("draft", "final");
+            b.touch(&path("draft"));
+        } else if seed % 2 == 1 && rng.random_bool(0.3) {
+            let file = fs::File::open(b.at(name(&b))).unwrap();
+            file.set_modified(std::time::SystemTime::now()).unwrap();
+        }
+        b.touch(&path(name(&b)));
+        [&a, &b]
+            .iter()
+            .for_each(|desk| desk.machine.set_online(seed % 4 < 2 || rng.random_bool(0.8)));
+        world.sleep(Duration::from_millis(rng.random_range(0..pause_ms))).await;
+    }
+    [&a, &b].iter().for_each(|desk| desk.machine.set_online(true));
+    world.sleep(PATIENCE).await;
+    for desk in [&a, &b] {
+        let expected = [("final".into(), "\x0012".into())].into();
+        assert_eq!(desk.tree(), expected, "seed {seed}: {}", desk.chronicle());
     }
 }
