@@ -101,6 +101,11 @@ pub fn verdict_id(link: LinkId, content: Hash, passes: bool) -> LinkId {
     )
 }
 
+/// Stands for the word that this version was shared by a link. It is stated as a [verdict](verdict_id) is.
+pub fn origin_id(link: LinkId, version: VersionId) -> LinkId {
+    DeviceId::from_digest(blake3::hash(&encode(&("link origin", link, version))).as_bytes())
+}
+
 impl Ticket {
     /// The keys that sign the editions of the link with this ticket.
     pub fn link_signer(&self) -> DeviceKeys {

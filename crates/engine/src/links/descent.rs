@@ -90,7 +90,7 @@ impl Space {
         let mut doubts = Doubts::default();
         let passed =
             history.iter().filter(|it| Some(it.version.id) == last || has_verdict(it, true));
-        let passed = line(history, passed);
+        let passed = line(history, passed.chain(self.origin(id, history)));
         doubts.outdated.extend(passed.iter().flat_map(|one| &one.parents));
         let (mut known, mut by_content) = (BTreeSet::new(), BTreeMap::<Hash, bool>::new());
         for one in history.iter().rev() {
@@ -119,18 +119,20 @@ impl Space {
             by_content.extend(content.map(|it| (it, is_doubted)));
             doubts.versions.extend(is_doubted.then_some(version));
         }
+        doubts.versions.extend(self.bypassing(id, history, last)?);
         Ok(doubts)
     }
 
-    /// The fact that lets a link go on from this version, if it needs one.
-    pub(super) fn passing(&self, id: LinkId, version: &Revision) -> Result<Option<Fact>> {
+    /// The facts that let a link go on from this version, and from no earlier one.
+    pub(super) fn passing(&self, id: LinkId, version: &Revision) -> Result<Vec<Fact>> {
         let history = self.history(version.version.doc)?;
         let is_marked = line(&history, [version]).iter().any(|it| it.descent != Descent::Shown);
         let is_needed = match self.last_shown(id) {
             None if is_marked => true,
             _ => self.doubts(id, &history, None)?.versions.contains(&version.version.id),
         };
-        Ok(version.file.filter(|_| is_needed).map(|file| verdict(id, file.hash, true)))
+        let verdict = version.file.filter(|_| is_needed).map(|file| verdict(id, file.hash, true));
+        Ok(verdict.into_iter().chain(self.origin_fact(id, version)).collect())
     }
 
     /// The first version of a link whose author did not know of it, and that a keeper has to compare.

@@ -23,6 +23,19 @@ impl Space {
         Ok(present.and_then(|it| last_path(&history, it)).or_else(anywhere).cloned())
     }
 
+    /// The path under which a link last followed its file, if what has come since is in doubt and
+    /// has another. That may be any file, so sharing it says nothing of this link.
+    pub fn former_path_of_link(&self, id: LinkId) -> Result<Option<DocPath>> {
+        let Some(doc) = self.with(|state| state.links.all.get(&id)?.doc()) else { return Ok(None) };
+        let (history, last) = (self.history(doc)?, self.last_shown(id));
+        let Some(present) = self.followed(&history, last)? else { return Ok(None) };
+        let doubted = self.doubts(id, &history, last)?.versions;
+        let sound = line(&history, [present]).into_iter();
+        let mut sound = sound.filter(|one| !doubted.contains(&one.version.id));
+        let former = sound.find_map(|one| one.path.as_ref());
+        Ok(former.filter(|it| Some(*it) != last_path(&history, present)).cloned())
+    }
+
     pub(super) fn last_shown(&self, id: LinkId) -> Option<VersionId> {
         self.with(|state| Some(state.links.all.get(&id)?.shown?.0))
     }
@@ -59,7 +72,8 @@ impl Space {
             Some(newest) if !is_sound(&newest) => {
                 let sound =
                     line.find(is_sound).filter(|it| !doubts.outdated.contains(&it.version.id));
-                sound.or_else(|| history.iter().find(|one| Some(one.version.id) == last))
+                let shown = history.iter().find(|one| Some(one.version.id) == last);
+                sound.or(shown).or_else(|| self.origin(id, &history).filter(|_| last.is_none()))
             }
             newest => newest,
         }

@@ -12,6 +12,7 @@ mod follow;
 mod likeness;
 mod office;
 mod open;
+mod origin;
 mod stale;
 
 use std::{
@@ -102,7 +103,10 @@ impl Space {
             shared.follows_moves() == terms.follows_moves && shared.follows_to(path)
         };
         let usable = |kept: &Kept| {
-            kept.doc == doc && kept.stage == LinkStage::Open && kept.row.shared.iter().all(fits)
+            kept.doc == doc
+                && kept.stage == LinkStage::Open
+                && kept.row.shared.iter().all(fits)
+                && self.former_path_of_link(kept.id) == Ok(None)
         };
         let has_choice = self.top().stores.iter().filter(|store| suits_links(store)).count() > 1;
         let is_as_wide = |ticket: &Ticket| match ticket.homes.len() {
@@ -116,15 +120,16 @@ impl Space {
         let ticket = loop {
             let ticket = match ticket.take() {
                 Some(ticket) => {
-                    if let Some(fact) = self.passing(ticket.link_signer().id(), present)? {
-                        self.publish(vec![fact]).await?;
+                    let facts = self.passing(ticket.link_signer().id(), present)?;
+                    if !facts.is_empty() {
+                        self.publish(facts).await?;
                     }
                     ticket
                 }
                 None => self.record_link(present, path, terms, &full).await?,
             };
             let id = ticket.link_signer().id();
-            match self.put_edition(doc, &ticket, None).await {
+            match self.put_edition(doc, &ticket, Some(present.version.id)).await {
                 // Nobody has been given a link that never had an edition.
                 Err(error)
                     if error.is_full()

@@ -106,15 +106,38 @@ async fn is_settled(cluster: &Cluster, witness: &Node, shared: VersionRef, link:
             let history = space.history(shared.doc).unwrap_or_default();
             let files = history.iter().filter(|revision| revision.live && revision.file.is_some());
             let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
-            match cluster.open_link(link).await {
-                Ok(bytes) => files.iter().any(|file| **file == bytes),
+            let opened = cluster.open_link(link).await;
+            let is_held = |it: &LinkInfo| it.id == link.signer.id() && it.is_in_doubt;
+            let sound = space.links().iter().any(is_held).then(|| bypassed(cluster, &history));
+            let sound = sound.unwrap_or_default();
+            let shows = |bytes: &[u8], id| {
+                let version = VersionRef { id, ..shared };
+                witness.bytes_of(version).is_some_and(|it| *it == *bytes)
+            };
+            match &opened {
+                Ok(bytes) if sound.iter().any(|id| shows(bytes, *id)) => true,
+                Ok(bytes) => files.iter().any(|file| **file == **bytes),
                 Err(Error::Invalid(why)) if why.contains("has been deleted") => {
-                    files.is_empty() || has_deleted_file(&cluster.history(), &history, shared)
+                    files.is_empty()
+                        || history
+                            .iter()
+                            .any(|it| it.path.is_none() && sound.contains(&it.version.id))
+                        || has_deleted_file(&cluster.history(), &history, shared)
                 }
                 Err(_) => files.is_empty(),
             }
         }
     }
+}
+
+/// The versions that were shared and that a live file does not come from, with their heirs. A link
+/// must stay with these, since that file may hold what its sharer took out.
+fn bypassed(cluster: &Cluster, history: &[Revision]) -> BTreeSet<VersionId> {
+    let offered = &cluster.history().offered;
+    let shared = history.iter().filter(|it| offered.contains(&it.version));
+    let lines = shared.map(|it| with_heirs(history, BTreeSet::from([it.version.id])));
+    let files = history.iter().filter(|it| it.live && it.file.is_some());
+    lines.filter(|line| files.clone().any(|it| !line.contains(&it.version.id))).flatten().collect()
 }
 
 /// Whether the file that was shared is deleted, and those of its document that are left neither have
