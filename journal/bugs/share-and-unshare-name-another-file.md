@@ -9,6 +9,9 @@ had given a name to another file, `share` linked that one, and `unshare` said `d
 **Cause.** Both commands read the news and then look the path up in the catalogue. Neither checks that the entry is the file that
 was on the disk when the command was typed.
 
-**Fix.** None yet.
+**Fix.** `share` hashes the file first. It refuses unless the entry has that content, or comes from it by edits that are shown to be
+such. `unshare` also ends the links of the document that the disk has at the path.
+
+**Cost.** `share` reads an unsaved file once more. It asks for a `sync` first if a colleague's editor has replaced the file since the last one.
 
 **Tests.** The cases `share-gives-the-side-that-won-the-name`, `share-gives-file-that-took-the-name` and `unshare-names-another-file`.

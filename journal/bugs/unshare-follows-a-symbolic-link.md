@@ -6,6 +6,8 @@
 
 **Cause.** The typed path is resolved to its end before it is looked up.
 
-**Fix.** None yet.
+**Fix.** A symbolic link stands for its target only if the space has neither a file nor a link at its own path.
+
+**Cost.** None.
 
 **Tests.** The case of this name.

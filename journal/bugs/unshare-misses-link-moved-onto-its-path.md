@@ -7,6 +7,9 @@ story.txt now". The moved draft's link went on, and showed later edits.
 
 **Cause.** `unshare` saves local changes only if the catalogue has no link at that path. Here it had the replaced file's.
 
-**Fix.** None yet.
+**Fix.** It also ends the links of the file that is on the disk there, which it knows by its inode. Saving first could have shown
+an unsaved edit to the holders of the link that was to end.
+
+**Cost.** None.
 
 **Tests.** The case of this name.

@@ -1,13 +1,14 @@
 """An editor saves a shared file and its user renames it, just as the store goes out under `run`. The old name's deletion is queued.
 
-Right: the link keeps its last version, since another file might look the same, and goes on once the file is shared again.
+Right: the link keeps its last version, since another file might look the same, and says so. It goes on once the file is
+shared under its old name, and then follows the rename.
 CONTROL=1 leaves the store up.
 """
 
 import time
 
 import rig
-from movers import REPORT, edit
+from movers import REPORT, edit, is_in_doubt
 from offices import prose
 from rig import CONTROL
 
@@ -29,7 +30,13 @@ def check() -> str:
         outsider, opened = world.device("outsider", init=False), world.root / "opened"
         outsider.do("open", link, opened)
         rig.expect(opened.read_bytes() == prose("report", 200).encode(), "the link does not keep its last version")
-        ana.do("share", final)
+        rig.expect(is_in_doubt(ana), "`status` does not say that the link is in doubt")
+        final.rename(ana.folder / REPORT)
+        world.settle(ana)
+        rig.expect(ana.field("link", "share", ana.folder / REPORT) == link, "`share` gives another link")
+        (ana.folder / REPORT).rename(final)
+        world.settle(ana)
+        rig.expect(not is_in_doubt(ana), "the link is still in doubt")
 
         def shows_edit() -> bool:
             opened.unlink(missing_ok=True)

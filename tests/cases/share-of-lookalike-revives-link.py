@@ -1,6 +1,6 @@
 """Alice's shared letter is deleted, and Bob's is written from the same form and shared. Alice's link then gives Bob's.
 
-Right: sharing another file makes another link.
+Right: sharing another file makes another link, which outlasts the `unshare` of the first.
 CONTROL=1 syncs between the deletion and the next letter.
 """
 
@@ -24,7 +24,11 @@ def check() -> str:
         if rig.CONTROL:
             world.settle(ana)
         ana.write("offers/bob.txt", letter(b"Bob", b"90,000"))
-        ana.do("share", ana.folder / "offers/bob.txt")
-        status, _ = world.device("alice", init=False).attempt("open", link, opened)
+        bobs = ana.field("link", "share", ana.folder / "offers/bob.txt")
+        outsider = world.device("outsider", init=False)
+        status, _ = outsider.attempt("open", link, opened)
         rig.expect(status or b"90,000" not in opened.read_bytes(), "Alice's link gives Bob's letter")
+        ana.do("unshare", ana.folder / "offers/alice.txt")
+        outsider.do("open", bobs, world.root / "bobs")
+        rig.expect(b"90,000" in (world.root / "bobs").read_bytes(), "Bob's link does not give his letter")
         return "Alice's link does not give Bob's letter"

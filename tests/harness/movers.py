@@ -36,3 +36,9 @@ def expect_no_leak(world: rig.Rig, link: str) -> str:
     status, _ = world.device("outsider", init=False).attempt("open", link, opened)
     rig.expect(status != 0 or SECRET not in opened.read_bytes(), f"the link to {REPORT} gives {SOURCES}, which was moved over it")
     return f"`open` exits {status}, and does not give the private file"
+
+
+def is_in_doubt(device: rig.Device) -> bool:
+    """What `status` says of the space's only link."""
+    [link] = device.attempt("status")[1][0]["links"]
+    return bool(link["in_doubt"])

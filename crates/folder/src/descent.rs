@@ -78,7 +78,7 @@ impl Shared {
 
     /// Lets a new file continue one that has vanished from its folder, if it alone is nearly the same.
     /// An editor's save and a rename leave no other trace. But so does another letter from the same form,
-    /// so the link waits for its user's word.
+    /// so the link waits until the file is shared under its old name.
     async fn find_heir(
         self: &Arc<Self>,
         tree: &Arc<Tree>,

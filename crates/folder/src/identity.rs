@@ -3,14 +3,22 @@
 //! The sides of a conflict are versions of one document. Once they are two files, one of them goes on
 //! as an [offshoot](VersionRef::offshoot), so that no merge, restore or link takes it for the other.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_engine::{Change, LinkStage, Outcome, Revision, Target, VersionRef};
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DocId, DocPath, Hash, document::Descent};
 
 use crate::{
-    Folder, Result, content, disk::Tree, folder::Shared, index::Record, push::Outgoing, sides,
+    Folder, Result, content,
+    disk::{FileSource, Local, Tree},
+    folder::Shared,
+    index::Record,
+    job::Meter,
+    past::lineage::lineage,
+    push::Outgoing,
+    sides,
     turns::Purpose,
+    workers::offload,
 };
 
 impl Shared {
@@ -91,21 +99,77 @@ impl Shared {
         let link = links.find(|link| link.doc == doc && link.stage == LinkStage::Open)?;
         Some(self.space.path_of_link(link.id).ok().flatten())
     }
+
+    /// Whether a document has open links, and all were made for what may be another file.
+    fn has_left_its_links(&self, doc: DocId) -> Result<bool> {
+        let links = self.space.links().into_iter();
+        let open = links.filter(|link| link.doc == doc && link.stage == LinkStage::Open);
+        let former = open.map(|link| self.space.former_path_of_link(link.id));
+        let former = former.collect::<Result<Vec<_>, _>>()?;
+        Ok(!former.is_empty() && former.iter().all(Option::is_some))
+    }
 }
 
 impl Folder {
+    /// The hash of the file that is on the disk at a path, if one can be read there.
+    pub async fn hash_on_disk(&self, path: &DocPath) -> Result<Option<Hash>> {
+        let tree = Arc::new(self.0.open_tree()?);
+        let Local::File(stamp) = tree.look(path) else { return Ok(None) };
+        let copy = self.0.index.record(path)?.and_then(|record| record.file);
+        if let Some(copy) = copy.filter(|it| it.trusted && it.stamp == stamp) {
+            return Ok(Some(copy.info.hash));
+        }
+        let source = FileSource::new(tree, path.clone(), stamp, Meter::default());
+        let key = self.0.space.content_key();
+        offload(&*self.0.runtime, move || Ok(source.hash(&key).ok())).await
+    }
+
+    /// Whether a version has this content, or is shown to come from the last one that had it.
+    pub fn has_grown_from(&self, version: VersionRef, hash: Hash) -> Result<bool> {
+        let history = self.0.space.history(version.doc)?;
+        let has_it = |one: &&Revision| one.file.is_some_and(|file| file.hash == hash);
+        let present = history.iter().find(|one| one.version == version);
+        Ok(present.zip(history.iter().find(has_it)).is_some_and(|(present, last)| {
+            let line = lineage(&history, &[present]);
+            let since = &line - &lineage(&history, &[last]);
+            let mut since = history.iter().filter(|one| since.contains(&one.version.id));
+            has_it(&present)
+                || line.contains(&last.version.id) && since.all(|it| it.descent == Descent::Shown)
+        }))
+    }
+
+    /// Whether this disk has a document at a path, whatever the space shows there. It may have been
+    /// moved there since the last sync.
+    pub fn holds_at(&self, path: &DocPath, doc: DocId) -> Result<bool> {
+        if self.0.index.record(path)?.is_some_and(|it| it.version.doc == doc) {
+            return Ok(true);
+        }
+        let Ok(Local::File(stamp)) = self.0.open_tree().map(|tree| tree.look(path)) else {
+            return Ok(false);
+        };
+        let history = self.0.space.history(doc)?;
+        for from in BTreeSet::from_iter(history.iter().flat_map(|one| &one.path)) {
+            let record = self.0.index.record(from)?.filter(|it| it.version.doc == doc);
+            if record.and_then(|it| it.file).is_some_and(|it| it.stamp.id() == stamp.id()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Sees to it that the file at a path shares its document with no file elsewhere, as those of
-    /// earlier releases may.
+    /// earlier releases may, nor with a linked file that it only resembles.
     pub async fn set_apart(&self, path: &DocPath) -> Result<()> {
         let Some(doc) = self.0.space.entry(path)?.map(|it| it.version.doc) else { return Ok(()) };
         let history = self.0.space.history(doc)?;
         let mut sides = sides::by_path(&history);
         let named = sides.remove(path).unwrap_or_default();
-        if named.is_empty() || sides.is_empty() {
+        let has_left = self.0.has_left_its_links(doc)?;
+        if named.is_empty() || sides.is_empty() && !has_left {
             return Ok(());
         }
         let strays = match self.0.linked_path(doc) {
-            Some(followed) if followed.as_ref() != Some(path) => named,
+            Some(followed) if has_left || followed.as_ref() != Some(path) => named,
             _ => sides.into_values().flatten().collect(),
         };
         let _driver = self.0.driver();

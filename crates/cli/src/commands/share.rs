@@ -26,6 +26,7 @@ pub struct Args {
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_file(&args.file).await?;
+    let meant = session.folder.hash_on_disk(&path).await?;
     // The link should show the file as the user sees it, with edits that are not saved yet.
     cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync_file(&path)))
         .await?;
@@ -44,6 +45,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let failure = Failure::error(format!("the space has an older {path} than this device"));
         return Err(failure
             .hint("It is skipped, ignored or still being written. Nothing was shared.")
+            .into());
+    }
+    // The news may have given its name to another file, or to a colleague's side of a conflict.
+    if let Some(meant) = meant
+        && !session.folder.has_grown_from(entry.version, meant)?
+    {
+        let failure = Failure::error(format!("the space has another {path} than this device had"));
+        return Err(failure
+            .hint("Nothing was shared. Run `cranny sync`, look at the file, and share it again.")
             .into());
     }
     let terms = LinkTerms { follows_moves: args.follow_moves, is_redundant: args.redundant };

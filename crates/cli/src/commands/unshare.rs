@@ -1,7 +1,9 @@
 use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::Result;
+use cranny_device::Session;
 use cranny_engine::{LinkStage, Space};
+use cranny_folder::Folder;
 use cranny_format::{DocId, DocPath};
 use serde_json::json;
 
@@ -24,7 +26,7 @@ const NOT_RECORDED: &str = "The request is NOT kept. Run this again when the sto
 /// says whether `cranny run` or `cranny sync` will finish it. What a holder has already fetched, they keep.
 #[derive(clap::Args)]
 pub struct Args {
-    /// The file, by its present path or, if it is deleted, by its last one
+    /// The file, by its present path or by one that it had
     file: PathBuf,
 }
 
@@ -40,7 +42,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate_file(&args.file).await?;
+    let (session, path) = locate(args, cx).await?;
     let space = &session.space;
     let mut request = |docs: &BTreeSet<DocId>| {
         for doc in docs {
@@ -52,14 +54,17 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
         anyhow::Ok(())
     };
     // What is known already is recorded at once, so that an outage cannot lose the request.
-    let mut docs = linked(space, &path)?;
+    let mut docs = linked(&session.folder, &path)?;
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
     if docs.is_empty() && session.folder.has_unsaved_file(&path)? {
         // It may be a shared file under a new name.
         cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
     }
-    let more = &linked(space, &path)? - &docs;
+    let mut more = &linked(&session.folder, &path)? - &docs;
+    if docs.is_empty() && more.is_empty() && space.entry(&path)?.is_none() {
+        more = once_linked(space, &path)?;
+    }
     request(&more)?;
     docs.extend(more);
     if docs.is_empty() {
@@ -100,17 +105,47 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     Ok(())
 }
 
+/// A symbolic link stands for its target, unless it has taken the place of a file of the space.
+async fn locate(args: &Args, cx: &Context) -> Result<(Session, DocPath)> {
+    let typed = cx.path(&args.file);
+    if let Some((above, name)) =
+        typed.parent().zip(typed.file_name()).filter(|_| typed.is_symlink())
+        && let Ok((session, above)) = cx.locate(above).await
+        && let above = above.map(|it| format!("{it}/")).unwrap_or_default()
+        && let Ok(path) = DocPath::new(&(above + &name.to_string_lossy()))
+        && (session.space.entry(&path)?.is_some() || !linked(&session.folder, &path)?.is_empty())
+    {
+        return Ok((session, path));
+    }
+    cx.locate_file(&args.file).await
+}
+
 fn say_pending(cx: &Context) {
     cx.say_once("pending", json!({"state": "pending"}), "Pending: the link may still open.");
 }
 
-/// The documents with a link whose latest path is `path`.
-fn linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
+/// The documents with a link that are at `path` in the space or on the disk, or were there last.
+fn linked(folder: &Folder, path: &DocPath) -> Result<BTreeSet<DocId>> {
+    let space = folder.space();
     let shown = space.entry(path)?.map(|entry| entry.version.doc);
     let mut docs = BTreeSet::new();
     for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
-        let latest = space.path_of_link(link.id)?;
-        if shown == Some(link.doc) || latest.as_ref() == Some(path) {
+        let paths = [space.path_of_link(link.id)?, space.former_path_of_link(link.id)?];
+        if shown == Some(link.doc)
+            || paths.iter().flatten().any(|it| it == path)
+            || folder.holds_at(path, link.doc)?
+        {
+            docs.insert(link.doc);
+        }
+    }
+    Ok(docs)
+}
+
+/// The documents with a link that have ever had `path`.
+fn once_linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
+    let mut docs = BTreeSet::new();
+    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
+        if space.history(link.doc)?.iter().any(|one| one.path.as_ref() == Some(path)) {
             docs.insert(link.doc);
         }
     }

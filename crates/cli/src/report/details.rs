@@ -26,6 +26,8 @@ pub(super) struct Details {
     authors: Vec<Option<DeviceId>>,
     /// The files that a link may open, each with that link.
     links: Vec<(DocPath, LinkInfo)>,
+    /// What is said of those that are in doubt.
+    doubted: Vec<String>,
     /// The devices that wait for an admin to let them in.
     joining: Vec<String>,
 }
@@ -47,6 +49,7 @@ impl Details {
             roster: space.devices(),
             held,
             links,
+            doubted: doubted_links(space),
             joining: joining(space),
         }
     }
@@ -162,7 +165,7 @@ impl Details {
 
     /// What is worth knowing, and needs nothing done.
     pub fn background(&self) -> Vec<String> {
-        let Self { files, space, roster, held, links, .. } = self;
+        let Self { files, space, roster, held, links, doubted, .. } = self;
         let fetching = (files.fetching > 0).then(|| format!(", {} to fetch", files.fetching));
         let mut lines = vec![format!(
             "{} here{}. {}. {}. This device: {}.",
@@ -184,7 +187,7 @@ impl Details {
             };
             format!("Shared by link: {}{remark}", safe(path))
         })));
-        lines.extend(doubted(links));
+        lines.extend(doubted.iter().cloned());
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
         let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
         lines.extend(few(done.map(|r| {
@@ -211,22 +214,24 @@ pub fn awaited_admin(space: &Space) -> Option<String> {
 
 /// Says which links stay as they are until their files are shared again.
 pub fn doubted_links(space: &Space) -> Vec<String> {
-    doubted(&links(space))
-}
-
-fn doubted(links: &[(DocPath, LinkInfo)]) -> Vec<String> {
-    few(links.iter().filter(|(_, link)| link.is_in_doubt).map(|(path, _)| {
+    let doubted = links(space).into_iter().filter(|(_, link)| link.is_in_doubt);
+    few(doubted.map(|(path, link)| {
+        let (file, step) = match space.path_of_link(link.id) {
+            Ok(Some(now)) if now != path => (safe(now), "gives it the old name and "),
+            _ => ("the file".into(), ""),
+        };
         format!(
-            "The link to {} keeps its last version, since the file may now be another. To show it, \
-             its sharer runs `cranny share` again.",
+            "The link to {} keeps its last version, since {file} may now be another. To show it, \
+             its sharer {step}runs `cranny share` again.",
             safe(path)
         )
     }))
 }
 
 fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {
+    let path = |id| space.former_path_of_link(id).ok()?.or_else(|| space.path_of_link(id).ok()?);
     let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
-    live.filter_map(|link| Some((space.path_of_link(link.id).ok()??, link))).collect()
+    live.filter_map(|link| Some((path(link.id)?, link))).collect()
 }
 
 /// Which devices hold back how much garbage, the most first.
