@@ -14,7 +14,7 @@ of 200: a file that is renamed just after the swap is on no record yet. So while
 ended after the round had failed to claim the old path, and before it asked whether that was busy. A path that is only marked now counts as busy.
 
 **What is left.** In 5 of 200 runs at a load of 200, the check ended with one of the editor's own drafts as a conflict copy, after
-several merges had crossed. Nothing was lost. That is not traced. The third window has no test of its own.
+several merges had crossed. Nothing was lost. That had [another cause](new-name-arrives-with-the-text-before-an-edit.md). The third window has no test of its own.
 
 **Cost.** Such a rename is saved one grace period later. The old path gets one more look.
 

@@ -2,7 +2,7 @@
 //! authors never see a conflict that is about to go away.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     time::Duration,
 };
 
@@ -17,6 +17,7 @@ use crate::{
     job::Report,
     limits::SAVE_PATIENCE,
     merge::{self, Texts},
+    plan::Step,
     sides,
 };
 
@@ -156,6 +157,7 @@ pub fn hold_back(
         verdicts.insert(doc, (verdict, ids(&live)));
     }
     shared.save_clashes()?;
+    let pulls = keep_behind_edits(shared, tree, pulls, report)?;
 
     let merges = &mut shared.state.lock().merges;
     let (mut started, now) = (Vec::new(), shared.runtime.now());
@@ -191,6 +193,53 @@ pub fn hold_back(
         }
     }
     Ok((free, started))
+}
+
+/// Takes out the fetches that only rename a file whose edit here is not saved yet. The disk would have
+/// the text from before under the new name, where its user might go on with that.
+#[allow(clippy::vec_box)]
+fn keep_behind_edits(
+    shared: &Shared,
+    tree: &Tree,
+    pulls: Vec<Box<Case>>,
+    report: &mut Report,
+) -> Result<Vec<Box<Case>>> {
+    if shared.state.lock().queued.is_empty() {
+        return Ok(pulls);
+    }
+    let mut free = Vec::new();
+    for case in pulls {
+        match edited_elsewhere(shared, tree, &case)? {
+            Some(edited) => {
+                shared.state.lock().obstructed.entry(edited).or_default().insert(case.path.clone());
+                report.troubles.push((case.path, WaitReason::Replacement.into()));
+            }
+            None => free.push(case),
+        }
+    }
+    Ok(free)
+}
+
+/// The path at which this disk has an unsaved edit of the very text that a new file would get.
+fn edited_elsewhere(shared: &Shared, tree: &Tree, case: &Case) -> Result<Option<DocPath>> {
+    let Case { facts, step, database, .. } = case;
+    let is_new = *step == Step::Fetch && facts.record.is_none() && facts.wish.is_none();
+    let entry = facts.entry.as_ref().filter(|it| is_new && it.conflict_of.is_none());
+    let Some((doc, file)) = entry.and_then(|it| Some((it.version.doc, it.file?))) else {
+        return Ok(None);
+    };
+    let paths = shared.space.history(doc)?.into_iter().filter_map(|one| one.path);
+    for path in BTreeSet::from_iter(paths.filter(|it| *it != case.path && database.is_none())) {
+        let is_unsaved = shared.state.lock().is_unsaved(&path);
+        if is_unsaved
+            && let Some(record) = shared.index.record(&path)?.filter(|it| it.version.doc == doc)
+            && record.file.is_some_and(|copy| copy.info.hash == file.hash)
+            && matches!(tree.look(&path), Local::File(_))
+        {
+            return Ok(Some(path));
+        }
+    }
+    Ok(None)
 }
 
 /// A bystander tries no merge. Once it is an author, the copies that came after its edit count as early.

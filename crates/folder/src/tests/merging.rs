@@ -213,3 +213,26 @@ async fn cross_autosaves(world: &World, seed: u64) {
         assert_eq!(desk.tree(), expected, "seed {seed}: {}", desk.chronicle());
     }
 }
+
+#[test]
+fn a_new_name_waits_for_the_edit_that_is_being_saved_under_the_old_one() {
+    with_two(async |a, b| {
+        a.write("draft", "\0first");
+        sync_all(&[a, b]).await;
+        b.rename("draft", "final");
+        b.sync().await;
+        a.write("draft", noise(1, 1 << 20));
+        let held = a.world.rule(Action::Hold, |sent| {
+            (sent.traffic, sent.verb) == (Traffic::Content, cranny_sim::Verb::Put)
+        });
+        let look = async {
+            held.wait_for(1).await;
+            a.world.sleep(Duration::from_secs(5)).await;
+            assert_eq!(a.names(), ["draft"]);
+            held.release();
+        };
+        futures::join!(a.sync(), look);
+        assert_eq!(a.names(), ["final"]);
+        assert_eq!(fs::read(a.at("final")).unwrap(), noise(1, 1 << 20));
+    });
+}
