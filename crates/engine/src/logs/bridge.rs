@@ -2,6 +2,13 @@
 //!
 //! The later ones wait for them on every device, and this one could never save again. So it signs empty
 //! ones under those numbers. That is a fork like a clone's, and both sides count if the true ones turn up.
+//! It does the same for manifests that it has applied, and that were lost with their archive.
+
+use cranny_format::{
+    Signed,
+    checkpoint::{Closing, Head},
+    manifest::Manifest,
+};
 
 use super::Draft;
 use crate::{
@@ -14,6 +21,9 @@ use crate::{
     tables::{self, Table},
 };
 
+/// The most empty manifests that one entry carries.
+const FILLERS_MAX: usize = 1000;
+
 impl State {
     /// This device's own manifests that wait for an earlier one, lowest first.
     pub(super) fn beyond_own_gap(&self) -> impl Iterator<Item = ManifestId> {
@@ -22,6 +32,35 @@ impl State {
 }
 
 impl Space {
+    /// Publishes empty manifests from `head` to where a lost closing took this device's chain.
+    pub(super) async fn bridge_for_others(&self, mut head: Head, lost: &Closing) -> Result<()> {
+        let last = lost.heads.get(&self.me).map_or(0, |it| it.sequence);
+        // A stolen admin's closing can claim any length.
+        let last = last.min(self.with(|state| state.chains.saved));
+        while head.sequence < last {
+            let mut draft = Draft::default();
+            for sequence in (head.sequence + 1..=last).take(FILLERS_MAX) {
+                let filler = Manifest {
+                    author: self.me,
+                    sequence,
+                    previous: head.hash,
+                    // It is closed or given up, so nobody puts this in a log.
+                    epoch: lost.below,
+                    position: 0,
+                    time: self.wall(),
+                    carried: Vec::new(),
+                    facts: Vec::new(),
+                    closing: None,
+                };
+                let signed = Signed::new(&filler, self.space, &self.keys);
+                head = Head { sequence, hash: signed.hash() };
+                draft.carried.push(signed);
+            }
+            self.publish(draft).await?;
+        }
+        Ok(())
+    }
+
     /// Fills the gaps in this device's chain, or fails while another device may still fill them.
     pub(super) async fn bridge_own_gap(&self) -> Result<()> {
         let _alone = self.writer.bridging.lock().await;

@@ -1,5 +1,9 @@
 //! Writing the archive anew when the stores have lost some of it. No device could join without it.
 
+use std::sync::Arc;
+
+use cranny_format::checkpoint::Closing;
+
 use crate::{Error, Result, Space, state::State, upkeep::Next};
 
 impl Space {
@@ -11,17 +15,23 @@ impl Space {
         let furthest =
             |state: &State| state.archive.belows().filter(|id| !state.is_astray(*id)).max();
         let Some(below) = self.with(furthest) else { return Ok(()) };
+        if !self.lacks_pages(&closings).await? {
+            return Ok(());
+        }
+        self.reach.rare("a damaged archive was replaced");
+        self.edit_local(|local| local.trim = true)?;
+        self.write_closing(below).await
+    }
+
+    /// Whether any page of these closings is gone.
+    pub(super) async fn lacks_pages(&self, closings: &[Arc<Closing>]) -> Result<bool> {
         for layer in closings.iter().flat_map(|closing| &closing.layers) {
             match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
-                Err(Error::Missing | Error::Format(_)) => {
-                    self.reach.rare("a damaged archive was replaced");
-                    self.edit_local(|local| local.trim = true)?;
-                    return self.write_closing(below).await;
-                }
+                Err(Error::Missing | Error::Format(_)) => return Ok(true),
                 result => drop(result?),
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Mends the archive after closings that were written side by side. The one may have replaced

@@ -3,12 +3,15 @@
 //! A device forgets a manifest once a closing's heads claim it. A stolen admin's pages can leave it
 //! out all the same, and later closings inherit those pages. So after an admin's revocation each
 //! writer compares the archive with what it wrote, and each admin with all that it knows.
+//!
+//! Stores that go back to a backup can lose a closing's pages before any admin that is left has read
+//! them. A writer whose chain the next closing cuts short compares too, and fills the gap.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId, Hash,
-    checkpoint::{Page, Record},
+    checkpoint::{Closing, Head, Page, Record},
     decode,
     document::UploadId,
     encode,
@@ -77,6 +80,22 @@ impl State {
         new.filter(|id| self.ever_was(*id, Role::Admin)).collect()
     }
 
+    /// The closing that holds most of this device's chain, if the latest holds less, and where
+    /// the latest ends. An admin checks the whole archive instead. A reader could not say again what it
+    /// once wrote, and the gap is what makes others ask for that.
+    fn cut_short(&self) -> Option<(Arc<Closing>, Head)> {
+        let is_writer = self.role(self.me) == Role::Writer;
+        if self.archive.unchecked.is_empty() || !is_writer || !self.is_at_rest() {
+            return None;
+        }
+        let head = |closing: &Closing| closing.heads.get(&self.me).copied().unwrap_or_default();
+        let closings = || self.archive.current.values();
+        let latest = closings().filter(|it| !self.is_astray(it.below)).max_by_key(|it| it.below)?;
+        let longer = closings()
+            .filter(|it| it.below != latest.below && head(it).sequence > head(latest).sequence);
+        Some((longer.max_by_key(|it| head(it).sequence)?.clone(), head(latest)))
+    }
+
     fn owes_rewrite(&self) -> bool {
         self.doubts.found_omissions && self.is_acting_admin() && self.is_at_rest()
     }
@@ -90,7 +109,10 @@ impl State {
 impl Space {
     pub(crate) fn owes_omissions(&self) -> bool {
         let is_due = |state: &State| {
-            state.owes_papers() || state.owes_rewrite() || !state.doubted_closers().is_empty()
+            state.owes_papers()
+                || state.owes_rewrite()
+                || state.cut_short().is_some()
+                || !state.doubted_closers().is_empty()
         };
         self.is_caught_up() && self.with(is_due)
     }
@@ -105,6 +127,9 @@ impl Space {
         }
         if self.with(State::owes_rewrite) {
             return self.archive_again().await.map(|()| Next::Again);
+        }
+        if self.with(State::cut_short).is_some() {
+            return Box::pin(self.replace_lost_closing()).await.map(|()| Next::Again);
         }
         let (closers, is_admin, crowd) = self.with(|state| {
             (state.doubted_closers(), state.is_acting_admin(), state.active().count() as u32)
@@ -132,6 +157,25 @@ impl Space {
                 doubts.found_omissions |= is_admin && !authors.is_empty();
             });
             Ok(Next::Again)
+        })
+    }
+
+    /// Publishes what only a closing whose pages are gone held of this device's chain. Until then all
+    /// its later manifests wait, on every device that never read those pages.
+    async fn replace_lost_closing(&self) -> Result<()> {
+        // An admin may have written the archive anew, and freed those pages.
+        self.refresh().await?;
+        let (due, unchecked) = self.with(|it| (it.cut_short(), it.archive.unchecked.clone()));
+        let Some((closing, head)) = due else { return Ok(()) };
+        if self.lacks_pages(std::slice::from_ref(&closing)).await? {
+            self.reach.rare("a lost closing had left a gap in this device's chain");
+            // Readers apply nothing of these until the gap is filled, and then all at once.
+            self.restate(self.omitted(Some(self.me)).await?).await?;
+            self.bridge_for_others(head, &closing).await?;
+        }
+        self.update(|state, update| {
+            state.archive.mark_checked(update, &unchecked);
+            Ok(())
         })
     }
 
