@@ -7,9 +7,13 @@ revoked the lost one. The colleague's saves stayed paused until "an admin syncs"
 the colleague listed it as `pending`, and the new admin as active. With a second admin in place of the kit, six minutes of `run` did not end the pause either.
 After a mere change of role, revoking the lost admin ended it, and nothing else did.
 
-**Cause.** Not traced. The colleague reports only to the admins of its own epoch (`tell_of_forgotten_epoch`), and the new admin is none of them. A second admin is one,
-so there is another cause too: perhaps the records of the revoked admin are void by then.
+**Cause.** The colleague reported only to the admins of its own epoch, and the new admin is none of them. And once an admin is revoked and closed, its fork
+is void, so a second admin ignored the report. The colleague never gives up a revocation, and so could not follow either of them.
 
-**Fix.** Open.
+**Fix.** A device also reports to the admins that the kit has let in on the other side, and to no other stranger, since a report holds its key. An admin that
+is told of a void fork by revoked admins revokes the devices that it put out, and the colleague can then follow. Nothing else of that fork is taken: a reset
+would let a revoked admin's thief appoint admins. For the same reason it revokes no admin, which leaves kit-after-a-restore-keeps-a-revoked-admin open.
+
+**Cost.** A revoked admin's thief can have devices that are not admins revoked after `done`, through a device that is still in and follows its fork.
 
 **Tests.** The case of this name.

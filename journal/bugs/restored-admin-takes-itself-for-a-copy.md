@@ -6,8 +6,13 @@
 a colleague follows. Both backups are restored, and the admin saves a file. In three runs of four its `sync` exited 1 with "A copy of this device's disk is in use elsewhere",
 though no copy ran, and went on doing so. It is told to get an invite, which needs an admin. Restoring only the home, or only the store, passed in one run each.
 
-**Cause.** Not traced.
+**Cause.** Of two homes a read asks one. The restored one had no later grant, so the admin settled where its log ends under the old keys. A later look asked
+the other store, and the manifests that it had forgotten under the new keys passed for a running copy's.
 
-**Fix.** Open.
+**Fix.** Before its first write of a run, an admin with two homes asks each for its own next grant (`follow_own_grant`). It still stops if it learns of that epoch only later:
+because the second store was out for that look, or because a thief had erased the commit, so that only its own letters lead there. That is left open. Excusing every
+forgotten epoch of its own would also excuse two running copies that take turns to change the keys.
 
-**Tests.** None, since it does not show every time.
+**Cost.** Two gets at each start of such an admin, and up to 4 s if one home is silent.
+
+**Tests.** The case of this name, and for what is left `limit_a_restored_admin_takes_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased` in the simulator.

@@ -30,7 +30,7 @@ const ROTATING_AGAIN: Error = Error::Waiting("the keys are being changed again")
 #[derive(Clone, Copy, PartialEq)]
 enum Heed {
     All,
-    /// Those of an epoch whose marker the stores lack. Grants lead to any other.
+    /// Those of an epoch whose marker the stores lack, or that this admin's disk has forgotten. Grants lead to any other.
     Forgotten,
 }
 
@@ -150,20 +150,42 @@ impl Space {
             }
             let offer =
                 report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
-            if heed == Heed::Forgotten
-                && let Some(offer) = &offer
-                && self.shows(homes, offer.key.marker().name, need).await?
-            {
-                continue;
-            }
             let known = self.with(|state| state.authority.own.chain.clone());
             let commit = match &offer {
                 Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), offer).await?,
                 None => None,
             };
+            if heed == Heed::Forgotten
+                && let Some(offer) = &offer
+                && self.shows(homes, offer.key.marker().name, need).await?
+            {
+                // Another admin of that epoch may have put the marker back, and cannot make this one's grants.
+                if !commit
+                    .as_ref()
+                    .is_some_and(|(it, _)| self.with(|state| state.forgot_part_of(it)))
+                {
+                    continue;
+                }
+                // They may only be slow to show.
+                self.clock().sleep(self.staleness()).await;
+                self.recheck_epoch().await?;
+                if is_known(report.epoch) {
+                    continue;
+                }
+            }
             match commit {
                 Some((branch, _)) => {
                     self.reach.rare("a report showed an epoch that had been hidden");
+                    let lost = self.with(|state| {
+                        let counts =
+                            heed == Heed::Forgotten && state.authority.roster().is_in(device);
+                        if counts { state.revoked_only_on(&branch) } else { Vec::new() }
+                    });
+                    if !lost.is_empty() {
+                        self.reach
+                            .rare("a report showed a revocation that the stores had forgotten");
+                        self.revoke(&lost, None)?;
+                    }
                     self.update(|state, update| match heed {
                         Heed::All => state.hear_of(update, branch),
                         Heed::Forgotten => state.recall_epoch(update, branch),

@@ -7,17 +7,18 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
+    DeviceId, StoreId,
     chain::Change,
     epoch::{Epoch, EpochId, Offer},
 };
 
-use super::{Lead, grants::read_offers};
+use super::{Lead, grants::read_offers, walk};
 use crate::{
-    Result, Space,
+    Error, Result, Space, Traffic,
     reach::Need,
     state::{State, Update, authority::Branch},
     tables::Table,
-    tasks::try_concurrently,
+    tasks::{concurrently, try_concurrently},
     upkeep::Next,
 };
 
@@ -25,11 +26,24 @@ use crate::{
 const ROTATIONS_MAX: usize = 32;
 /// How often a running admin reads the reports unasked, and how soon again if that fails.
 const HEARING_PAUSES: [Duration; 2] = [Duration::from_secs(3600), Duration::from_secs(60)];
+/// How often a running device asks a store that was once the only home for the newest marker.
+const SOLE_HOME_PAUSE: Duration = Duration::from_secs(300);
+/// How long an admin waits for each of two homes before its first write.
+const HOME_PATIENCE: Duration = Duration::from_secs(4);
 
 impl State {
     /// Whether the stores were last seen to lack the grant that led to the epoch to write in.
     pub fn is_in_forgotten_epoch(&self) -> bool {
         self.doubts.forgotten == Some(self.standing.top.id()) && self.is_committed()
+    }
+
+    /// The stores in use that were once the only home. An admin that goes back to that time with one
+    /// of them knows of no other store, however much the others remember.
+    fn former_sole_homes(&self) -> BTreeSet<StoreId> {
+        let top = &self.standing.top;
+        let former = top.ancestors.iter().map(|it| &it.homes);
+        let sole = former.filter(|homes| homes.len() == 1 && **homes != top.stratum.homes);
+        sole.flatten().copied().filter(|id| top.stratum.stores.contains(id)).collect()
     }
 
     /// Takes up an epoch that a device has reported, and that this admin's disk has forgotten.
@@ -44,6 +58,30 @@ impl State {
         self.hear_of(update, branch.clone())?;
         // No grant leads there, and only an admin could publish it again.
         if self.is_acting_admin() { Ok(()) } else { self.adopt(update, branch) }
+    }
+
+    /// Who signed the records of a chain that this device's lacks.
+    fn signers_apart(&self, branch: &Branch) -> BTreeSet<DeviceId> {
+        let (own, records) = (self.authority.own.chain.chain(), branch.chain.chain().records());
+        records.filter(|it| own.length_at(it.hash()).is_none()).map(|it| it.signer).collect()
+    }
+
+    /// Whether a chain has a record of this admin's that its own lacks.
+    pub fn forgot_part_of(&self, branch: &Branch) -> bool {
+        self.signers_apart(branch).contains(&self.me)
+    }
+
+    /// The devices that are in, and that a void fork by revoked admins has put out. A device that follows
+    /// that fork waits until they are revoked here too. It may be a thief's, so it costs no admin its place.
+    pub fn revoked_only_on(&self, fork: &Branch) -> Vec<DeviceId> {
+        let (own, roster) = (self.authority.own.chain.chain(), self.authority.roster());
+        let is_by_revoked = self.signers_apart(fork).iter().all(|id| !roster.is_in(*id));
+        if !own.covers(fork.chain.chain()) || !is_by_revoked {
+            return Vec::new();
+        }
+        let is_known = |id: &DeviceId| self.roster.devices.contains_key(id);
+        let stays = |id: &DeviceId| roster.is_in(*id) && !roster.may_sign(*id);
+        fork.roster().revoked().filter(is_known).filter(stays).collect()
     }
 
     /// Whether a manifest of this device's may be from the time that such an epoch recalls, and so
@@ -124,6 +162,29 @@ impl Space {
         Ok(try_concurrently(ROTATIONS_MAX, looks).await?.into_iter().flatten().collect())
     }
 
+    /// Has an admin ask each of two homes for its own next grant, and says whether that led on. A read asks
+    /// only one, which may have gone back with this disk. Found later, its manifests there would pass for a copy's.
+    pub(super) async fn follow_own_grant(&self) -> Result<bool> {
+        let top = self.top();
+        let homes = self.reach.existing(&top.stratum.homes);
+        let is_due = |state: &State| state.is_acting_admin() && !state.awaits_upgrade();
+        if homes.len() != 2 || !self.with(is_due) {
+            return Ok(false);
+        }
+        let (known, counts) =
+            self.with(|state| (state.authority.own.chain.clone(), state.offer(&top).rotations));
+        let start = ((self.space, Some(&*known)), top.settings.kit.0);
+        let walks = homes.chunks(1).map(|home| {
+            let lead = Lead::after(self.keys.identity(), &counts, home);
+            self.clock().timeout(HOME_PATIENCE, walk(&self.reach, &self.keys, start, [lead].into()))
+        });
+        // One that is out must not hold up its own removal.
+        let walks = concurrently(homes.len(), Vec::from_iter(walks)).await.into_iter().flatten();
+        let longest = walks.flatten().map(|it| it.commits).max_by_key(Vec::len);
+        let Some(commits) = longest.filter(|it| !it.is_empty()) else { return Ok(false) };
+        self.update(|state, update| state.hear_commits(update, commits)).map(|()| true)
+    }
+
     /// Tells of a forgotten epoch, and has a running admin listen for those who do.
     pub(crate) async fn mend_forgotten_epochs(&self) -> Result<Next> {
         self.tell_of_forgotten_epoch().await?;
@@ -131,12 +192,51 @@ impl Space {
             return Ok(Next::Idle);
         }
         self.hear_of_forgotten_epochs().await?;
-        let due = self.with(|state| state.doubts.hearing_due).saturating_sub(self.now());
-        Ok(if due.is_zero() { Next::Idle } else { Next::After(due) })
+        let due = self.with(|state| [state.doubts.hearing_due, state.doubts.sole_homes_due]);
+        let waits = due.into_iter().map(|at| at.saturating_sub(self.now()));
+        Ok(waits.filter(|wait| !wait.is_zero()).min().map_or(Next::Idle, Next::After))
     }
 
-    /// Puts back the commit, reports it to every admin, and rings wherever they may be listening.
+    /// Those of the former sole homes that say that they lack an epoch's marker.
+    async fn sole_homes_without(&self, epoch: &Epoch) -> Vec<Vec<StoreId>> {
+        let (mut lacking, marker) = (Vec::new(), epoch.stratum.key.marker().name);
+        for store in self.with(State::former_sole_homes) {
+            if self.reach.holds(store, marker, Traffic::Control).await == Ok(false) {
+                lacking.push(vec![store]);
+            }
+        }
+        lacking
+    }
+
+    /// Tells the admins of the newest epoch on each former sole home that has forgotten it.
+    pub(crate) async fn tell_former_sole_homes(&self) -> Result<()> {
+        let is_due = |state: &State| {
+            state.is_committed() && !state.is_abandoned() && !state.authority.is_forked
+        };
+        let top = self.top();
+        if !self.with(is_due) || self.sole_homes_without(&top).await.is_empty() {
+            return Ok(());
+        }
+        // The marker may only have been slow to show.
+        self.clock().sleep(self.staleness()).await;
+        let lacking = self.sole_homes_without(&top).await;
+        let is_newest = self.recheck_epoch().await?.epoch.id() == top.id();
+        if lacking.is_empty() || !is_newest || !self.with(is_due) {
+            return Ok(());
+        }
+        self.reach.rare("a store that was the only home had forgotten the newest epoch");
+        self.tell_admins(&top, lacking).await
+    }
+
+    /// Puts back the commit and tells the admins, if the stores have forgotten the newest epoch.
     pub(crate) async fn tell_of_forgotten_epoch(&self) -> Result<()> {
+        let is_look_due = |state: &State| {
+            state.doubts.sole_homes_due <= self.now() && !state.former_sole_homes().is_empty()
+        };
+        if self.with(is_look_due) {
+            self.state.lock().doubts.sole_homes_due = self.now() + SOLE_HOME_PAUSE;
+            self.tell_former_sole_homes().await.or_else(Error::unless_transient)?;
+        }
         // An epoch of which nothing is left may have been emptied, unless a rival has taken its place.
         let is_due = || {
             self.with(|state| {
@@ -155,9 +255,19 @@ impl Space {
         let Some(news) = is_due().filter(|(id, _)| *id == epoch.id()) else { return Ok(()) };
         self.reach.rare("the admins were told of a forgotten epoch");
         self.put_commit(&self.with(|state| state.authority.own.clone()), false).await?;
-        let cover = self.cover_while(move |state| state.standing.top.id() == news.0).await?;
-        let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]);
-        self.put_reports(&cover, &epoch, admins.copied().collect()).await?;
+        self.tell_admins(&epoch, Vec::new()).await?;
+        self.state.lock().doubts.told_of = Some(news);
+        Ok(())
+    }
+
+    /// Reports an epoch to its admins and to those that the kit has let in, also on the homes `elsewhere`,
+    /// and rings wherever they may be listening.
+    async fn tell_admins(&self, epoch: &Epoch, elsewhere: Vec<Vec<StoreId>>) -> Result<()> {
+        let id = epoch.id();
+        let cover = self.cover_while(move |state| state.standing.top.id() == id).await?;
+        let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]).copied();
+        let admins = admins.chain(self.with(State::recovered_admins).into_keys());
+        self.put_reports(&cover, epoch, admins.collect(), &elsewhere).await?;
         // Whoever hears the ring must find the reports.
         self.clock().sleep(self.staleness()).await;
         let mut strata = Vec::from_iter(epoch.ancestors.iter().rev().take(ROTATIONS_MAX).cloned());
@@ -173,7 +283,6 @@ impl Space {
                 self.put_ring(&stratum).await?;
             }
         }
-        self.state.lock().doubts.told_of = Some(news);
         Ok(())
     }
 

@@ -131,8 +131,9 @@ impl Space {
         if self.writer.knows_own_log() {
             return Ok(());
         }
+        let has_moved_on = Box::pin(self.follow_own_grant()).await?;
         // Catching up reads this device's log too, so one that began late enough will do.
-        if !self.reader.has_read_all_from(self.writer.quiet_at()) {
+        if has_moved_on || !self.reader.has_read_all_from(self.writer.quiet_at()) {
             self.reach.hold_lease().await?;
             self.clock().sleep_until(self.writer.quiet_at()).await;
             self.recheck_epoch().await?;

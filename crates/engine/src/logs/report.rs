@@ -3,13 +3,13 @@
 //! A stolen admin can show a device an epoch that no other admin knows. The report is acknowledged
 //! within a lease that saw no grant of theirs, so it is there by the end of any drain that they begin.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     StoreId,
     envelope::wrap,
     epoch::{Epoch, Report},
-    keys::Identity,
+    keys::{Identity, WrapKey},
 };
 
 use super::EpochLease;
@@ -25,6 +25,23 @@ impl State {
             && self.former_homes(top).is_some()
             && self.is_committed()
             && !self.authority.is_forked
+    }
+
+    /// The admins that the kit has let in on another side of a fork. A report holds its epoch's key, and
+    /// any other stranger there may be a thief's.
+    pub(super) fn recovered_admins(&self) -> BTreeMap<Identity, WrapKey> {
+        let (kit, mut admins) = (self.standing.top.settings.kit.0.id(), BTreeMap::new());
+        for side in self.authority.sides().iter().skip(1) {
+            let kits = side.chain.chain().records().filter(|record| record.signer == kit);
+            let admitted = kits.filter_map(|it| it.change.rotation()).flat_map(|it| &it.admit);
+            let papers = BTreeSet::from_iter(admitted.map(|it| it.papers));
+            let roots = side.epoch.iter().flat_map(|epoch| &epoch.roots);
+            let roots = roots.filter(|it| {
+                papers.contains(&it.hash()) && side.roster().may_sign(it.identity.id())
+            });
+            admins.extend(roots.map(|root| (root.identity, root.wrap_key.clone())));
+        }
+        admins
     }
 
     /// Where else an admin that `epoch` was hidden from would look. It cannot know of a device that
@@ -61,7 +78,7 @@ impl Space {
         let Some(removed) = due else { return Ok(true) };
         let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]).chain(&removed);
         let admins = admins.filter(|it| it.id() != epoch.issuer);
-        self.put_reports(&self.cover(lease), epoch, admins.copied().collect()).await?;
+        self.put_reports(&self.cover(lease), epoch, admins.copied().collect(), &[]).await?;
         if self.landed_in_time(lease).await? {
             self.update(|state, update| {
                 if !state.authority.is_forked {
@@ -78,22 +95,27 @@ impl Space {
         Ok(false)
     }
 
+    /// Reports on the epoch's present and former homes, and on each set of homes `elsewhere`.
     pub(super) async fn put_reports(
         &self,
         cover: &Cover,
         epoch: &Epoch,
-        admins: Vec<Identity>,
+        admins: BTreeSet<Identity>,
+        elsewhere: &[Vec<StoreId>],
     ) -> Result<()> {
         let homes =
             self.with(|state| state.former_homes(epoch)).into_iter().chain([&epoch.stratum.homes]);
+        let homes = homes.chain(elsewhere);
         let homes = &BTreeSet::from_iter(homes.filter(|it| !self.reach.existing(it).is_empty()));
         let offer = &self.with(|state| state.offer(epoch));
+        let recovered = &self.with(State::recovered_admins);
         let report = |admin: Identity| async move {
             let (place, mut rng) =
                 (self.reach.pair(&self.keys, &admin).report(self.me, admin.id()), self.rng());
             // One that is revoked there learns only that, in case it is the victim and not the thief.
             let is_in = !epoch.stratum.excluded.contains(&admin.id());
-            let key = self.wrap_key_of(admin.id())?.filter(|_| is_in);
+            let key = self.wrap_key_of(admin.id())?.or_else(|| recovered.get(&admin).cloned());
+            let key = key.filter(|_| is_in);
             let offer = key.and_then(|key| wrap(&key, place.name, offer, &mut rng).ok());
             let sealed = place.seal(
                 &Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer },

@@ -58,6 +58,9 @@ pub(crate) struct Doubts {
     /// When this admin is next to listen for such epochs.
     #[serde(skip)]
     pub hearing_due: Duration,
+    /// When this device is next to ask the stores that were once the only home.
+    #[serde(skip)]
+    pub sole_homes_due: Duration,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -97,6 +97,8 @@ impl Space {
         }
         let short = self.short_on(store, self.expected_blobs(), Traffic::Move).await?;
         self.note_shortfalls(short.into_iter().map(Shortfall::Blob))?;
+        // With its marker back, no device would see that the store had forgotten this epoch.
+        Box::pin(self.tell_former_sole_homes()).await?;
         self.put_marker(&top.stratum, store).await?;
         self.sweep_if_late(&lease, top.stratum.key.marker().name, vec![store]).await?;
         if is_home {

@@ -177,6 +177,28 @@ fn a_restored_admin_does_not_reuse_the_number_of_a_commit_that_a_thief_erased() 
     });
 }
 
+/// It takes up that epoch from its own letters, after it has settled where its log ends.
+#[test]
+#[should_panic(expected = "Cloned")]
+fn limit_a_restored_admin_takes_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased() {
+    cranny_sim::simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        let (backup, first) = (ben.snapshot(), epoch(&ben));
+        ben.space().set_role(laptop.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&ana) != first && epoch(&laptop) != first).await;
+        ben.write("plan", "").await.unwrap();
+        ben.restore(backup);
+        ana.machine().pause();
+        laptop.tamper(epoch_key(&laptop).commit().name, None).await;
+        laptop.crash();
+        world.sleep(STALENESS).await;
+        ben.start();
+        world.sleep(secs(60)).await;
+        ben.write("notes", "").await.unwrap();
+    });
+}
+
 #[test]
 fn a_reader_finds_a_branch_on_the_former_home_with_no_admin_online() {
     play(Setup { stores: 1, ..setup() }, async |cluster| {
