@@ -5,6 +5,7 @@ use std::{collections::VecDeque, ops::ControlFlow, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cranny_format::{
     document::BlobId,
+    envelope::sealed_size,
     epoch::{EpochId, Stratum},
     layout::{Layout, Pieces},
 };
@@ -19,6 +20,10 @@ use crate::{
 
 /// How long a read may take before another store is asked too.
 const PATIENCE: Duration = Duration::from_secs(1);
+
+/// A blob up to this size is asked for as a small object. A store's client queues a get by the most
+/// that it may bring, so a note would otherwise wait behind every photo.
+const NOTE_BYTES_MAX: usize = 64 << 10;
 
 impl Space {
     /// Fetches a blob from whichever epoch holds it. A move puts the new copy before it deletes the
@@ -149,9 +154,14 @@ impl Space {
         let (mut pieces, mut result) = (Pieces::new(), Ok(None));
         let (mut to_ask, mut hedge, mut doubtful) = (layout.scheme.needed, None, false);
         let mut lacking = 0;
+        let limit = match row.blob_size(blob.index) {
+            Some(size) if size <= NOTE_BYTES_MAX as u64 => sealed_size(NOTE_BYTES_MAX),
+            _ => usize::MAX,
+        };
         loop {
             for rank in untried.drain(..to_ask.min(untried.len())) {
-                flight.push(self.read_piece(layout, rank, traffic).map(move |piece| (rank, piece)));
+                let piece = self.read_piece_within(limit, layout, rank, traffic);
+                flight.push(piece.map(move |piece| (rank, piece)));
                 awaited.push_back(rank);
             }
             let is_short = lacking > 0 && untried.is_empty();
@@ -221,9 +231,18 @@ impl Space {
         rank: usize,
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
-        let store = layout.stores[rank];
-        let sealed =
-            self.reach.get(store, layout.name(), layout.piece_bytes_max(), traffic).await?;
+        self.read_piece_within(usize::MAX, layout, rank, traffic).await
+    }
+
+    async fn read_piece_within(
+        &self,
+        limit: usize,
+        layout: &Arc<Layout>,
+        rank: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
+        let (store, limit) = (layout.stores[rank], limit.min(layout.piece_bytes_max()));
+        let sealed = self.reach.get(store, layout.name(), limit, traffic).await?;
         let Some(sealed) = sealed else { return Ok(None) };
         let layout = layout.clone();
         let piece = offload(&self.runtime(), move || layout.open(rank, sealed).ok()).await;
