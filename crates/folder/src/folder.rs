@@ -8,7 +8,7 @@ use std::{
 };
 
 use cranny_engine::{Runtime, Space};
-use cranny_format::{DeviceId, DocPath};
+use cranny_format::{DeviceId, DocPath, SpaceId};
 use cranny_platform::directory::Directory;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -69,8 +69,7 @@ impl Folder {
     pub fn attach(space: Space, root: &Path, selection: Selection) -> Result<Self> {
         let index = Index(space.db());
         let (owner, was_attached) = (owner(&space), index.selection()?.is_some());
-        let is_same_space =
-            disk::owner_of(root).is_some_and(|was| was.starts_with(&marker_start(&space)));
+        let is_same_space = Self::is_marked_for(root, space.id());
         let found = is_same_space.then(|| Tree::open(root, None, 0).ok()).flatten();
         let former =
             found.as_ref().map(|tree| adoption::once_synced(&index, tree, root)).transpose()?;
@@ -127,6 +126,11 @@ impl Folder {
     /// Whose folder a directory is marked as, if anyone's.
     pub fn owner_of(root: &Path) -> Option<String> {
         disk::owner_of(root)
+    }
+
+    /// Whether a directory is marked as the folder of this space, on any device.
+    pub fn is_marked_for(root: &Path, space: SpaceId) -> bool {
+        disk::owner_of(root).is_some_and(|owner| owner.starts_with(&marker_start(space)))
     }
 
     /// Says where the index is kept, so that a folder that is restored alone can be told from one that
@@ -343,10 +347,10 @@ impl Shared {
 
 /// What the folder's marker says.
 fn owner(space: &Space) -> String {
-    format!("{}device {}\n", marker_start(space), space.device())
+    format!("{}device {}\n", marker_start(space.id()), space.device())
 }
 
 /// How the marker begins on every device of a space.
-fn marker_start(space: &Space) -> String {
-    format!("space {}\n", space.id())
+fn marker_start(space: SpaceId) -> String {
+    format!("space {space}\n")
 }

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use cranny_device::{Session, Slot, resolve};
+use cranny_folder::Folder;
 use cranny_format::{DocPath, SpaceId};
 
 use super::Context;
@@ -48,7 +49,10 @@ impl Context {
     /// Asks before files that are not in `space` yet become everyone's there.
     pub async fn confirm_adoption(&self, folder: &Path, space: SpaceId) -> Result<()> {
         let has_files = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
-        let is_shared = self.device().slot_of(folder).is_ok_and(|slot| slot.space() == Some(space));
+        let is_shared = self.device().slot_of(folder).is_ok_and(|slot| {
+            // Anything can come to lie at the space's path.
+            slot.space() == Some(space) && Folder::is_marked_for(slot.folder(), space)
+        });
         if !has_files || is_shared {
             return Ok(());
         }
