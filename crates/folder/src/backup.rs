@@ -64,11 +64,16 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
         (state.queued.clone(), state.sighted.clone())
     };
     let forgotten_after = shared.space.forgotten_after()?;
-    if forgotten_after.is_none() && !queued.values().any(|held_file| *held_file) {
+    let comeback = shared.index.comeback()?;
+    if forgotten_after.is_none()
+        && comeback.is_none()
+        && !queued.values().any(|held_file| *held_file)
+    {
         return Ok(false);
     }
     if shared.index.adopting()?.is_some_and(Grounds::are_of_age) {
         // The disk is no witness of what this index has forgotten.
+        comeback.map_or(Ok(()), |_| shared.end_comeback(tree))?;
         return Ok(shared.space.clear_forgotten().map(|()| false)?);
     }
     let (forgotten, missing, settled, records) = Default::default();
@@ -76,14 +81,19 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     if let Some(sequence) = forgotten_after {
         mending.read_forgotten(sequence)?;
     }
-    let mut strays = mending.find_strays(queued.into_keys())?;
+    let mut strays = mending.find_strays(queued.keys().cloned())?;
     strays.retain(|stray| !mending.match_in_place(stray));
     strays.iter().try_for_each(|stray| mending.match_moved(stray))?;
     mending.match_sighted();
 
-    let edit = |(path, new)| Ok(Edit { old: shared.index.record(&path)?, path, new: Some(new) });
-    let edits: Vec<_> = mending.records.into_iter().map(edit).collect::<Result<_>>()?;
+    let mut corrections = mending.records.into_iter().map(|(path, it)| (path, Some(it))).collect();
+    if let Some(comeback) = comeback {
+        comeback.explain(shared, tree, queued.keys(), &mut corrections)?;
+    }
+    let edit = |(path, new)| Ok(Edit { old: shared.index.record(&path)?, path, new });
+    let edits: Vec<_> = corrections.into_iter().map(edit).collect::<Result<_>>()?;
     shared.record(tree, &edits, None)?;
+    comeback.map_or(Ok(()), |_| shared.end_comeback(tree))?;
     if forgotten_after.is_some() {
         shared.space.clear_forgotten()?;
     }

@@ -16,6 +16,7 @@ use crate::{
     backup::Sighted,
     brake::Brake,
     disk::{Age, Stamp, Witness},
+    inexact::Comeback,
     latecomers::Restore,
     past::forerunners::Forerunners,
 };
@@ -264,6 +265,15 @@ impl Index {
         Ok(self.0.write([(vec![RESTORE, 1], Some(encode(known)))].into(), true)?)
     }
 
+    /// The restore of both the home and the folder, if the index has yet to be checked against it.
+    pub fn comeback(&self) -> Result<Option<Comeback>> {
+        self.get(&[RESTORE, 2])
+    }
+
+    pub fn set_comeback(&self, comeback: Option<&Comeback>) -> Result<()> {
+        Ok(self.0.write([(vec![RESTORE, 2], comeback.map(encode))].into(), true)?)
+    }
+
     /// Starts over with a folder of this age, in one write: drops these records, and all that was
     /// noted of unfinished work.
     pub fn adopt(&self, age: Age, grounds: Grounds, dropped: &[DocPath]) -> Result<()> {
@@ -275,6 +285,7 @@ impl Index {
                 Ok(())
             })?;
         }
+        batch.insert(vec![RESTORE, 2], None);
         batch.insert(vec![AGES], Some(encode(&vec![age])));
         batch.insert(vec![ADOPTING], Some(encode(&grounds)));
         Ok(self.0.write(batch, true)?)

@@ -127,9 +127,8 @@ impl Shared {
         if self.home_made_ns.get().is_none() || self.state.lock().loaded {
             return Ok(false);
         }
-        let Some(since_ns) = tree.dating().ok().and_then(|dating| dating.copied_at_ns) else {
-            return Ok(false);
-        };
+        let dating = tree.dating().unwrap_or_default();
+        let Some(since_ns) = dating.copied_at_ns else { return Ok(false) };
         if ignores::missing(&self.index, &self.root)?.is_some() {
             return Ok(true);
         }
@@ -144,9 +143,16 @@ impl Shared {
         })?;
         let Some(earliest_ns) = changes.into_iter().min() else { return Ok(false) };
         let last_ns = AtomicI64::new(since_ns);
+        // Where no file has its old time, the recorded size has to show which are the backup's.
+        let is_retimed = |path: &DocPath, stamp: &Stamp| {
+            let record = dating.retimed_ns.and_then(|_| self.index.record(path).ok().flatten());
+            record.and_then(|it| it.file).is_some_and(|copy| copy.stamp.size == stamp.size)
+        };
         tree.walk(None, &Ignores::default(), &|path, local| {
             if let Local::File(stamp) = local
-                && (stamp.modified_ns < made_ns(&stamp) || tree.is_being_written(path))
+                && (stamp.modified_ns < made_ns(&stamp)
+                    || is_retimed(path, &stamp)
+                    || tree.is_being_written(path))
             {
                 last_ns.fetch_max(made_ns(&stamp), Relaxed);
             }
@@ -268,7 +274,8 @@ impl Examiner<'_> {
     }
 }
 
-fn made_ns(stamp: &Stamp) -> i64 {
+/// When an inode was made or, if the disk does not say, last changed.
+pub fn made_ns(stamp: &Stamp) -> i64 {
     if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns }
 }
 

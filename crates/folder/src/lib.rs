@@ -34,6 +34,7 @@ mod holdings;
 mod identity;
 mod ignores;
 mod index;
+mod inexact;
 mod intent;
 mod job;
 mod knots;

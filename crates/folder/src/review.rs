@@ -32,6 +32,7 @@ use crate::{
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
     let tree = Arc::new(shared.open_tree()?);
     shared.adopt_if_of_other_age(&tree)?;
+    shared.note_comeback(&tree)?;
     let (resumed, loaded, stranded, looks_again) = {
         let mut state = shared.state.lock();
         let looks_again = std::mem::take(&mut state.looks_again);

@@ -1,6 +1,7 @@
 //! The folder's half of its age: a small file in the client's directory, which a copy takes along.
 
 use std::{
+    fs::File,
     io::{self, ErrorKind, Read},
     time::SystemTime,
 };
@@ -12,9 +13,12 @@ use cranny_platform::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Tree, Trouble};
+use super::{Tree, Trouble, marker::OWNER_FILE};
 
 const AGE_FILE: &str = "age";
+
+/// The name of a file that is to take its place.
+const NEXT_FILE: &str = "next-age";
 
 /// FAT keeps times no closer than this.
 const COARSE_TICK_NS: i64 = 2_000_000_000;
@@ -32,6 +36,8 @@ pub struct Dating {
     pub copied_at_ns: Option<i64>,
     /// The time that the marker was given, if a copy has not kept its own. It has then kept no file's.
     pub retimed_ns: Option<i64>,
+    /// When the marker was given an earlier time, as by a backup that is written over it.
+    pub backdated_ns: Option<i64>,
     /// When it was dated, and when something else than a dating last changed it.
     rewritten_ns: Option<(i64, i64)>,
 }
@@ -82,14 +88,41 @@ impl Tree {
             opened => opened?,
         };
         let node = Node::of(&file)?;
+        if node.is_linked {
+            return Ok(self.date_apart(age)?);
+        }
         // Its name first: a run that finds it written must be able to count on that.
         if node.size == 0 {
             self.client.flush()?;
         }
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
-        let stored = Stored { age, written_ns: now.to_le_bytes(), file: identify(node) };
-        Ok(files::overwrite(&file, &encode(&stored))?)
+        Ok(write(&file, node, age)?)
     }
+
+    /// Dates a new file, so that a snapshot that shares the present one keeps its own age.
+    fn date_apart(&self, age: Age) -> io::Result<()> {
+        let _ = self.client.remove_file(NEXT_FILE);
+        let file = self.client.create_private_file(NEXT_FILE)?;
+        write(&file, Node::of(&file)?, age)?;
+        self.client.respell(NEXT_FILE, AGE_FILE)?;
+        self.client.flush()
+    }
+}
+
+fn write(file: &File, node: Node, age: Age) -> io::Result<()> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
+    let stored = Stored { age, written_ns: now.to_le_bytes(), file: identify(node) };
+    files::overwrite(file, &encode(&stored))
+}
+
+/// Whether the marker's time is later than a dating can have left it. Writing the age may take a
+/// while, but the owner was written before any.
+fn is_retimed(client: &Directory, modified_ns: i64, written_ns: i64) -> bool {
+    let is_later = |owner: Node| {
+        let tick_ns = if owner.modified_ns % 1_000_000 == 0 { COARSE_TICK_NS } else { 0 };
+        owner.modified_ns.min(modified_ns) > written_ns.saturating_add(tick_ns)
+    };
+    modified_ns > written_ns.saturating_add(COARSE_TICK_NS)
+        || client.stat(OWNER_FILE).is_ok_and(is_later)
 }
 
 fn read(client: &Directory) -> io::Result<Dating> {
@@ -110,7 +143,9 @@ fn read(client: &Directory) -> io::Result<Dating> {
             copied_at_ns: (file != found && made_ns > i64::from_le_bytes(written_ns))
                 .then_some(made_ns),
             retimed_ns: Some(node.modified_ns)
-                .filter(|it| *it > i64::from_le_bytes(written_ns).saturating_add(COARSE_TICK_NS)),
+                .filter(|it| is_retimed(client, *it, i64::from_le_bytes(written_ns))),
+            backdated_ns: Some(node.changed_ns)
+                .filter(|it| *it > node.modified_ns && !node.is_linked),
             rewritten_ns: Some((i64::from_le_bytes(written_ns), node.changed_ns)).filter(
                 |(dated, changed)| {
                     *changed > node.modified_ns.min(dated.saturating_add(COARSE_TICK_NS))

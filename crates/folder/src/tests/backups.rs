@@ -175,3 +175,53 @@ fn what_was_done_after_the_backup_stays_done() {
         start_and_expect(a, b, &files).await;
     });
 }
+
+/// Backs `a` up before and after `b`'s edit, deletion, rename and new file arrive. `b` then edits again.
+async fn back_up_twice(a: &Desk, b: &Desk) -> [Backup; 2] {
+    ["edited", "deleted", "moved"].iter().for_each(|name| b.write(name, name));
+    sync_all(&[b, a]).await;
+    let before = a.back_up();
+    b.write("edited", "second");
+    b.write("added", "added");
+    b.remove("deleted");
+    b.rename("moved", "there");
+    sync_all(&[b, a]).await;
+    let after = a.back_up();
+    b.write("edited", "third");
+    b.sync().await;
+    // File times advance in ticks.
+    std::thread::sleep(Duration::from_millis(30));
+    [before, after]
+}
+
+#[test]
+fn files_that_were_backed_up_before_or_after_the_marker_publish_nothing() {
+    for are_older in [true, false] {
+        with_two(async |a, b| {
+            let [before, after] = back_up_twice(a, b).await;
+            let versions = b.versions();
+            let (Backup(image, place), files) =
+                if are_older { (after, before) } else { (before, after) };
+            let folder = files.1.path().join("folder");
+            copy(&place.path().join("folder/.cranny"), &folder);
+            a.restore(Backup(image, files.1));
+            let files = [("edited", "third"), ("added", "added"), ("there", "moved")];
+            start_and_expect(a, b, &files).await;
+            assert_eq!(b.versions(), versions);
+        });
+    }
+}
+
+#[test]
+fn an_old_version_is_the_users_to_put_back_once_the_restore_is_checked() {
+    with_two(async |a, b| {
+        let [before, after] = back_up_twice(a, b).await;
+        a.restore(after);
+        a.restart().await;
+        a.sync().await;
+        copy(&before.1.path().join("folder/deleted"), &a.at(""));
+        a.remove("added");
+        let files = [("edited", "third"), ("deleted", "deleted"), ("there", "moved")];
+        start_and_expect(a, b, &files).await;
+    });
+}
