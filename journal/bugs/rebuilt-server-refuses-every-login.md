@@ -7,6 +7,9 @@ nothing. The `store remove` that they advise exited 75, since the store refuses 
 
 **Cause.** `can_vouch_for` in revocation/place.rs is true for any shared credential, even one that the store has just refused, so the question is left out.
 
-**Fix.** Open.
+**Fix.** `can_vouch_for` tries the known credential, and one that the store turns away vouches for nothing. So both commands ask whether the store was
+wiped. Without a terminal they refuse as before.
 
-**Tests.** The case of this name.
+**Cost.** Up to four more requests, when a new credential shows nothing of the space.
+
+**Tests.** The case of this name, which failed before the fix.

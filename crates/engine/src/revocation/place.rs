@@ -24,12 +24,17 @@ impl Space {
         Ok(is_same)
     }
 
-    /// Whether this device has a credential for a store that is known to lead to the right place.
+    /// Whether this device has a working credential for a store that is known to lead to the right place.
     /// Without one, a wiped store and another user's folder give the same answers.
-    pub fn can_vouch_for(&self, store: StoreId) -> Result<bool> {
+    pub async fn can_vouch_for(&self, store: StoreId) -> Result<bool> {
         let Some(shared) = self.reach.spec(store) else { return Ok(false) };
         let own = shared.with_own(&self.reach.env.own_credentials);
-        Ok(!shared.credential.is_empty() || self.is_known_place(&own)?)
+        let known = match self.is_known_place(&own)? {
+            true => own,
+            false if shared.credential.is_empty() => return Ok(false),
+            false => shared,
+        };
+        Ok(!self.is_turned_away(&known).await?)
     }
 
     /// Takes the user's word that a credential leads to the place of a store that was wiped.

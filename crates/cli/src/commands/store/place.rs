@@ -35,7 +35,8 @@ pub async fn require_same(session: &Session, spec: &StoreSpec, cx: &Context) -> 
         "With that credential, {url} shows nothing of the space. If the space lies in another user's \
          folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?"
     );
-    if !session.space.can_vouch_for(spec.id)? && cx.is_told_yes(&question).await? {
+    let can_vouch = cx.retry(|| session.space.can_vouch_for(spec.id)).await?;
+    if !can_vouch && cx.is_told_yes(&question).await? {
         return Ok(session.space.take_for_wiped(spec)?);
     }
     let failure = Failure::error(format!("with that credential, {url} shows nothing of the space"));
