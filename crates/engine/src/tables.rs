@@ -184,6 +184,8 @@ pub enum Table {
     Hidden = 0x7b,
     /// No key: an epoch, and when a pass first found that another admin had left those below it open.
     LeftOpen = 0x7e,
+    /// Name of a share of a late joiner's first pickup: nothing, once this admin has cleared it.
+    ClearedShare = 0x7f,
 }
 
 /// A database key.

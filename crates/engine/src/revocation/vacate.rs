@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{DeviceId, StoreId, epoch::StoreState, pickup::Ticket};
+use cranny_format::{DeviceId, Name, StoreId, epoch::StoreState, pickup::Ticket};
 
 use crate::{
     Error, Power, Result, Space, Traffic,
@@ -15,6 +15,7 @@ use crate::{
         doubts::all_pieces,
         store_notes::{Note, Word},
     },
+    tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -47,6 +48,7 @@ impl Space {
 
     pub(crate) fn has_stores_to_vacate(&self) -> bool {
         !self.with(State::stores_to_vacate).is_empty()
+            || self.late_shares_to_clear().is_ok_and(|shares| !shares.is_empty())
     }
 
     /// Clears those removed stores that answer, and that no device needs.
@@ -54,7 +56,7 @@ impl Space {
         for store in self.with(State::stores_to_vacate) {
             Box::pin(self.vacate_store(store)).await.or_else(Error::unless_transient)?;
         }
-        Ok(())
+        Box::pin(self.clear_late_shares()).await.or_else(Error::unless_transient)
     }
 
     /// Finds out which vacated stores are silent, so that no request waits out its time there.
@@ -70,12 +72,79 @@ impl Space {
         device: DeviceId,
         tickets: &[Ticket],
     ) -> Vec<Needed<'_>> {
+        let shares = self.late_shares(device, tickets).into_iter();
+        shares.map(|(home, _)| self.reach.need(home)).collect()
+    }
+
+    /// The shares of a device's first pickup on stores that had been removed, unless this admin has cleared them.
+    fn late_shares(&self, device: DeviceId, tickets: &[Ticket]) -> Vec<(StoreId, Name)> {
+        let Some(first) = tickets.first() else { return Vec::new() };
         let stratum = self.with(|state| {
             state.epochs.strata.get(&state.roster.devices.get(&device)?.epoch).cloned()
         });
-        let is_left = |home: &&StoreId| stratum.as_ref().is_none_or(|it| !it.stores.contains(home));
-        let homes = tickets.first().into_iter().flat_map(|ticket| &ticket.homes);
-        homes.filter(is_left).map(|home| self.reach.need(*home)).collect()
+        let is_left = |home| stratum.as_ref().is_none_or(|it| !it.stores.contains(home));
+        let is_cleared = |name| tables::any(&*self.db, &Table::ClearedShare.key(name)) == Ok(true);
+        let homes = first.homes.iter().enumerate().filter(|(_, home)| is_left(*home));
+        let shares = homes.map(|(index, home)| (*home, first.share_name(index)));
+        shares.filter(|(_, name)| !is_cleared(*name)).collect()
+    }
+
+    /// Those on vacated stores, of devices that are in and have retired that pickup.
+    fn late_shares_to_clear(&self) -> Result<Vec<(StoreId, Name)>> {
+        let (vacated, mut shares) = (self.with(State::vacated_stores), Vec::new());
+        let may_clear = |state: &State| state.is_acting_admin() && state.check_writable().is_ok();
+        if vacated.is_empty() || !self.with(may_clear) {
+            return Ok(shares);
+        }
+        let devices = self.with(|state| {
+            let devices = state.roster.devices.iter().filter(|(id, device)| {
+                let stratum = state.epochs.strata.get(&device.epoch);
+                device.pickups > 1
+                    && !state.standing.revoked.contains(id)
+                    && stratum
+                        .is_none_or(|it| vacated.iter().any(|store| !it.stores.contains(store)))
+            });
+            Vec::from_iter(devices.map(|(id, _)| *id))
+        });
+        for device in devices {
+            let (count, tickets) = self.tickets(device)?;
+            let unretired = self.unretired_tickets(device)?;
+            if tickets.len() == count && tickets.first().is_some_and(|it| !unretired.contains(it)) {
+                shares.extend(self.late_shares(device, &tickets));
+            }
+        }
+        shares.retain(|(store, _)| vacated.contains(store));
+        Ok(shares)
+    }
+
+    /// The note of a clearing does not say which joiners it covers, so each admin sees to the late ones itself.
+    async fn clear_late_shares(&self) -> Result<()> {
+        let all = self.late_shares_to_clear()?;
+        for store in BTreeSet::from_iter(all.iter().map(|(store, _)| *store)) {
+            if !self.answers(store).await {
+                continue;
+            }
+            let _needed = self.reach.need(store);
+            let shares = Vec::from_iter(all.iter().copied().filter(|(home, _)| *home == store));
+            self.clear_shares(store, shares.clone()).await?;
+            self.update(|_, update| {
+                for (_, name) in &shares {
+                    update.tx.put(Table::ClearedShare.key(*name), &());
+                }
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+
+    async fn clear_shares(&self, store: StoreId, shares: Vec<(StoreId, Name)>) -> Result<()> {
+        self.confirm_powers([store].into(), &[Power::Undelete], Traffic::Move).await?;
+        let deletions =
+            shares.iter().map(|(_, name)| self.reach.erase(store, *name, Traffic::Move));
+        try_concurrently(PICKUPS_AT_ONCE, deletions).await?;
+        let staleness = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
+        self.clock().sleep(staleness.max(self.staleness())).await;
+        self.confirm_gone(shares, Traffic::Move).await
     }
 
     async fn vacate_store(&self, store: StoreId) -> Result<()> {
@@ -87,16 +156,10 @@ impl Space {
         if !self.clear_links_off(store).await? {
             return Ok(());
         }
-        self.confirm_powers([store].into(), &[Power::Undelete], Traffic::Move).await?;
         let shares = Vec::from_iter(pickups.iter().filter_map(|ticket| {
             Some((store, ticket.share_name(ticket.homes.iter().position(|it| *it == store)?)))
         }));
-        let deletions =
-            shares.iter().map(|(_, name)| self.reach.erase(store, *name, Traffic::Move));
-        try_concurrently(PICKUPS_AT_ONCE, deletions).await?;
-        let staleness = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
-        self.clock().sleep(staleness.max(self.staleness())).await;
-        self.confirm_gone(shares, Traffic::Move).await?;
+        self.clear_shares(store, shares).await?;
 
         // The move rests on its helpers' word, and any of them may be revoked later.
         let (stores, pieces) = (BTreeSet::from([store]), all_pieces());

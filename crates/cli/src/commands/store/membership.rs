@@ -129,7 +129,8 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     announce(&store, "removed", "holds none of the space's documents now.", cx);
     if was_home && session.space.is_vacated(store.id) {
         cx.explain(
-            "No device needs it to start, and no revocation waits for it. It can be switched off.",
+            "No device needs it to start, and no revocation waits for it. It can be switched off. \
+             Unused invites still name it, so make new ones in their place.",
         );
     } else if was_home {
         cx.warn(format!(
