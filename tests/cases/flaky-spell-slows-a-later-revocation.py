@@ -1,4 +1,4 @@
-"""A sole store answers every third request with 503 for 12 s. Once it is well again, `done` takes over a minute, and not 5 s.
+"""A sole store answers every third request with 503 for 12 s. Once it is well again, `done` takes over 30 s, and not 5 s.
 
 The devices take the spell for a rate limit and raise the epoch's slow flag. Nothing lowers it, so the next revocation waits out
 the long lease, however much later it comes.

@@ -147,7 +147,10 @@ impl Space {
             && self.now() < until
             && self.with(is_cutting)
         {
-            self.reach.reserve(&self.top().stratum.homes, NEW_KEYS_TIME);
+            // A store that refuses none of a cut-off's requests has enough for the new keys too.
+            if self.reach.are_homes_short() {
+                self.reach.reserve(&self.top().stratum.homes, NEW_KEYS_TIME);
+            }
             self.clock().sleep(YIELD_STEP).await;
         }
     }

@@ -186,6 +186,37 @@ fn limit_a_revocation_takes_minutes_on_a_stale_store_that_refuses_one_request_in
     assert!(took <= secs(120), "the revocation is slow: {took:.0?}, where {usual:.0?} is usual");
 }
 
+/// How long a revocation takes that is asked for `after` a rate limit was lifted.
+fn time_to_done_after_a_limit(after: Duration) -> Duration {
+    simulate(1, async |world| {
+        let (cluster, limit) = on_one_store(&world, secs(3)).await;
+        let (admin, [lost, others @ ..]) = team(&cluster, [Writer; 7]).await;
+        limit.per_second.store(10, Relaxed);
+        for turn in 0..8 {
+            deliver(&world, &admin, &others, format!("note-{turn}")).await;
+        }
+        limit.per_second.store(u32::MAX, Relaxed);
+        world.sleep(after).await;
+        let asked = world.now();
+        revoke(&admin, &lost).await;
+        world.now() - asked
+    })
+}
+
+#[test]
+fn a_revocation_saves_no_requests_for_others_once_a_limit_is_lifted() {
+    let [soon, later] = [10, 600].map(secs).map(time_to_done_after_a_limit);
+    assert!(soon <= later + secs(10), "it takes {soon:.0?} at first, and {later:.0?} later");
+}
+
+/// A known issue, which `journal/bugs/flaky-spell-slows-a-later-revocation.md` describes.
+#[test]
+#[should_panic(expected = "the revocation is slow")]
+fn limit_a_rate_limit_that_is_long_over_slows_the_next_revocation() {
+    let took = time_to_done_after_a_limit(secs(600));
+    assert!(took <= secs(30), "the revocation is slow: {took:.0?}");
+}
+
 /// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.
 fn save_and_cut_off(seeds: RangeInclusive<u64>, revoke_after_s: u64) {
     for seed in seeds {
