@@ -10,7 +10,8 @@ spell. Nothing may be pending after 30 s with the stores up. With one such store
 - Devices share their sweeps for 90 s more. A revoker that did so held its own drain back, to leave requests for the others' new keys. That took 36 s.
 - They raise the epoch's slow flag. Nothing lowers it, and the drain of that epoch waits out the long lease, however much later. That took 33 s.
 
-**Fix.** Of the first only: a revoker holds back only if the stores run short during its cut-off. TIMELINE **The second is open.**
+**Fix.** Of the first only: a revoker holds back only if the stores run short during its cut-off. In the case `done` now takes 37 to 41 s, against 70 to 75 s.
+**The second is open.**
 
 | attempt | why it fails |
 |---|---|

@@ -15,6 +15,10 @@ shows that a store is never stale, and the chain has no dates that would set a t
 while the shares are still served. Nor could a cap bind a thief: the released programs accept a week, the spaces that they wrote must keep their
 bounds, and a thief can run one of them. So the delay stays until a user says what the bound is.
 
+Leaving out only a raise that the lost admin signed after `--since` was weighed too. That moment is the earliest at which the device may have gone, so its owner may
+have made the raise, for a store that needs it. The cut-off then waits less than the store's staleness. `r01_a_deleted_pickup_is_still_served` runs
+that, and its checker finds a false `cut off`. Reading the deletion back proves nothing of a store that is stale only at times. Pending is the true answer.
+
 **Cost.** None. A change that was based on an outdated description lapses, as before.
 
 **Tests.** The case of this name, and `stolen-admin-delays-its-cut-off-by-a-staleness-bound`, which is expected to fail.
