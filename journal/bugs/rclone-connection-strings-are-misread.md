@@ -1,0 +1,14 @@
+# rclone's connection strings are misread
+
+**Found by.** The tester of the last fixes to travel, logins and rclone, a model.
+
+**How it showed.** A store that wraps `NAME,OPTION=/PATH:` was out for good, as a missing relative folder. That came with
+[an earlier fix](rclone-takes-the-callers-surroundings.md). `create` took a relative folder behind `:local:` or `disk,OPTION=VALUE:`, and a
+`sync` from the space's folder made a second store there. It refused a full path on an alias of `disk:`, and a `combine` with an unused relative upstream.
+
+**Cause.** `relative_folders` in places.rs takes all before the first colon for a remote's name, or for a path if it has a slash. It also
+judges a wrapped remote without the path that is joined to it.
+
+**Fix.** None yet.
+
+**Tests.** The cases `rclone-option-passes-for-a-relative-folder` and `rclone-takes-a-relative-folder-in-a-connection-string`.
