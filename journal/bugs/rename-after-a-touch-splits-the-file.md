@@ -8,4 +8,4 @@ editing. The rename was saved as a deletion and a new file, so the edits kept th
 **Cause.** Not traced. `State::note` forgets where a file has gone once its record changes, which the end of that save does. Four
 tries on the real program, with slow stores and no colleague, did not show it.
 
-**Tests.** None that CI runs. `FOLDER_FIRST_SEED=83 FOLDER_SEEDS=1` showed it in that test, and so did 771105.
+**Tests.** `limit_a_rename_just_after_a_touch_splits_the_file_on_slow_stores` is that test's seed 83. Seed 771105 shows it too.

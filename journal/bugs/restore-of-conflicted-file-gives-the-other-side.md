@@ -8,6 +8,8 @@ a new conflict copy. The second release gets it right.
 **Cause.** `Rewrite::in_order_of_rank` was written for `restore --at`, where each side goes back and should keep the rank that it had. It runs for a single
 version too. The side that stays outranks any old version, so it is saved again ahead of the one that was asked for.
 
-**Fix.** None yet. `Folder::restore` could leave that step out.
+**Fix.** Only `restore --at` and `undo` order by rank.
+
+**Cost.** None.
 
 **Tests.** The case of this name.

@@ -8,6 +8,8 @@ follows the hint and adds that server twice.
 
 **Cause.** `add` looks the store up once, before the probe. If the store has joined by the time of `require_other`, that finds the new epoch's marker on it.
 
-**Fix.** None yet. `add` could look the store up again before it believes in a twin.
+**Fix.** `add` hears the news and looks the store up again before it believes in a twin.
+
+**Cost.** One more look before that refusal.
 
 **Tests.** The case of this name.

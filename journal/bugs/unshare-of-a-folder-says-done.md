@@ -6,6 +6,8 @@
 
 **Cause.** A folder that has synced while empty has an entry. commands/unshare.rs takes any entry for a file, and finds no link to that one.
 
-**Fix.** None, and none was tried.
+**Fix.** Only a file's entry counts, so every folder is refused alike.
 
-**Tests.** The open case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name.

@@ -69,9 +69,10 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     docs.extend(more);
     if docs.is_empty() {
         let was_shared = |doc| space.links().iter().any(|link| link.doc == doc);
-        let entry = space
-            .entry(&path)?
-            .ok_or_else(|| Failure::error(format!("the space has no file {path}")))?;
+        let entry = space.entry(&path)?.filter(|entry| entry.file.is_some()).ok_or_else(|| {
+            Failure::error(format!("the space has no file {path}"))
+                .hint("Name the file that was shared.")
+        })?;
         let text =
             if was_shared(entry.version.doc) { "has no link any more" } else { "has no link" };
         cx.say(json!({"state": "done"}), format!("Done: {} {text}.", words::safe(&path)));

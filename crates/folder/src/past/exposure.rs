@@ -109,7 +109,7 @@ impl Folder {
                 .into_iter()
                 .filter(|one| matches!(one.fate, Fate::BuiltOn | Fate::InDoubt)),
         );
-        self.rewrite(rewrites, done).await
+        self.rewrite_by_rank(rewrites, done).await
     }
 }
 

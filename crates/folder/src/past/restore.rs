@@ -56,7 +56,7 @@ impl Folder {
         let (rewrites, mut done) = offload(&*self.0.runtime, plan).await?;
         let is_final = |path: &DocPath| rewrites.iter().all(|one| one.path != *path);
         done.restored.extend(undeleted.restored.into_iter().filter(is_final));
-        self.rewrite(rewrites, done).await
+        self.rewrite_by_rank(rewrites, done).await
     }
 
     /// Makes the disk agree with the catalogue, from which a restore is planned. Local changes are

@@ -72,6 +72,17 @@ impl Restored {
 }
 
 impl Folder {
+    /// [`Self::rewrite`] for going back in time, where each side of a conflict gets the rank that it had.
+    pub(super) async fn rewrite_by_rank(
+        &self,
+        all: Vec<Rewrite>,
+        done: Restored,
+    ) -> Result<Restored> {
+        let space = self.0.space.clone();
+        let order = move || Rewrite::in_order_of_rank(&space, all);
+        self.rewrite(offload(&*self.0.runtime, order).await?, done).await
+    }
+
     /// Saves the rewrites, and brings the followed ones to the disk. The caller holds a driver.
     pub(super) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
         let tree = Arc::new(self.0.open_tree()?);
@@ -79,7 +90,7 @@ impl Folder {
             one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)
         };
         let space = self.0.space.clone();
-        let complete = move || Rewrite::with_logs(&space, Rewrite::in_order_of_rank(&space, all)?);
+        let complete = move || Rewrite::with_logs(&space, all);
         let all = offload(&*self.0.runtime, complete).await?;
         let groups = pack(tie(all, |one| vec![one.knot()]), size);
         for batch in groups.iter().flat_map(|(group, _)| group.chunks(ROUND_PATHS_MAX)) {

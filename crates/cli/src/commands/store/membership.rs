@@ -54,7 +54,17 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
     let spec = typed_store_for(session.root(), &args.url, cx)?;
     cx.look_around(&session).await?;
     let staleness_before = session.staleness();
-    let known = session.space.stores().into_iter().find(|store| store.id == spec.id);
+    let look_up = || session.space.stores().into_iter().find(|store| store.id == spec.id);
+    let mut tried = spec.clone();
+    if look_up().is_none() {
+        tried = try_store(tried, args.staleness, Age::MayBeNew, cx).await?;
+        if let Err(twin) = super::place::require_other(&session, &tried, cx).await {
+            // Another admin may have added this very store during the probe.
+            cx.look_around(&session).await?;
+            look_up().ok_or(twin)?;
+        }
+    }
+    let known = look_up();
     if let Some(known) = known.as_ref().filter(|it| it.state == StoreState::Active) {
         refuse_changed_options(known, &spec)?;
         if spec.can_undelete {
@@ -62,11 +72,7 @@ pub async fn add(args: Add, cx: &Context) -> Result<()> {
         }
     }
     match known {
-        None => {
-            let tried = try_store(spec.clone(), args.staleness, Age::MayBeNew, cx).await?;
-            super::place::require_other(&session, &tried, cx).await?;
-            restate(&session, tried, cx).await?;
-        }
+        None => restate(&session, tried, cx).await?,
         Some(known)
             if known.state == StoreState::Active && spec.can_undelete && !known.can_undelete =>
         {
