@@ -1,0 +1,13 @@
+# check-never-passes-after-a-forgotten-archive
+
+**Found by.** A model, while fixing forgotten-archive-hides-all-later-saves. The tester of the engine's last fixes, a model, repeated it.
+
+**How it showed.** After a backup, a colleague saved a file, and the admin changed a role. Then she and the store went back to the backup. Every file came back, but his `check`
+went on missing one record, and his `travel` refused. Both sent him to `check --repair` on an admin, which found nothing. His `check` passed after her `compact`.
+
+**Cause.** From the code, not from a fix. His device still counts the forgotten closing's pages as the archive's (`page_uploads`). The admin has given that archive up, and
+so does not look for them.
+
+**Fix.** Open.
+
+**Tests.** The case of this name.
