@@ -74,8 +74,8 @@ pub(crate) fn check_rewind(node: &Node, space: &Space, rewind: &Rewind, rewrites
 }
 
 /// Checks that an undo supersedes only what a thief may have written, leaves none of the thief's
-/// files, and brings back each file that only the thief has changed. A file whose path somebody else
-/// has given to another since the theft may be named to the user instead.
+/// files, and brings back each file that only the thief has changed. If the thief has freed its path, and
+/// a colleague has since given that to another file, it may be named to the user instead.
 pub(crate) fn check_undo(
     node: &Node,
     space: &Space,
@@ -126,15 +126,31 @@ pub(crate) fn check_undo(
             && !has_it(&last_honest(&history, version, by_thief))
     };
     let after = outcome(&history, space, rewrites);
-    let gives_way = |version: VersionRef, path: &DocPath| {
-        let is_named = |it: &Tampered| it.fate == Fate::BuiltOn && it.before.as_ref() == Some(path);
-        let is_successor = |(it, write): (VersionRef, &Write)| {
-            it.doc != version.doc
-                && write.wall >= suspects.since
-                && !by_thief(write)
-                && file_of(write).is_some_and(|file| file.0 == path && after.contains(&file))
+    // Those that the device had enrolled before the theft are colleagues.
+    let accomplices = history.accomplices(suspects.device);
+    let is_colleague = |author| {
+        author != suspects.device
+            && !is_puppet(author)
+            && !accomplices.iter().any(|it| history.descends_from(author, *it))
+    };
+    let gives_way = |thiefs: VersionRef, path: &DocPath| {
+        let Ok(Some(freeing)) = space.revision(thiefs) else { return false };
+        let is_named = |it: &Tampered| {
+            (it.fate, it.before.as_ref(), &it.after) == (Fate::BuiltOn, Some(path), &freeing.path)
+                && (it.claimed_at, it.seen_at) == (freeing.time, freeing.seen_at)
         };
-        exposure.changed.iter().any(is_named) && kept(&history, space).any(is_successor)
+        let is_successor = |all: Vec<Revision>| {
+            let there = Vec::from_iter(all.iter().filter(|it| it.path.as_ref() == Some(path)));
+            let mut writes = there.iter().filter_map(|it| history.writes.get(&it.version));
+            there.iter().all(|it| it.version.doc != thiefs.doc && it.seen_at >= freeing.seen_at)
+                && there.iter().any(|it| it.live && !bases.contains(&it.version))
+                && writes.any(|it| is_colleague(it.author) && it.wall >= suspects.since)
+        };
+        let others = BTreeSet::from_iter(kept(&history, space).map(|(it, _)| it.doc));
+        freeing.live
+            && history.writes[&thiefs].path.as_ref() != Some(path)
+            && exposure.changed.iter().any(is_named)
+            && others.into_iter().flat_map(|doc| space.history(doc)).any(is_successor)
     };
     for (version, write) in kept(&history, space) {
         let Some(file) = file_of(write) else { continue };
@@ -153,9 +169,10 @@ pub(crate) fn check_undo(
             && !goes_back_to_thiefs(version, write)
             && changes.iter().all(|it| by_thief(&history.writes[it]))
         {
+            let is_left = changes.iter().any(|it| it.doc == version.doc && gives_way(*it, file.0));
             demand!(
                 Retention,
-                after.contains(&file) || gives_way(version, file.0),
+                after.contains(&file) || is_left,
                 "{node}'s undo does not restore {version:?}"
             );
         }
