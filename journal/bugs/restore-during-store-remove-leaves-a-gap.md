@@ -1,15 +1,16 @@
-# A restore during `store remove` can leave the kit an empty space
+# A restore during `store remove` could leave the kit an empty space
 
 **Found by.** The tester of the operator's tools, a model, with drawn restores during a move onto one store.
 
 **How it showed.** The store that was to stay went back to a backup while the other still had every file, and a second admin was running. `store remove` and
-`sync` exited 0, and the admin's `status` said `SAFE`. `recover` then exited 0 with an empty folder. That happened six times, in about one run in ten with a second
-admin running, and in none of 14 with no restore. In the one run that was looked into, `check` on an admin found four records lost, and after `check --repair` the
-recovered device got every file.
+`sync` exited 0, and the admin's `status` said `SAFE`. `recover` then exited 0 with an empty folder, in about one run in ten.
 
-**Cause.** It is not fully traced. The admin's log has a gap before its closing, so readers find no archive. `secure_way_in` in revocation/finish.rs mends the
-records only if the commit is missing, and in the runs that were recorded the other admin had put that back first. `mend_log` looks only at a log's end.
+**Cause.** The admin had read the first entries of its log back just before the restore. It then found a later one gone, and put only that one again:
+logs/audit.rs looked further back at most once in 20 s. The log now had its end, so `mend_log` saw no loss, and readers stopped before the closing.
+`secure_way_in` would have mended it, but the other admin had put the commit back first. No move is needed: two saves of a running device were lost the same way.
 
-**Fix.** None yet.
+**Fix.** Before the read-back puts an entry again, it puts back those that are gone before it.
 
-**Tests.** None. No script fails every time.
+**Cost.** One more get from each home store for each run of entries that is found gone.
+
+**Tests.** The case of this name, and `read-back-after-a-restore-leaves-a-gap`.

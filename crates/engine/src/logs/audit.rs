@@ -1,7 +1,7 @@
 //! Reading back each entry that this device has saved, in this run or a later one.
 //!
-//! One that is gone is put again. One that was replaced shows up a copy of this device, and only
-//! this disk may still hold it.
+//! One that is gone is put again, after any that are gone before it. One that was replaced shows up
+//! a copy of this device, and only this disk may still hold it.
 
 use std::time::Duration;
 
@@ -57,6 +57,8 @@ impl Space {
             }
             self.read_back_these(due).await?;
         }
+        // No reading is left that would show a restore before the next entry is put.
+        *self.writer.whole_at.lock() = None;
         Ok(Next::Idle)
     }
 
@@ -123,6 +125,12 @@ impl Space {
         others.sort_by_key(|other| other.manifest.sequence);
         self.take_in_own(&others).await?;
         if let Some(epoch) = gone.first().map(|row| row.epoch) {
+            // Once these are back, nothing would show that earlier ones went with them.
+            for row in &gone {
+                if gone.iter().all(|other| other.position + 1 != row.position) {
+                    Box::pin(self.mend_log((epoch, self.me), row.position)).await?;
+                }
+            }
             let kept = self.entries_of(epoch, self.me)?;
             self.put_entries_again(gone.iter().filter_map(|row| kept.get(&row.position)).collect())
                 .await?;
