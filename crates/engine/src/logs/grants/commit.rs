@@ -53,7 +53,8 @@ async fn read_at(
         }
         Some(commit)
     };
-    let need = reach.for_absence(Need::Quorum);
+    // One of two homes is a quorum, and it may have gone back to before the grant that the other has.
+    let need = if homes.len() == 2 { Need::Wary } else { reach.for_absence(Need::Quorum) };
     let found = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
     Ok((longest.into_inner(), found))
 }
