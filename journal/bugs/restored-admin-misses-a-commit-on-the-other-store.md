@@ -5,10 +5,12 @@
 **How it showed.** After a backup, the only admin revoked a device or changed a role. She and the first of two stores went back to the backup. With both
 stores up, about one `sync` in three said "A copy of this device's disk is in use elsewhere", and so did every later one. No copy ran.
 
-**Cause.** From the log and the code, not from a fix. The fix for restored-admin-takes-itself-for-a-copy asks each home for the grant (`follow_own_grant`), but
+**Cause.** The fix for restored-admin-takes-itself-for-a-copy asks each home for the grant (`follow_own_grant`), but
 `read_commit` asks one of the new epoch's homes. Where both stay homes, that may be the restored one: "a grant had no commit". She settles her log under the
 old keys, and then meets her own entries under the new ones.
 
-**Fix.** Open. That walk could ask every home for the commit.
+**Fix.** Where an epoch has two homes and the first lacks its commit, the other is asked too, unless it is known to be out.
+
+**Cost.** One more get for each missing commit in such a space, and one time-out if that home has just gone silent.
 
 **Tests.** The case of this name.
