@@ -58,8 +58,6 @@ pub(crate) struct History {
     /// The links that sharers were given, each with the version that its sharer last chose, until a
     /// device reports them ended.
     pub links: BTreeMap<LinkId, (VersionRef, Link)>,
-    /// The versions that anyone has tried to share.
-    pub offered: BTreeSet<VersionRef>,
     /// The link that each of these names belongs to.
     pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.

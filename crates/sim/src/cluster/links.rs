@@ -14,7 +14,6 @@ impl Node {
     pub async fn share(&self, path: &str) -> Result<Link> {
         let entry = self.entry(path).filter(|entry| entry.conflict_of.is_none());
         let shared = entry.ok_or(Error::Missing)?.version;
-        self.history().offered.insert(shared);
         let link = self.call(async |space| space.share(shared.doc).await).await?;
         let (id, mut history) = (link.signer.id(), self.history());
         history.links.insert(id, (shared, link.clone()));

@@ -108,7 +108,7 @@ async fn is_settled(cluster: &Cluster, witness: &Node, shared: VersionRef, link:
             let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
             let opened = cluster.open_link(link).await;
             let is_held = |it: &LinkInfo| it.id == link.signer.id() && it.is_in_doubt;
-            let sound = space.links().iter().any(is_held).then(|| bypassed(cluster, &history));
+            let sound = space.links().iter().any(is_held).then(|| bypassed(&history, shared));
             let sound = sound.unwrap_or_default();
             let shows = |bytes: &[u8], id| {
                 let version = VersionRef { id, ..shared };
@@ -130,14 +130,15 @@ async fn is_settled(cluster: &Cluster, witness: &Node, shared: VersionRef, link:
     }
 }
 
-/// The versions that were shared and that a live file does not come from, with their heirs. A link
-/// must stay with these, since that file may hold what its sharer took out.
-fn bypassed(cluster: &Cluster, history: &[Revision]) -> BTreeSet<VersionId> {
-    let offered = &cluster.history().offered;
-    let shared = history.iter().filter(|it| offered.contains(&it.version));
-    let lines = shared.map(|it| with_heirs(history, BTreeSet::from([it.version.id])));
-    let files = history.iter().filter(|it| it.live && it.file.is_some());
-    lines.filter(|line| files.clone().any(|it| !line.contains(&it.version.id))).flatten().collect()
+/// The newest versions that come from what was shared, if a live file does not. A link must stay with
+/// these, since that file may hold what its sharer took out.
+fn bypassed(history: &[Revision], shared: VersionRef) -> BTreeSet<VersionId> {
+    let line = with_heirs(history, BTreeSet::from([shared.id]));
+    let mut files = history.iter().filter(|it| it.live && it.file.is_some());
+    if files.all(|it| line.contains(&it.version.id)) {
+        return BTreeSet::new();
+    }
+    &line - &history.iter().flat_map(|it| it.parents.iter().copied()).collect()
 }
 
 /// Whether the file that was shared is deleted, and those of its document that are left neither have
