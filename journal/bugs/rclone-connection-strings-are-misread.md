@@ -1,4 +1,4 @@
-# rclone's connection strings are misread
+# rclone's connection strings were misread
 
 **Found by.** The tester of the last fixes to travel, logins and rclone, a model.
 
@@ -6,9 +6,13 @@
 [an earlier fix](rclone-takes-the-callers-surroundings.md). `create` took a relative folder behind `:local:` or `disk,OPTION=VALUE:`, and a
 `sync` from the space's folder made a second store there. It refused a full path on an alias of `disk:`, and a `combine` with an unused relative upstream.
 
-**Cause.** `relative_folders` in places.rs takes all before the first colon for a remote's name, or for a path if it has a slash. It also
-judges a wrapped remote without the path that is joined to it.
+**Cause.** `relative_folders` in places.rs took all before the first colon for a remote's name, or for a path if it had a slash. It also
+judged a wrapped remote without the path that is joined to it.
 
-**Fix.** None yet.
+**Fix.** It parses a connection string: the name or `:TYPE`, options with their quotes, and the path. An option overrides the remote's
+setting, and an alias of a whole remote is judged by the path.
 
-**Tests.** The cases `rclone-option-passes-for-a-relative-folder` and `rclone-takes-a-relative-folder-in-a-connection-string`.
+**Cost.** A `combine` is still refused if any upstream is relative, whether the store uses that one or not.
+
+**Tests.** The cases `rclone-option-passes-for-a-relative-folder` and `rclone-takes-a-relative-folder-in-a-connection-string`,
+which failed before the fix.

@@ -1,5 +1,7 @@
 //! Finds the local folders that rclone would look for in the working directory.
 
+use std::collections::BTreeMap;
+
 use cranny_engine::StoreError;
 
 use super::{kind_of, setting_of};
@@ -15,18 +17,29 @@ pub(super) async fn relative_folders(
     let (mut unseen, mut folders) = (vec![remote.to_owned()], Vec::new());
     for _ in 0..REMOTES_MAX {
         let Some(remote) = unseen.pop() else { break };
-        let Some((name, path)) = remote.split_once(':').filter(|(name, _)| !name.contains('/'))
-        else {
+        let Some(Connection { name, options, path }) = Connection::parse(&remote) else {
             folders.push(remote);
             continue;
         };
-        match kind_of(name, remotes).as_deref() {
-            Some("local") => folders.push(path.to_owned()),
-            Some(kind @ ("alias" | "chunker" | "compress" | "crypt" | "hasher")) => {
-                unseen.extend(setting_of(name, kind, &["remote"]).await?);
+        let kind = name.strip_prefix(':').map(str::to_owned).or_else(|| kind_of(name, remotes));
+        let kind = kind.as_deref().unwrap_or_default();
+        let setting = async |key| match options.get(key) {
+            Some(value) => Ok(Some(value.clone())),
+            None => setting_of(name, kind, &[key]).await,
+        };
+        match kind {
+            "local" => folders.push(path.to_owned()),
+            "alias" | "chunker" | "compress" | "crypt" | "hasher" => {
+                let Some(mut inner) = setting("remote").await? else { continue };
+                // An alias of a whole remote leaves it to the path to be relative or not.
+                if kind == "alias" && Connection::parse(&inner).is_some_and(|it| it.path.is_empty())
+                {
+                    inner += path;
+                }
+                unseen.push(inner);
             }
-            Some(kind @ ("combine" | "union")) => {
-                let list = setting_of(name, kind, &["upstreams"]).await?.unwrap_or_default();
+            "combine" | "union" => {
+                let list = setting("upstreams").await?.unwrap_or_default();
                 unseen.extend(upstreams(kind, &list).map(str::to_owned));
             }
             _ => {}
@@ -34,6 +47,46 @@ pub(super) async fn relative_folders(
     }
     folders.retain(|folder| !folder.starts_with('/'));
     Ok(folders)
+}
+
+/// `NAME,OPTION=VALUE:PATH`, with any number of options. `:TYPE` may stand for the name.
+#[derive(Debug, PartialEq, Eq)]
+struct Connection<'a> {
+    name: &'a str,
+    options: BTreeMap<&'a str, String>,
+    path: &'a str,
+}
+
+impl<'a> Connection<'a> {
+    /// `None` for a local path.
+    fn parse(text: &'a str) -> Option<Self> {
+        let end = text.match_indices([',', ':']).find(|(index, _)| *index > 0)?.0;
+        let (name, mut rest) = text.split_at(end);
+        let mut options = BTreeMap::new();
+        while let Some(option) = rest.strip_prefix(',') {
+            let (key, after) = option.split_at(option.find(['=', ',', ':'])?);
+            let (value, after) = value_of(after.strip_prefix('=').unwrap_or(after))?;
+            options.insert(key, value);
+            rest = after;
+        }
+        let path = rest.strip_prefix(':')?;
+        (!name.contains('/')).then_some(Self { name, options, path })
+    }
+}
+
+/// The value that `text` starts with, and what follows. Within quotes, two of them stand for one.
+fn value_of(text: &str) -> Option<(String, &str)> {
+    let Some(quote) = text.chars().next().filter(|it| ['"', '\''].contains(it)) else {
+        let (value, rest) = text.split_at(text.find([',', ':'])?);
+        return Some((value.to_owned(), rest));
+    };
+    let (mut parts, mut rest) = (Vec::new(), text);
+    while let Some(quoted) = rest.strip_prefix(quote) {
+        let (part, after) = quoted.split_once(quote)?;
+        parts.push(part);
+        rest = after;
+    }
+    Some((parts.join(&quote.to_string()), rest))
 }
 
 /// The remotes in a list, where quotes keep one with spaces together.
@@ -51,6 +104,16 @@ fn upstreams<'a>(kind: &'a str, list: &'a str) -> impl Iterator<Item = &'a str> 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_connection_string_is_told_from_a_path() {
+        let options = [("key", "/a".into()), ("on", String::new()), ("url", "b:,'c".into())].into();
+        let parsed = Connection::parse(":sftp,key=/a,on,url='b:,''c':d:e");
+        assert_eq!(parsed, Some(Connection { name: ":sftp", options, path: "d:e" }));
+        for path in ["", "a", "a,b", "/a:b", "./a,b=c:d"] {
+            assert_eq!(Connection::parse(path), None, "{path}");
+        }
+    }
 
     #[test]
     fn upstreams_lose_their_quotes_and_marks() {
