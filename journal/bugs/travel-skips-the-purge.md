@@ -12,7 +12,7 @@ only the stores' descriptions, and not what the first run had found. And the `sy
 pickup is left, so a second run purges on every home, and exits 1 since it cannot check the earlier pickups. The warning of old copies stays
 until a purge succeeds, or `passphrase` has told its user that it cannot.
 
-**Cost.** A trial that fails on a store which keeps nothing now ends in exit 1. On a store with a trash, each `sync` after an unfinished
+**Cost.** A trial that fails on a store which keeps nothing holds up both commands. On a store with a trash, each `sync` after an unfinished
 `passphrase` tries again until that command is repeated. A home that is out is still not tried while it is too few to open the pickup.
 
 **Tests.** The case of this name and `sync-ends-a-passphrase-without-the-purge`, which failed before the fix.

@@ -161,6 +161,12 @@ impl Space {
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         let known = known_keepers(&anchor.homes);
         let mut keepers = known.clone();
+        if only_last {
+            // The earlier call may have had no answer to a trial.
+            for home in &anchor.ticket.homes {
+                keepers.entry(*home).or_insert(Keeping::Untried);
+            }
+        }
         // Only the database lists the earlier pickups, so the one that opens it goes last.
         if anchor.joining.is_none() {
             match Self::open_to_leave(env, anchor).await {
@@ -186,14 +192,14 @@ impl Space {
                     };
                     let purged = purged.await;
                     space.close().await;
+                    let is_told_by_anchor = |home| {
+                        keepers
+                            .get(home)
+                            .is_none_or(|it| *it == Keeping::Untried || known.get(home) == Some(it))
+                    };
                     if !purged? {
                         earlier = EarlierPickups::Restorable;
-                    } else if last
-                        .ticket
-                        .homes
-                        .iter()
-                        .all(|home| keepers.get(home).is_none_or(|it| known.get(home) == Some(it)))
-                    {
+                    } else if last.ticket.homes.iter().all(is_told_by_anchor) {
                         record()?;
                     }
                 }
@@ -212,8 +218,8 @@ impl Space {
             if earlier == EarlierPickups::Unknown {
                 // An earlier call may have found more keepers, and been stopped.
                 let all = last.ticket.homes.iter().map(|home| (*home, Keeping::Tried)).collect();
-                reach.purge_shares(&last.ticket, &all).await;
-            } else if !reach.purge_shares(&last.ticket, &keepers).await {
+                reach.purge_shares(&last.ticket, &all).await?;
+            } else if !reach.purge_shares(&last.ticket, &keepers).await? {
                 earlier = EarlierPickups::Restorable;
             }
         }

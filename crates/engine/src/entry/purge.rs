@@ -5,13 +5,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
-    StoreId,
+    Name, StoreId,
     epoch::{StoreSpec, StoreState},
     pickup::{Ticket, read_quorum},
 };
 use futures::future::join_all;
 
-use crate::{Power, Result, Space, Traffic, reach::Reach};
+use crate::{Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Reach};
 
 /// How long one store is given for a trial or a purge.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -23,9 +23,11 @@ pub(super) enum Keeping {
     Tried,
     /// In a trash or snapshots that only its user knows of.
     Declared,
+    /// Perhaps not at all: no trial has told.
+    Untried,
 }
 
-/// The stores that can undelete.
+/// The stores that may be able to undelete.
 pub(super) type Keepers = BTreeMap<StoreId, Keeping>;
 
 /// Those that are described so.
@@ -42,7 +44,8 @@ impl Space {
         let (_, mut tickets) = self.tickets(self.me)?;
         tickets.retain(|ticket| Some(&ticket.seed) != present.as_ref());
         let purges = tickets.iter().map(|ticket| self.reach.purge_shares(ticket, keepers));
-        Ok(!join_all(purges).await.contains(&false))
+        let outcomes = Result::<Vec<_>>::from_iter(join_all(purges).await)?;
+        Ok(!outcomes.contains(&false))
     }
 
     /// Those of the stores that have had a share of this device's. Versioning can be turned on at any
@@ -62,35 +65,91 @@ impl Space {
                 return Ok(Some((store.id, Keeping::Declared)));
             }
             let login = self.with(|state| state.strong_login(self.me, store));
+            if store.can_undelete || login.is_some_and(|it| it.can_undelete) {
+                return Ok(Some((store.id, Keeping::Tried)));
+            }
+            if is_out(&store.id) && !(must_ask && homes.contains(&store.id)) {
+                return Ok(None);
+            }
             let trial = self.grants(store, Power::Undelete, Traffic::Control);
-            let keeps = store.can_undelete
-                || login.is_some_and(|it| it.can_undelete)
-                || (!is_out(&store.id) || must_ask && homes.contains(&store.id))
-                    && self.clock().timeout(PATIENCE, trial).await != Some(Ok(false));
-            Ok(keeps.then_some((store.id, Keeping::Tried)))
+            Ok(match self.reach.patiently(store.id, trial).await {
+                Ok(keeps) => keeps.then_some((store.id, Keeping::Tried)),
+                Err(_) => Some((store.id, Keeping::Untried)),
+            })
         });
         join_all(looks).await.into_iter().filter_map(Result::transpose).collect()
     }
 }
 
 impl Reach {
-    /// Has the `keepers` destroy what they keep of a deleted pickup. Says whether too little is left to open it.
-    pub(super) async fn purge_shares(&self, ticket: &Ticket, keepers: &Keepers) -> bool {
+    /// Has the `keepers` destroy what they keep of a deleted pickup. Says whether too little is left to
+    /// open it, and fails if that hangs on a store which may answer later.
+    pub(super) async fn purge_shares(&self, ticket: &Ticket, keepers: &Keepers) -> Result<bool> {
         if !ticket.homes.iter().any(|home| keepers.contains_key(home)) {
-            return true;
+            return Ok(true);
         }
         let existing = self.existing(&ticket.homes);
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
-        let stays = shares.map(async |(index, home)| match keepers.get(home) {
-            // One that is out has missed the deletion.
-            None => self.trouble(*home).is_some(),
-            Some(Keeping::Declared) => true,
-            Some(Keeping::Tried) => {
-                let purge = self.purge(*home, ticket.share_name(index));
-                self.runtime().timeout(PATIENCE, purge).await != Some(Ok(true))
-            }
+        let purges = shares.map(|(index, home)| {
+            self.purge_share(*home, ticket.share_name(index), keepers.get(home).copied())
         });
-        let left = join_all(stays).await.into_iter().filter(|stays| *stays).count();
-        left < read_quorum(ticket.homes.len())
+        let (mut left, mut outages) = (0, Vec::new());
+        for outcome in join_all(purges).await {
+            match outcome {
+                Ok(true) => {}
+                Err(error) if is_outage(&error) => outages.push(error),
+                _ => left += 1,
+            }
+        }
+        let quorum = read_quorum(ticket.homes.len());
+        if left < quorum && left + outages.len() >= quorum {
+            return Err(outages.swap_remove(0));
+        }
+        Ok(left < quorum)
     }
+
+    /// Says whether a deleted share is gone for good.
+    async fn purge_share(
+        &self,
+        home: StoreId,
+        share: Name,
+        keeping: Option<Keeping>,
+    ) -> Result<bool> {
+        // One that is out has missed the deletion.
+        let trouble =
+            self.trouble(home).map(|cause| Error::Unavailable { url: self.url(home), cause });
+        let purge = self.patiently(home, self.purge(home, share));
+        match (keeping, trouble) {
+            (None, trouble) => trouble.map_or(Ok(true), Err),
+            (Some(Keeping::Declared), _) => Ok(false),
+            (Some(Keeping::Untried), Some(error)) if is_outage(&error) => Err(error),
+            (Some(Keeping::Untried), None) => {
+                let purged = purge.await;
+                let Some(store) = self.spec(home).filter(|_| purged != Ok(true)) else {
+                    return purged;
+                };
+                let trial = self.grants(&store, Power::Undelete, Traffic::Control);
+                if self.patiently(home, trial).await? { purged } else { Ok(true) }
+            }
+            (Some(_), _) => purge.await,
+        }
+    }
+
+    async fn patiently(
+        &self,
+        store: StoreId,
+        request: impl Future<Output = Result<bool>>,
+    ) -> Result<bool> {
+        self.runtime().timeout(PATIENCE, request).await.unwrap_or_else(|| {
+            let message = "it does not answer".to_owned();
+            let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
+            Err(Error::Unavailable { url: self.url(store), cause })
+        })
+    }
+}
+
+/// A store that is full, or refuses the credential, has answered.
+fn is_outage(error: &Error) -> bool {
+    let kinds = [StoreErrorKind::Unreachable, StoreErrorKind::Throttled];
+    matches!(error, Error::Unavailable { cause, .. } if kinds.contains(&cause.kind))
 }

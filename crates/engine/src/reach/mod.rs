@@ -335,7 +335,8 @@ impl Reach {
     pub async fn purge(&self, store: StoreId, name: Name) -> Result<bool> {
         self.may_write(store).await?;
         self.hold_lease().await?;
-        Ok(self.client(store)?.purge(name, Traffic::Control).await == Ok(true))
+        let purged = self.client(store)?.purge(name, Traffic::Control).await;
+        purged.map_err(|cause| Error::Unavailable { url: self.url(store), cause })
     }
 
     /// Deletes a name that nothing honest will be put under again.
@@ -440,7 +441,7 @@ impl Reach {
         }
     }
 
-    fn url(&self, store: StoreId) -> String {
+    pub fn url(&self, store: StoreId) -> String {
         self.spec(store).map(|spec| spec.url).unwrap_or_default()
     }
 

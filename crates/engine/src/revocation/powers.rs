@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 use cranny_format::{StoreId, epoch::StoreSpec};
 
 use crate::{
-    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, tasks::try_concurrently,
+    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Reach,
+    tasks::try_concurrently,
 };
 
 const STORES_AT_ONCE: usize = 32;
@@ -79,10 +80,22 @@ impl Space {
         power: Power,
         traffic: Traffic,
     ) -> Result<bool> {
-        let own = store.with_own(&self.reach.env.own_credentials);
+        self.reach.grants(store, power, traffic).await
+    }
+}
+
+impl Reach {
+    /// [`Space::grants`], which needs no open space.
+    pub(crate) async fn grants(
+        &self,
+        store: &StoreSpec,
+        power: Power,
+        traffic: Traffic,
+    ) -> Result<bool> {
+        let own = store.with_own(&self.env.own_credentials);
         let ask = |spec| {
-            let client = self.reach.env.connector.connect(spec);
-            self.reach.under_lease(async move { Ok(client.grants(power, traffic).await) })
+            let client = self.env.connector.connect(spec);
+            self.under_lease(async move { Ok(client.grants(power, traffic).await) })
         };
         let mut answer = ask(&own).await?;
         if answer == Ok(false) && own.credential != store.credential && !store.credential.is_empty()
