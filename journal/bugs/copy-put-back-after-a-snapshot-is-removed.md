@@ -8,6 +8,8 @@ It came with [the check of inexact backups](restored-laptop-is-taken-for-a-snaps
 
 **Cause.** `backdated_ns` in folder/disk/dating.rs takes any change to the marker's inode for a backup that was written over it. A change in the number of its links is one.
 
-**Fix.** None, and none was tried.
+**Fix.** That part of the check is undone, since a marker's times cannot tell a `chmod` from a restore. Only a marker that is a new copy starts it.
 
-**Tests.** The open case of this name.
+**Cost.** `laptop-restored-in-place-revives-later-files` is open again. It brings files back, and takes none away.
+
+**Tests.** The case of this name.

@@ -12,7 +12,10 @@ The record of the later name stays, and is saved as a deletion or an edit. The g
 which leaves out kept inodes, lost times, large files and paths that are taken again. `was_moved_in` goes by the file's time of change,
 which the rename of a directory above it does not touch.
 
-**Fix.** None, and none was tried.
+**Fix.** A file is no stale copy if its bytes are those of any record whose path has lost its file, unless the backup plainly left that path out
+(`displaced_by_user`). And [a `chmod` is no restore](copy-put-back-after-a-snapshot-is-removed.md).
 
-**Tests.** The open cases `folder-renamed-back-after-chmod-is-deleted`, `file-renamed-back-on-a-new-disk-is-deleted` and
+**Cost.** Where a backup has a file under an older name and has lost its times, that rename is saved as the user's.
+
+**Tests.** The cases `folder-renamed-back-after-chmod-is-deleted`, `file-renamed-back-on-a-new-disk-is-deleted` and
 `file-renamed-back-and-replaced-on-a-new-disk-is-lost`.

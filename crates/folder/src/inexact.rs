@@ -1,7 +1,7 @@
 //! A backup of both the home and the folder that is no exact snapshot.
 //!
 //! The two are then of one age, so their differences would pass for the user's changes. But a backup
-//! may leave files out, be read while a sync goes on, or be copied over later files. Two things tell
+//! may leave files out, or be read while a sync goes on. Two things tell
 //! such a difference from the user's: a file is a copy of a version that its path has held, or it is
 //! missing from a directory that nobody has changed since the restore.
 
@@ -11,13 +11,13 @@ use std::{
 };
 
 use cranny_engine::{FileInfo, Revision};
-use cranny_format::DocPath;
+use cranny_format::{DocPath, Hash};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Result,
     adoption::{Likeness, has_time_of, recognise},
-    disk::{FileSource, Local, Stamp, Tree},
+    disk::{FileSource, Local, Tree},
     folder::Shared,
     index::Record,
     job::Meter,
@@ -31,8 +31,6 @@ use crate::{
 pub struct Comeback {
     /// When the marker came back.
     at_ns: i64,
-    /// Whether it was written over the one that was there.
-    is_in_place: bool,
     keeps_times: bool,
 }
 
@@ -52,11 +50,8 @@ impl Shared {
             return Ok(());
         }
         let dating = tree.dating().map_err(|trouble| self.disk_error(trouble))?;
-        let backdated_ns = dating.backdated_ns.filter(|_| tree.is_on_local_disk());
-        let Some(at_ns) = dating.copied_at_ns.or(backdated_ns) else { return Ok(()) };
-        let (is_in_place, keeps_times) =
-            (dating.copied_at_ns.is_none(), dating.retimed_ns.is_none());
-        self.index.set_comeback(Some(&Comeback { at_ns, is_in_place, keeps_times }))
+        let Some(at_ns) = dating.copied_at_ns else { return Ok(()) };
+        self.index.set_comeback(Some(&Comeback { at_ns, keeps_times: dating.retimed_ns.is_none() }))
     }
 
     /// Notes that the index fits the restored folder, so that later differences are the user's.
@@ -108,6 +103,7 @@ impl Comeback {
             Some((record.as_ref()?.file?.stamp.id(), path.clone()))
         };
         let origins: HashMap<_, _> = corrections.iter().filter_map(moved).collect();
+        let displaced = displaced_by_user(tree, differences);
         for (path, versions) in likenesses {
             let Difference { local, record } = &differences[path];
             let Local::File(stamp) = *local else {
@@ -121,7 +117,6 @@ impl Comeback {
                 corrections.insert(path.clone(), deserved);
                 continue;
             };
-            // Its user may have given it back an earlier name.
             let origin = origins.get(&stamp.id());
             if origin.is_some_and(|origin| !is_left_out(tree, origin)) {
                 continue;
@@ -129,6 +124,8 @@ impl Comeback {
             let source = FileSource::new(tree.clone(), path.clone(), stamp, Meter::default());
             let hash = source.hash(&shared.space.content_key()).ok();
             let hash = hash.filter(|it| recorded(record).is_none_or(|file| file.hash != *it));
+            // Its user may have given it back an earlier name.
+            let hash = hash.filter(|it| !displaced.contains(it));
             let like = Vec::from_iter(versions.iter().map(|it| Likeness::of(it, shared.device)));
             if let Some(deserved) = hash.and_then(|hash| recognise(&like, hash, stamp, false)) {
                 corrections.insert(path.clone(), Some(deserved));
@@ -155,7 +152,6 @@ impl Comeback {
                 file.size == stamp.size
                     && was.is_none_or(|it| it.hash != file.hash)
                     && (has_time_of(file, stamp) || !self.keeps_times && is_later)
-                    && !self.was_moved_in(stamp, record)
                     // A job compares the present version, and holds nothing else up.
                     && !(version.live && record.is_none() && stamp.size > JOB_BYTES_MAX)
             }
@@ -167,14 +163,18 @@ impl Comeback {
             _ => false,
         }
     }
+}
 
-    /// Whether a file that outlasted the restore elsewhere, as in the trash, has come here since.
-    fn was_moved_in(&self, stamp: &Stamp, record: &Option<Record>) -> bool {
-        let copy = record.as_ref().and_then(|record| record.file);
-        self.is_in_place
-            && (stamp.born_ns..stamp.changed_ns).contains(&self.at_ns)
-            && copy.is_none_or(|copy| !stamp.is_same_file(&copy.stamp))
-    }
+/// The contents of the recorded files that the user may have moved. A file with one of them is no stale copy:
+/// removing it, while its recorded path is saved as deleted, would leave neither.
+fn displaced_by_user(tree: &Tree, differences: &HashMap<&DocPath, Difference>) -> HashSet<Hash> {
+    let displaced = differences.iter().filter_map(|(path, Difference { local, record })| {
+        let file = recorded(record)?;
+        let stays =
+            matches!(local, Local::File(it) if it.size == file.size && has_time_of(&file, it));
+        (!stays && !is_left_out(tree, path)).then_some(file.hash)
+    });
+    displaced.collect()
 }
 
 /// Has what is missing fetched again, if the backup plainly lacks something. It may then lack more,

@@ -36,8 +36,6 @@ pub struct Dating {
     pub copied_at_ns: Option<i64>,
     /// The time that the marker was given, if a copy has not kept its own. It has then kept no file's.
     pub retimed_ns: Option<i64>,
-    /// When the marker was given an earlier time, as by a backup that is written over it.
-    pub backdated_ns: Option<i64>,
     /// When it was dated, and when something else than a dating last changed it.
     rewritten_ns: Option<(i64, i64)>,
 }
@@ -144,8 +142,6 @@ fn read(client: &Directory) -> io::Result<Dating> {
                 .then_some(made_ns),
             retimed_ns: Some(node.modified_ns)
                 .filter(|it| is_retimed(client, *it, i64::from_le_bytes(written_ns))),
-            backdated_ns: Some(node.changed_ns)
-                .filter(|it| *it > node.modified_ns && !node.is_linked),
             rewritten_ns: Some((i64::from_le_bytes(written_ns), node.changed_ns)).filter(
                 |(dated, changed)| {
                     *changed > node.modified_ns.min(dated.saturating_add(COARSE_TICK_NS))
