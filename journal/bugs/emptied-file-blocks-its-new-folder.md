@@ -10,6 +10,8 @@ The second release passes both.
 `keep_behind_renames` in `carry.rs` has the new file wait for its own move, and the deletion waits for the new file. A sound file that moves there ends the wait.
 `--confirm` reports what it released, and does not look at what was saved.
 
-**Fix.** None, and none was tried.
+**Fix.** A file that is saved as a new one is taken off that list.
 
-**Tests.** The open cases of this name and `confirm-of-a-renamed-folder-does-nothing`.
+**Cost.** None.
+
+**Tests.** The cases of this name and `confirm-of-a-renamed-folder-does-nothing`.

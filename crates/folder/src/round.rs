@@ -539,7 +539,9 @@ impl Round<'_> {
             } else if let Some(to) = moves.remove(&case.path) {
                 // Ransomware renames what it encrypts. As a deletion, that meets the other brake.
                 if self.examiner.destroys(&to, &case)? {
-                    if self.shared.state.lock().overwrites.follow_rename(&case.path, &to) {
+                    let state = &mut *self.shared.state.lock();
+                    state.vanished.note_no_move(&to.path);
+                    if state.overwrites.follow_rename(&case.path, &to) {
                         self.report.troubles.push((to.path, WaitReason::OverwriteBrake.into()));
                     } else {
                         pushes.push(Outgoing::new(to, None));

@@ -183,6 +183,12 @@ impl Vanished {
         self.has_news |= self.turned_up.remove(path).is_some();
     }
 
+    /// Notes that a file which has turned up is saved as a new one, so that nothing waits for its move.
+    pub fn note_no_move(&mut self, path: &DocPath) {
+        // It may itself wait for other moves, and must not wake itself.
+        self.has_news |= self.turned_up.remove(path).is_some() && !self.behind_moves.is_empty();
+    }
+
     /// When the next grace period ends. A run of deletions is judged as a whole.
     pub fn deadline(&self) -> Option<Duration> {
         self.fresh.map(|(first, last)| (last + GRACE).min(first + POSTPONE_MAX))
