@@ -8,6 +8,8 @@ everyone, and the empty file saved. It was the same if the restore had made the 
 **Cause.** `trace` in the folder's `halves.rs` ties an empty file to a vanished namesake only if that one's folder is gone, and its own is older than the
 record. It came with [the fix for a new empty file](moved-folder-holds-a-new-empty-file.md), which looks much the same on the disk.
 
-**Fix.** None, and none was tried.
+**Fix.** That rule is undone, since a held file does less harm than a deleted document.
 
-**Tests.** The open case of this name.
+**Cost.** The bug that it fixed is open again.
+
+**Tests.** The case of this name.

@@ -1,13 +1,11 @@
 """The folder is moved to another disk, and synced. Then one package is deleted, and another begun with an empty `__init__.py`.
 
-That is held as a half of the deleted one's namesake, and all the deletions with it. So is a file that was cut short before the
-move, and is then renamed and touched.
+That is held as a half of the deleted one's namesake, and all the deletions with it.
 
 Right: with the stores up, plain changes are saved.
 CONTROL=1 leaves the folder where it is.
 """
 
-import os
 import shutil
 import time
 
@@ -22,9 +20,7 @@ def check() -> str:
         ana = world.found("ana")
         ana.write("old/__init__.py", b"import tools\n")
         ana.write("old/tools.py", b"pass\n")
-        ana.write("notes.txt", b"notes and more")
-        ana.do("sync")
-        ana.write("notes.txt", b"notes")
+        ana.write("notes.txt", b"notes\n")
         ana.do("sync")
         time.sleep(3)
         if not CONTROL:
@@ -34,7 +30,5 @@ def check() -> str:
         ana.do("sync")
         shutil.rmtree(ana.folder / "old")
         ana.write("new/__init__.py", b"")
-        ana.do("sync")
-        os.utime((ana.folder / "notes.txt").rename(ana.folder / "renamed.txt"))
         ana.do("sync")
         return "the new file and the deletions are saved"

@@ -158,7 +158,7 @@ impl Examiner<'_> {
     /// Finds the files that each may have been moved from, and drops those that have only moved.
     ///
     /// A backup program may have made a new inode, so a file that is gone also counts if it had the
-    /// same name, or was held. An empty file begins every other, so a name alone does not do for that.
+    /// same name, or was held.
     fn trace(&self, suspects: Vec<Suspect>) -> Result<Vec<Suspect>> {
         let mut named: HashMap<_, _> =
             suspects.iter().map(|it| (it.path.file_name().to_owned(), Vec::new())).collect();
@@ -181,10 +181,6 @@ impl Examiner<'_> {
                 if (was.size, was.modified_ns) == (stamp.size, stamp.modified_ns) {
                     continue 'suspects;
                 }
-                let is_namesake = moved.is_none() && !held.contains(from);
-                if is_namesake && stamp.size == 0 && !self.may_have_moved_folder(from, &was, path) {
-                    continue;
-                }
                 suspect.origins.push((from.clone(), record.version));
             }
             // An empty file that replaces nothing shows nothing old.
@@ -194,13 +190,6 @@ impl Examiner<'_> {
             }
         }
         Ok(traced)
-    }
-
-    /// Whether the folder of a recorded file is gone, and that of `to` is old enough to be it.
-    fn may_have_moved_folder(&self, from: &DocPath, was: &Stamp, to: &DocPath) -> bool {
-        from.parent().is_some_and(|folder| self.tree.look(&folder) == Local::Absent)
-            && to.parent().is_some()
-            && self.tree.folder_above(to).is_ok_and(|it| it.born_ns <= was.changed_ns)
     }
 
     /// For each file the versions that it may be a part of: those of its documents, whatever their
