@@ -6,7 +6,7 @@
 
 **Cause.** The typed path is resolved to its end before it is looked up.
 
-**Fix.** A symbolic link stands for its target only if the space has neither a file nor a link at its own path.
+**Fix.** A symbolic link also stands for the file or the link that the space has at its own path.
 
 **Cost.** None.
 

@@ -8,6 +8,8 @@ and the link still opened.
 **Cause.** The space keeps its entry under a symbolic link. `locate` in commands/unshare.rs then takes the path for that entry alone, while `share` takes it
 for the target. It came with [the fix for the opposite case](unshare-follows-a-symbolic-link.md).
 
-**Fix.** None, and none was tried.
+**Fix.** `unshare` ends the links of both. It refuses if the target is in another space.
 
-**Tests.** The open case of this name.
+**Cost.** A user who meant one of the two has to share the other again.
+
+**Tests.** The case of this name.

@@ -42,8 +42,9 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
 }
 
 async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()> {
-    let (session, path) = locate(args, cx).await?;
+    let (session, path, target) = locate(args, cx).await?;
     let space = &session.space;
+    let paths = Vec::from_iter([&path].into_iter().chain(&target));
     let mut request = |docs: &BTreeSet<DocId>| {
         for doc in docs {
             space.unshare(*doc)?;
@@ -54,19 +55,24 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
         anyhow::Ok(())
     };
     // What is known already is recorded at once, so that an outage cannot lose the request.
-    let mut docs = linked(&session.folder, &path)?;
+    let mut docs = BTreeSet::new();
+    for path in &paths {
+        docs.extend(linked(&session.folder, path)?);
+    }
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
-    if docs.is_empty() && session.folder.has_unsaved_file(&path)? {
-        // It may be a shared file under a new name.
-        cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
+    for path in paths {
+        if docs.is_empty() && session.folder.has_unsaved_file(path)? {
+            // It may be a shared file under a new name.
+            cx.showing(|| "Saving changes".to_owned(), cx.retry(|| session.folder.sync())).await?;
+        }
+        let mut more = &linked(&session.folder, path)? - &docs;
+        if docs.is_empty() && more.is_empty() && space.entry(path)?.is_none() {
+            more = once_linked(space, path)?;
+        }
+        request(&more)?;
+        docs.extend(more);
     }
-    let mut more = &linked(&session.folder, &path)? - &docs;
-    if docs.is_empty() && more.is_empty() && space.entry(&path)?.is_none() {
-        more = once_linked(space, &path)?;
-    }
-    request(&more)?;
-    docs.extend(more);
     if docs.is_empty() {
         let was_shared = |doc| space.links().iter().any(|link| link.doc == doc);
         let entry = space.entry(&path)?.filter(|entry| entry.file.is_some()).ok_or_else(|| {
@@ -106,8 +112,9 @@ async fn unshare(args: &Args, is_recorded: &mut bool, cx: &Context) -> Result<()
     Ok(())
 }
 
-/// A symbolic link stands for its target, unless it has taken the place of a file of the space.
-async fn locate(args: &Args, cx: &Context) -> Result<(Session, DocPath)> {
+/// A symbolic link stands for its target. If it has taken the place of a file of the space, it stands
+/// for that file too, and the target is the second path.
+async fn locate(args: &Args, cx: &Context) -> Result<(Session, DocPath, Option<DocPath>)> {
     let typed = cx.path(&args.file);
     if let Some((above, name)) =
         typed.parent().zip(typed.file_name()).filter(|_| typed.is_symlink())
@@ -116,9 +123,18 @@ async fn locate(args: &Args, cx: &Context) -> Result<(Session, DocPath)> {
         && let Ok(path) = DocPath::new(&(above + &name.to_string_lossy()))
         && (session.space.entry(&path)?.is_some() || !linked(&session.folder, &path)?.is_empty())
     {
-        return Ok((session, path));
+        let target = session.doc_path(&typed);
+        if target.is_err()
+            && cx.device().slot_of(&typed).is_ok_and(|it| it.folder() != session.root())
+        {
+            return Err(Failure::error(format!("{path} is a symbolic link into another space"))
+                .hint("Name its target, or remove it to name the file that it replaced.")
+                .into());
+        }
+        return Ok((session, path, target.ok().flatten()));
     }
-    cx.locate_file(&args.file).await
+    let (session, path) = cx.locate_file(&args.file).await?;
+    Ok((session, path, None))
 }
 
 fn say_pending(cx: &Context) {
