@@ -8,6 +8,8 @@
 **Cause.** `copies_within` in the folder's `choose.rs` takes any file at a recorded path for the recorded one. It came with
 [the fix for a colleague's move](evict-misses-folder-that-was-renamed.md).
 
-**Fix.** None, and none was tried.
+**Fix.** A file that had left its path before the news were read, and is found at the new one by its inode, is its user's own move.
 
-**Tests.** The open case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name.

@@ -8,6 +8,8 @@ said that it had brought back none.
 **Cause.** `undo_overwrites` in the folder's `overwrites.rs` counts only the paths that the space still has. That came with
 [the fix for renamed overwrites](undo-publishes-renamed-overwrites.md), to count no file twice.
 
-**Fix.** None, and none was tried.
+**Fix.** It also counts the paths that the index had before the undoing.
 
-**Tests.** The open case of this name.
+**Cost.** None.
+
+**Tests.** The case of this name.

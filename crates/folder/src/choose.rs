@@ -5,7 +5,7 @@ use cranny_format::{DocId, DocPath};
 
 use crate::{
     Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
-    disk::Local,
+    disk::{Local, Stamp},
     ignores::{IGNORE_FILE, Ignores},
     plan::Wish,
     workers::offload,
@@ -13,6 +13,14 @@ use crate::{
 
 /// Each path that waits to be evicted takes memory, and each slice ends with idle workers.
 const EVICTED_AT_ONCE_MAX: usize = 50_000;
+
+/// A synced file on this disk.
+pub struct LocalCopy {
+    path: DocPath,
+    doc: DocId,
+    /// The recorded file, if another has taken its place. Its user may have saved over it, or moved it.
+    displaced: Option<Stamp>,
+}
 
 impl Folder {
     /// What this device follows.
@@ -140,37 +148,45 @@ impl Folder {
         Ok(Ignores::load(&self.0.root)?.covers(path.as_str(), is_folder))
     }
 
-    /// The synced files that the disk has at or below a path, each with its document.
-    pub async fn copies_within(&self, scope: &DocPath) -> Result<Vec<(DocPath, DocId)>> {
+    /// The synced files that the disk has at or below a path.
+    pub async fn copies_within(&self, scope: &DocPath) -> Result<Vec<LocalCopy>> {
         let (shared, scope) = (self.0.clone(), scope.clone());
         offload(&*self.0.runtime, move || {
-            let mut copies = Vec::new();
-            shared
-                .index
-                .each(Some(&scope), |path, record| copies.push((path, record.version.doc)))?;
+            let mut records = Vec::new();
+            shared.index.each(Some(&scope), |path, record| {
+                records.push((path, record.version.doc, record.file.map(|it| it.stamp)));
+            })?;
             let tree = shared.open_tree()?;
-            copies.retain(|(path, _)| matches!(tree.look(path), Local::File(_)));
-            Ok(copies)
+            let copies = records.into_iter().filter_map(|(path, doc, was)| {
+                let Local::File(stamp) = tree.look(&path) else { return None };
+                Some(LocalCopy { path, doc, displaced: was.filter(|it| !it.is_same_file(&stamp)) })
+            });
+            Ok(copies.collect())
         })
         .await
     }
 
-    /// Where this device holds those of [`Self::copies_within`] that have since moved out of `scope`.
+    /// Where this device holds those of [`Self::copies_within`] that others have since moved out of `scope`.
     pub async fn copies_moved_out(
         &self,
         scope: &DocPath,
-        copies: Vec<(DocPath, DocId)>,
+        copies: Vec<LocalCopy>,
     ) -> Result<Vec<DocPath>> {
         let (shared, scope) = (self.0.clone(), scope.clone());
         offload(&*self.0.runtime, move || {
             let mut moved = Vec::new();
-            for (path, doc) in copies {
+            for LocalCopy { path, doc, displaced } in copies {
                 if shared.space.entry(&path)?.is_some_and(|entry| entry.version.doc == doc) {
                     continue;
                 }
                 let live = shared.space.history(doc)?.into_iter().filter(|one| one.live);
                 for to in live.filter_map(|one| one.path).filter(|to| !to.is_within(&scope)) {
-                    if shared.index.record(&to)?.is_some_and(|held| held.version.doc == doc) {
+                    let held = shared.index.record(&to)?.filter(|held| held.version.doc == doc);
+                    let was_moved_here =
+                        |it: Stamp| displaced.is_some_and(|was| was.is_same_file(&it));
+                    if held
+                        .is_some_and(|held| !held.file.is_some_and(|it| was_moved_here(it.stamp)))
+                    {
                         moved.push(to);
                     }
                 }

@@ -81,6 +81,7 @@ mod watch;
 mod workers;
 
 pub use api::*;
+pub use choose::LocalCopy;
 pub use error::{Error, Result};
 pub use folder::Folder;
 pub use past::{Exposure, Fate, Restored, Rewind, Rewrite, Suspects, Tampered, history_at};

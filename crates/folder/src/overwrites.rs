@@ -163,29 +163,34 @@ impl Folder {
         Ok(self.release_overwrites(|overwrites| &mut overwrites.confirmed).await?.len() as u64)
     }
 
-    /// Replaces those files with their saved versions, and counts them. One that was renamed is
+    /// Replaces those files with their saved versions, and counts them. One that was renamed here is
     /// only removed, and comes back with its deletion.
     pub async fn undo_overwrites(&self) -> Result<u64> {
         let mut count = 0;
-        for path in self.release_overwrites(|overwrites| &mut overwrites.undone).await? {
-            count += u64::from(self.0.space.entry(&path)?.is_some());
+        for (path, was_synced) in
+            self.release_overwrites(|overwrites| &mut overwrites.undone).await?
+        {
+            count += u64::from(was_synced || self.0.space.entry(&path)?.is_some());
         }
         Ok(count)
     }
 
+    /// Gives each path, with whether the index had a record of it.
     async fn release_overwrites(
         &self,
         into: fn(&mut Overwrites) -> &mut HashSet<(DocPath, Stamp)>,
-    ) -> Result<Vec<DocPath>> {
+    ) -> Result<Vec<(DocPath, bool)>> {
         let _driver = self.0.driver();
         self.settle().await?;
         let paths = {
             let mut state = self.0.state.lock();
             let held = state.take_held_overwrites();
-            let paths = held.iter().map(|(path, _)| path.clone()).collect();
+            let paths = Vec::from_iter(held.iter().map(|(path, _)| path.clone()));
             into(&mut state.overwrites).extend(held);
             paths
         };
+        let recorded = |path| self.0.index.record(&path).map(|it| (path, it.is_some()));
+        let paths = paths.into_iter().map(recorded).collect::<Result<_, _>>()?;
         self.settle().await.map(|()| paths)
     }
 }
