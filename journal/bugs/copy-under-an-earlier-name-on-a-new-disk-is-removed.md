@@ -9,6 +9,12 @@ It came with [the check of inexact backups](restored-laptop-is-taken-for-a-snaps
 **Cause.** Where times are lost and a path has no record, `may_be_copy_of` in folder/inexact.rs takes every version of that path for a later one,
 even one that the index had already left behind. It does not ask whether the file was made after the restore.
 
-**Fix.** None, and none was tried.
+**Fix.** The [guard for files that are renamed back](file-that-is-renamed-back-is-deleted.md) spares this copy too.
 
-**Tests.** The open case of this name.
+**What is left**, in the first sync after a move, and with no test: a file that is brought back from the trash is removed, an old text or name
+that is copied back with its time is undone, and after `cp -r` so is a new empty file where an empty one was deleted. The bytes stay in the history.
+The check stays, since without it a backup reverts and deletes colleagues' work.
+
+**Cost.** None of its own.
+
+**Tests.** The case of this name.
