@@ -9,8 +9,9 @@ stores up, about one `sync` in three said "A copy of this device's disk is in us
 `read_commit` asks one of the new epoch's homes. Where both stay homes, that may be the restored one: "a grant had no commit". She settles her log under the
 old keys, and then meets her own entries under the new ones.
 
-**Fix.** Where an epoch has two homes and the first lacks its commit, the other is asked too, unless it is known to be out.
+**Fix.** An admin that follows a grant of its own asks every home that is up for a commit that the first lacks. The first fix did so for
+every device in a space with two homes. The last tester, a model, showed that a sleeper then waited 20 s for a silent home in one run of four.
 
-**Cost.** One more get for each missing commit in such a space, and one time-out if that home has just gone silent.
+**Cost.** More gets for each missing commit on that path, and one time-out if a home has just gone silent.
 
 **Tests.** The case of this name.

@@ -152,7 +152,10 @@ impl Space {
                 report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
             let known = self.with(|state| state.authority.own.chain.clone());
             let commit = match &offer {
-                Some(offer) => read_commit(&self.reach, (self.space, Some(&known)), offer).await?,
+                Some(offer) => {
+                    read_commit(&self.reach, (self.space, Some(&known)), offer, Need::Quorum)
+                        .await?
+                }
                 None => None,
             };
             if heed == Heed::Forgotten

@@ -156,9 +156,11 @@ async fn follow(
     known: Known<'_>,
     lead: Lead,
 ) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
+    // An admin that follows its own grant may have gone back to a backup, and the first home with it.
+    let need = if lead.issuer == keys.identity() { Need::Wary } else { Need::Quorum };
     let mut followed = Vec::new();
     for offer in read_offers(reach, keys, known.0, &lead).await? {
-        let commit = read_commit(reach, known, &offer).await?;
+        let commit = read_commit(reach, known, &offer, need).await?;
         followed.push((Some(offer), (commit, reach.now())));
     }
     Ok(followed)

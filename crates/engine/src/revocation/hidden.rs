@@ -11,6 +11,7 @@ use cranny_format::epoch::{EpochId, Offer, Stratum};
 use crate::{
     Error, Result, Space,
     logs::read_commit,
+    reach::Need,
     state::{State, Update},
     tables::{self, Table},
     tasks::try_concurrently,
@@ -92,7 +93,8 @@ impl Space {
         self.clock().sleep_until(self.now() + self.staleness()).await;
         self.recheck_epoch().await?;
         let known = self.with(|state| state.authority.own.chain.clone());
-        let commit = read_commit(&self.reach, (self.space, Some(&known)), &offer).await?;
+        let commit =
+            read_commit(&self.reach, (self.space, Some(&known)), &offer, Need::Quorum).await?;
         self.update(|state, update| match commit {
             Some((branch, _)) => state.hear_of(update, branch).map(|()| None),
             None if state.is_accounted_for(epoch) => Ok(None),

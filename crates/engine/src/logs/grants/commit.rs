@@ -19,12 +19,13 @@ pub(crate) async fn read_commit(
     reach: &Reach,
     known: Known<'_>,
     offer: &Offer,
+    need: Need,
 ) -> Result<Option<(Branch, Found<Commit>)>> {
     reach.introduce(&offer.homes);
-    let (mut longest, found) = read_at(reach, known, offer, offer.key.commit()).await?;
+    let (mut longest, found) = read_at(reach, known, offer, offer.key.commit(), need).await?;
     if longest.is_none() && !found.values.is_empty() {
         reach.rare("a commit had to be read in full");
-        longest = Box::pin(read_at(reach, known, offer, offer.key.full_commit())).await?.0;
+        longest = Box::pin(read_at(reach, known, offer, offer.key.full_commit(), need)).await?.0;
     }
     Ok(longest.map(|branch| (branch, found)))
 }
@@ -35,6 +36,7 @@ async fn read_at(
     (space, known): Known<'_>,
     offer: &Offer,
     place: Place,
+    need: Need,
 ) -> Result<(Option<Branch>, Found<Commit>)> {
     let homes = Vec::from_iter(offer.homes.iter().map(|home| home.id));
     let longest = Mutex::new(None::<Branch>);
@@ -53,8 +55,7 @@ async fn read_at(
         }
         Some(commit)
     };
-    // One of two homes is a quorum, and it may have gone back to before the grant that the other has.
-    let need = if homes.len() == 2 { Need::Wary } else { reach.for_absence(Need::Quorum) };
+    let need = reach.for_absence(need);
     let found = reach.find(&homes, place.name, need, Traffic::Control, open).await?;
     Ok((longest.into_inner(), found))
 }
