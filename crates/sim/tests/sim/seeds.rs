@@ -68,3 +68,26 @@ fn drawn_runs_notice_a_missing_safeguard() {
     let mut failures = totals.values().flat_map(|totals| totals.failed.values());
     assert!(failures.any(|why| why.starts_with("Revocation is broken")));
 }
+
+/// Runs a seed that is known to fail. Any change to the engine's requests may hide that, and mend nothing.
+fn still_fails(seed: u64, threat: Threat, lenders: bool, with: &str) {
+    let options = Options { threat: Some(threat), lenders, ..Options::default() };
+    let totals = sweep(seed..seed + 1, 1, &options, |_, _| {});
+    let failure = totals[&threat].failed.get(&seed);
+    assert!(failure.is_some_and(|why| why.contains(with)), "{failure:?}");
+}
+
+#[test]
+fn limit_done_leaves_a_commit_on_a_removed_store_that_is_restored() {
+    still_fails(530_000_096, Threat::Faults, false, "done, but its keys open a Commit");
+}
+
+#[test]
+fn limit_done_leaves_a_commit_after_a_stolen_admins_fork() {
+    still_fails(520_001_682, Threat::Thief, false, "done, but its keys open a Commit");
+}
+
+#[test]
+fn limit_a_link_in_doubt_does_not_show_the_newest_version_that_was_shared() {
+    still_fails(530_005_061, Threat::Faults, true, "is_in_doubt: true");
+}
