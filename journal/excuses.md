@@ -127,6 +127,20 @@ about twice as often for each seed, which is what made the rarer holes affordabl
 | `2c6e337` | 100,000 | 0 | 1.5% | 2,210 | 410 | 3 needed the kit to end a fork |
 | `c4d3020` | 100,000 | 1 | 1.5% | 2,237 | 362 | a false `done`, which is open |
 
+### The last sweeps
+
+Each line is the first run of new seeds. They are far fewer than before, and those with lenders were cut short.
+
+| engine | `faults`, of 1,500 | `thief`, of 250 | `clones`, of 250 |
+|---|---:|---:|---:|
+| `fe1c63e` | 0 | 0 | 0 |
+| `75129a1` | 0 | | |
+| `463aacb` | 1 | 1 | 0 |
+| `31cf50c` | 1 | 0 | 0 |
+
+[The failures are open](bugs/three-seeds-of-the-last-sweeps.md). At `31cf50c` the folder's random test passed 2,999 of the seeds 9100000..9103000.
+In 9101193 one device for a moment showed a file both under its name and as a conflict copy. By its log, a user overwrote it, and the test took the second copy for lost.
+
 ## What sweeps found in the chain
 
 - The kit, on hearing of an admission that was not published, looped without ever waiting. No check runs

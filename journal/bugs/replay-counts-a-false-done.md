@@ -7,6 +7,8 @@ their counts, and four reruns had none. A fifth, on a busy machine, had it and k
 granted it the new key. That admin then deleted its grants to the target. One put reached its store 0.7 s after the deletion, and the
 thief was served it after `done`. Its key opened nothing, since that epoch had been emptied too.
 
+Six seeds of that replay, 880100 to 880105, had 0, 0, 33, 0, 0 and 4 late sightings at d140b29, against 0, 0, 0, 26, 17 and 0 at 7115df5.
+
 **Cause.** A grant counts once a quorum has it, and its last copy goes on in the background. `withdraw_grants` did not wait for that, and
 runs once.
 
