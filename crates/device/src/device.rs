@@ -124,6 +124,7 @@ impl Device {
     }
 
     /// A space's session. If it is not open, this makes one attempt, which needs the home stores.
+    #[boxed]
     pub async fn session(&self, id: SlotId) -> Result<Session> {
         let berth = self.berth(id);
         let _turn = berth.turn.lock().await;
@@ -150,6 +151,7 @@ impl Device {
     }
 
     /// Sets or removes its own credential for a store. Open spaces close, and reopen with it.
+    #[boxed]
     pub async fn set_own_credential(&self, url: &str, credential: Option<String>) -> Result<()> {
         self.home().update(|file| match credential {
             Some(credential) => file.own_credentials.insert(url.to_owned(), credential),
@@ -188,6 +190,7 @@ impl Device {
     }
 
     /// Closes every space and drops every key, until [`Self::unlock`].
+    #[boxed]
     pub async fn lock(&self) {
         // Closing may write an anchor, so the device file goes second. Whatever opened meanwhile is
         // closed by the last step.
@@ -204,12 +207,14 @@ impl Device {
     }
 
     /// Closes every space. They open again on demand.
+    #[boxed]
     pub async fn close(&self) {
         let open: Vec<_> = self.0.berths.lock().keys().copied().collect();
         join_all(open.into_iter().map(|id| self.close_slot(id))).await;
     }
 
     /// Closes a space and removes its anchor and database. Its folder stays.
+    #[boxed]
     pub async fn forget(&self, id: SlotId) -> Result<()> {
         let berth = self.berth(id);
         let _turn = berth.turn.lock().await;
@@ -219,6 +224,7 @@ impl Device {
         Ok(())
     }
 
+    #[boxed]
     pub(crate) async fn close_slot(&self, id: SlotId) {
         let berth = self.berth(id);
         let _turn = berth.turn.lock().await;
@@ -280,6 +286,7 @@ impl Device {
     }
 
     /// Makes a session of a space that has just opened. The caller holds the slot's turn.
+    #[boxed]
     pub(crate) async fn attach(
         &self,
         slot: Slot,

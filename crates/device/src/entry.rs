@@ -20,6 +20,7 @@ const ANSWER_POLL: Duration = Duration::from_millis(500);
 
 impl Device {
     /// Makes a folder a new space. The kit is never shown again.
+    #[boxed]
     pub async fn create(&self, folder: &Path, new: NewSpace) -> Result<(Session, Kit)> {
         let slot = self.make_room(folder, None, Selection::all()).await?;
         let (env, disk) = self.env(&slot);
@@ -32,21 +33,25 @@ impl Device {
     }
 
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
+    #[boxed]
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
         self.recover_only(kit, folder, Selection::all(), &[]).await
     }
 
     /// The newest epoch that a kit leads to. Nothing changes, here or in the stores.
+    #[boxed]
     pub async fn try_kit(&self, kit: &Kit) -> Result<Option<EpochId>> {
         Ok(Space::try_kit(self.env_of_no_space(), kit).await?)
     }
 
     /// Fails if a recovery with a kit would wait for a store. Nothing changes.
+    #[boxed]
     pub async fn try_kits_homes(&self, kit: &Kit) -> Result<()> {
         Ok(Space::try_kits_homes(self.env_of_no_space(), kit).await?)
     }
 
     /// [`Self::try_kits_homes`] and [`Self::try_kit`] as on a new device, which has none of this one's logins.
+    #[boxed]
     pub async fn try_kit_alone(&self, kit: &Kit) -> Result<Option<EpochId>> {
         let mut env = self.env_of_no_space();
         env.own_credentials.clear();
@@ -60,6 +65,7 @@ impl Device {
 
     /// [`Self::recover`], keeping only part of the space on this device, and declaring the stores with
     /// these URLs destroyed.
+    #[boxed]
     pub async fn recover_only(
         &self,
         kit: Kit,
@@ -80,6 +86,7 @@ impl Device {
     /// Asks to enter a space, and waits until the sponsor has answered.
     ///
     /// If this is dropped, the request stands: [`Self::run`] or another call finishes the job.
+    #[boxed]
     pub async fn join(
         &self,
         invite: Invite,
@@ -91,6 +98,7 @@ impl Device {
     }
 
     /// The second half of [`Self::join`].
+    #[boxed]
     pub async fn admitted(&self, slot: &Slot) -> Result<Session> {
         loop {
             match self.session(slot.id).await {
@@ -110,6 +118,7 @@ impl Device {
     ///
     /// If the folder already belongs to that space, the device starts afresh there and adopts the
     /// files. That is the way back for a device that was cloned or lost its pickup.
+    #[boxed]
     pub async fn request_entry(
         &self,
         invite: Invite,
@@ -135,6 +144,7 @@ impl Device {
     }
 
     /// Changes what a space that is being joined will keep, unless its folder is attached already.
+    #[boxed]
     pub async fn choose_before_entry(&self, slot: SlotId, selection: Selection) -> Result<()> {
         let choose = |slot: &mut Slot| {
             slot.first_selection = slot.first_selection.take().map(|_| selection);

@@ -13,6 +13,7 @@ impl Device {
     ///
     /// The device stays in the roster, so a later revocation takes every step as usual. If this
     /// fails, the space stays shut, and another call finishes the job.
+    #[boxed]
     pub async fn leave(&self, id: SlotId) -> Result<EarlierPickups> {
         self.edit_slot(id, |slot| slot.leaving = slot.leaving.max(Leaving::Begun))?;
         // A running space would take the deletions for a fault, and mend them.
@@ -42,6 +43,7 @@ impl Device {
 
     /// The local half of [`Self::leave`], which needs no store. By itself it leaves the pickups, so a
     /// remnant of the device file opens the space until the device is revoked.
+    #[boxed]
     pub async fn abandon(&self, id: SlotId) -> Result<()> {
         self.note_abandoned_keys(id)?;
         self.clear_away(id).await
@@ -68,6 +70,7 @@ impl Device {
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that
     /// are missing are fetched, never taken for deleted. The former folder is remembered.
+    #[boxed]
     pub async fn reattach(&self, session: Session, folder: &Path) -> Result<Session> {
         let (id, folder) = (session.slot, resolve(folder)?);
         if folder != session.root() {

@@ -3,6 +3,9 @@
 //! A [`Device`] holds a home directory and opens a [`Session`] for each space that it is in. The
 //! `cranny` program is a thin layer over it, and one process can host many devices.
 
+#[macro_use]
+extern crate cranny_boxed;
+
 mod database;
 mod device;
 mod device_file;

@@ -42,6 +42,7 @@ impl Drop for Hold<'_> {
 impl Session {
     /// Reads the news for a few seconds at most, unless it has done so in the last `fresh`, and
     /// returns whether it has them all. It fails if most home stores are out.
+    #[boxed]
     pub async fn look_around(&self, fresh: Duration) -> Result<bool> {
         let has_all = self.space.look_around(fresh, PATIENCE).await?;
         self.note_roster(&self.space.devices())?;
@@ -49,6 +50,7 @@ impl Session {
     }
 
     /// [`Self::catch_up`] for a bounded time. Returns whether it has.
+    #[boxed]
     pub async fn catch_up_briefly(&self) -> bool {
         let (runtime, patience) = (self.space.runtime(), self.staleness() + PATIENCE);
         matches!(runtime.timeout(patience, self.catch_up()).await, Some(Ok(())))
@@ -64,6 +66,7 @@ impl Device {
     }
 
     /// Whom a request means. A name is replaced by that in the device file, or refused for good.
+    #[boxed]
     pub(crate) async fn meaning_of(&self, request: &Request) -> Result<Meaning> {
         let Some(name) = request.target.name() else {
             return Ok(Meaning::Known(request.target.clone()));

@@ -51,6 +51,7 @@ impl Neighbours {
 impl Device {
     /// Opens the spaces in use and reads their news, within a bounded time. Returns those that it has
     /// read, and why not the others.
+    #[boxed]
     pub async fn read_spaces(&self, except: Option<SlotId>) -> (Vec<Session>, Vec<Error>) {
         let mut slots = self.slots().unwrap_or_default();
         slots.retain(|slot| slot.is_in_use() && Some(slot.id) != except);

@@ -21,6 +21,7 @@ impl Session {
 
     /// Ends that, unless the device has an earlier entry that must be revoked. It says `false` while the
     /// stores can bring the old keys back. If it fails, call it again.
+    #[boxed]
     pub async fn retire_old_copies(&self) -> Result<bool> {
         let Some(seed) = self.exposed_pickup()? else { return Ok(true) };
         if seed != renewed() {

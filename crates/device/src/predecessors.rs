@@ -43,6 +43,7 @@ impl Device {
 
 impl Session {
     /// This device's earlier entries that may still have keys. Only a revocation ends that.
+    #[boxed]
     pub async fn earlier_entries(&self) -> Result<Vec<DeviceId>> {
         self.note_predecessors()?;
         let suspects =

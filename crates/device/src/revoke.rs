@@ -34,6 +34,7 @@ impl Session {
     }
 
     /// Whether revoking these with this `since` would leave no admin that could still act.
+    #[boxed]
     pub async fn leaves_no_admin(&self, lost: &[DeviceInfo], since: Option<u64>) -> Result<bool> {
         self.are_last_admins(&[lost, &self.revoked_along(lost, since)].concat()).await
     }
@@ -100,6 +101,7 @@ impl Session {
 
 impl Device {
     /// Has a space take over the remembered revocations that concern it.
+    #[boxed]
     pub async fn hand_over_requests(&self, session: &Session) -> Result<()> {
         session.forget_finished_requests()?;
         let mut requests = self.all_requests()?;

@@ -94,6 +94,7 @@ impl Session {
     }
 
     /// Whether these enrolments include every admin that could still act.
+    #[boxed]
     pub async fn are_last_admins(&self, leaving: &[DeviceInfo]) -> Result<bool> {
         let mut admins = self.space.devices();
         admins.retain(|device| device.role == Role::Admin && !device.revoked);
@@ -118,6 +119,7 @@ impl Session {
     }
 
     /// Sees everything that was saved before this call, even if this device's own writes must wait.
+    #[boxed]
     pub async fn catch_up(&self) -> Result<()> {
         let runtime = self.space.runtime();
         let began = runtime.now();
@@ -132,6 +134,7 @@ impl Session {
     }
 
     /// One full pass both ways, and whatever else this device owes the space.
+    #[boxed]
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
         // If the holdings are not stated now, the view at the end states them or reports why not.
@@ -190,6 +193,7 @@ impl Session {
     }
 
     /// Saves again the files whose content the stores have lost, if they are here.
+    #[boxed]
     pub(crate) async fn save_lost_files(&self) -> Result<()> {
         let damaged = self.space.lost_files()?;
         if !damaged.is_empty() {
@@ -221,6 +225,7 @@ impl Session {
         self.disk.home()
     }
 
+    #[boxed]
     pub(crate) async fn close(&self) {
         // A locked or revoked device cannot, and the next look at the roster does it again.
         let _ = self.note_roster(&self.space.devices());

@@ -326,6 +326,7 @@ impl Space {
     ///
     /// It counts here at once, and an admin's next pass tells the others. It is refused for a
     /// shared credential, which can be tested instead, and while anyone can list the store.
+    #[boxed]
     pub async fn confirm_cancelled(&self, store: StoreId, device: DeviceId) -> Result<()> {
         // A store that is out of use may be gone, and has nothing to list.
         let is_live = self.with(|state| state.is_live_store(store));
@@ -406,6 +407,7 @@ impl Space {
     }
 
     /// Checks this device's own logins, and tests the replaced credentials that revocations wait for.
+    #[boxed]
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
         self.note_spares_now_shared()?;
         if !self.owes_login_checks()? {

@@ -34,6 +34,7 @@ impl Space {
     }
 
     /// [`Self::fetch`] for files that are to stay on this device's disk. The space is told first.
+    #[boxed]
     pub async fn fetch_to_keep(&self, fetches: Vec<Fetch>) -> Vec<Result<()>> {
         match self.declare(&fetches).await {
             Ok(()) => self.fetch(fetches).await,
@@ -86,6 +87,7 @@ impl Space {
     }
 
     /// Returns once this device's notes are saved. That usually takes no request.
+    #[boxed]
     pub(crate) async fn save_notes(&self) -> Result<()> {
         let is_unsaved = self.has_unstated_notes()?
             || tables::any(&*self.db, &Table::UnconfirmedHolding.key(store_notes::PREFIX))?;
@@ -148,6 +150,7 @@ impl Space {
     }
 
     /// States what this device has noted, with no wait for its next manifest.
+    #[boxed]
     pub async fn publish_holdings(&self) -> Result<()> {
         if self.has_unstated_holdings()? { self.publish_view().await } else { Ok(()) }
     }

@@ -23,6 +23,9 @@
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 //! | `status`, `warning`, `trace` | what a device tells its user, and its diagnostic log |
 
+#[macro_use]
+extern crate cranny_boxed;
+
 mod admin;
 mod api;
 mod blobs;

@@ -72,6 +72,7 @@ pub(crate) fn tag_of(keys: &DeviceKeys, login: &StoreSpec) -> Hash {
 impl Space {
     /// Fails unless this device's own logins show the space, and the admins can know what they can do.
     /// One whose store does not answer is noted as not tried, and left for later.
+    #[boxed]
     pub async fn check_logins(&self) -> Result<()> {
         let stores = self.stores().into_iter().filter(|it| it.state != StoreState::Destroyed);
         let mut logins = Vec::from_iter(stores.filter_map(|store| self.own_login(store.id)));

@@ -45,6 +45,7 @@ impl Lease {
     }
 
     /// Finishes at an instant when bytes may be sent.
+    #[boxed]
     pub async fn hold(&self) {
         poll_fn(|context| self.poll_hold(context)).await
     }
@@ -63,6 +64,7 @@ impl Lease {
     }
 
     /// Finishes once the put is waiting for the lease to be extended.
+    #[boxed]
     pub async fn awaited(&self) {
         let Some(shared) = &self.0 else { return std::future::pending().await };
         poll_fn(|context| match &mut *shared.state.lock() {

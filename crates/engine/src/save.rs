@@ -160,6 +160,7 @@ impl Space {
     }
 
     /// Fetches many files at once, each blob once, in bounded memory. Gives a result for each.
+    #[boxed]
     pub async fn fetch(&self, fetches: Vec<Fetch>) -> Vec<Result<()>> {
         let (mut results, mut wanted, mut versions) = (Vec::new(), Vec::new(), Vec::new());
         for Fetch { version, have, sink } in fetches {
@@ -190,6 +191,7 @@ impl Space {
     }
 
     /// Fetches one version of a file into memory.
+    #[boxed]
     pub async fn read(&self, version: VersionRef) -> Result<Vec<u8>> {
         let buffer = Buffer::new(self.content_of(version)?.size());
         self.fetch(vec![Fetch { version, have: None, sink: buffer.clone() }]).await.remove(0)?;

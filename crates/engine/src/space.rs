@@ -229,6 +229,7 @@ impl Space {
     }
 
     /// Lets the last copies of acknowledged puts finish, then stops everything.
+    #[boxed]
     pub async fn close(&self) {
         if self.reach.check_running().is_ok() && self.has_twin() {
             // If this is cut short, the next start finishes it.

@@ -63,6 +63,7 @@ impl Env {
 
 impl Space {
     /// Returns once the admins can know of each spare login: what it can do, or that it is not tried.
+    #[boxed]
     pub async fn tell_of_spare_logins(&self) -> Result<()> {
         if !self.untried_spare_logins()?.is_empty() {
             // The space may share one of them by now.

@@ -20,6 +20,7 @@ impl dyn Runtime {
     }
 
     /// Finishes once [`Runtime::now`] has reached `moment`.
+    #[boxed]
     pub async fn sleep_until(&self, moment: Duration) {
         // Timers may fire a little early by this clock, and safety rests on this clock.
         while let Some(rest) = moment.checked_sub(self.now()).filter(|rest| !rest.is_zero()) {

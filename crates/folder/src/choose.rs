@@ -45,6 +45,7 @@ impl Folder {
 
     /// Reads the news, and saves what changed at or below `scope`. A folder that has been surveyed
     /// before is looked at nowhere else.
+    #[boxed]
     pub async fn sync_within(&self, scope: Option<&DocPath>) -> Result<()> {
         self.0.space.refresh().await?;
         let _driver = self.0.driver();
@@ -53,6 +54,7 @@ impl Folder {
     }
 
     /// [`Self::sync_within`] for one file. If that is surely as it was synced, it surveys nothing.
+    #[boxed]
     pub async fn sync_file(&self, path: &DocPath) -> Result<()> {
         let synced = self.0.index.record(path)?.and_then(|record| record.file);
         let expected = match synced {
@@ -67,6 +69,7 @@ impl Folder {
 
     /// Fetches a document, or all those in a folder, and counts them. They stay in step until they
     /// are evicted. A local change at the same path is saved, never overwritten.
+    #[boxed]
     pub async fn get(&self, path: &DocPath) -> Result<u64> {
         let (shared, _driver) = (&self.0, self.0.driver());
         if !shared.space.is_caught_up() {
@@ -120,6 +123,7 @@ impl Folder {
     }
 
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
+    #[boxed]
     pub async fn follow(&self, path: Option<&DocPath>) -> Result<()> {
         let _driver = self.0.driver();
         if let Some(path) = path
@@ -149,6 +153,7 @@ impl Folder {
     }
 
     /// The synced files that the disk has at or below a path.
+    #[boxed]
     pub async fn copies_within(&self, scope: &DocPath) -> Result<Vec<LocalCopy>> {
         let (shared, scope) = (self.0.clone(), scope.clone());
         offload(&*self.0.runtime, move || {
@@ -167,6 +172,7 @@ impl Folder {
     }
 
     /// Where this device holds those of [`Self::copies_within`] that others have since moved out of `scope`.
+    #[boxed]
     pub async fn copies_moved_out(
         &self,
         scope: &DocPath,
@@ -198,11 +204,13 @@ impl Folder {
 
     /// Stops following a folder or a file, saves what changed there, and removes the local copies
     /// that the stores hold. `None` is the whole space.
+    #[boxed]
     pub async fn unfollow(&self, path: Option<&DocPath>) -> Result<Evicted> {
         self.remove_copies(path, false).await
     }
 
     /// [`Self::unfollow`], which reads each file from the stores first unless it `is_verified`.
+    #[boxed]
     pub(crate) async fn remove_copies(
         &self,
         path: Option<&DocPath>,
@@ -248,11 +256,13 @@ impl Folder {
     }
 
     /// Removes the local copy of a file or a folder. The space keeps it.
+    #[boxed]
     pub async fn evict(&self, path: &DocPath) -> Result<Evicted> {
         self.unfollow(Some(path)).await
     }
 
     /// Publishes the deletions that the brake holds, and counts their files.
+    #[boxed]
     pub async fn confirm_deletions(&self) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
@@ -266,6 +276,7 @@ impl Folder {
     }
 
     /// Fetches again the files whose deletion the brake holds, and counts them.
+    #[boxed]
     pub async fn undo_deletions(&self) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
@@ -292,6 +303,7 @@ impl Folder {
     }
 
     /// The recorded paths in a subtree, each with whether it is a file.
+    #[boxed]
     pub(crate) async fn recorded(&self, scope: Option<&DocPath>) -> Result<Vec<(DocPath, bool)>> {
         let (shared, scope) = (self.0.clone(), scope.cloned());
         offload(&*self.0.runtime, move || {
@@ -306,6 +318,7 @@ impl Folder {
 
     /// Uploads again the damaged documents that a check found and that this device has a good copy
     /// of, and returns their paths.
+    #[boxed]
     pub async fn mend(&self, check: &cranny_engine::Check) -> Result<Vec<DocPath>> {
         let _driver = self.0.driver();
         self.settle().await?;

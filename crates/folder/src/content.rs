@@ -12,6 +12,7 @@ use crate::{
 };
 
 /// A source for each of these file versions: the local copy if there is one, or else a download.
+#[boxed]
 pub async fn sources(
     shared: &Shared,
     tree: &Arc<Tree>,

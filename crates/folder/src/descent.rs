@@ -22,6 +22,7 @@ use crate::{
 
 impl Shared {
     /// Marks the saves that a link may not follow, and finds the linked files among the new names.
+    #[boxed]
     pub async fn trace_descent(
         self: &Arc<Self>,
         tree: &Arc<Tree>,

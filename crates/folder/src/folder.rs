@@ -154,6 +154,7 @@ impl Folder {
     ///
     /// After a transient error, [`Self::status`] shows what is queued. Skipped files, held
     /// deletions and files that keep changing are not errors: the status lists them.
+    #[boxed]
     pub async fn sync(&self) -> Result<FolderStatus> {
         if let Err(error) = self.0.space.read_saved().await {
             self.scan().await?;
@@ -182,6 +183,7 @@ impl Folder {
     ///
     /// It surveys only if more time has passed since the last survey than that took, so that a pass
     /// with nothing to do does not search a large folder twice.
+    #[boxed]
     pub async fn look_again(&self) -> Result<FolderStatus> {
         {
             let mut state = self.0.state.lock();
@@ -193,6 +195,7 @@ impl Folder {
     }
 
     /// Finds out what a pass would do, touching no store.
+    #[boxed]
     pub async fn scan(&self) -> Result<FolderStatus> {
         self.0.rescan();
         self.counted().await
@@ -213,6 +216,7 @@ impl Folder {
     }
 
     /// Keeps the folder in step until the space stops. [`Space::run`] must be active beside it.
+    #[boxed]
     pub async fn run(&self, watch: Watch) -> Error {
         let _driver = self.0.driver();
         let mut watching = Watching::new(watch);
@@ -262,6 +266,7 @@ impl Folder {
     }
 
     /// Tries everything that is pending once, and waits for it. The caller holds a driver.
+    #[boxed]
     pub(crate) async fn settle(&self) -> Result<()> {
         if !self.0.space.is_caught_up() {
             self.0.space.refresh().await?;

@@ -235,6 +235,7 @@ impl Examiner<'_> {
 
 impl Comparison {
     /// Leaves a verdict for the next round.
+    #[boxed]
     pub async fn run(self, shared: &Shared, tree: Arc<Tree>) -> Result<Report> {
         let local = FileSource::new(tree, self.path.clone(), self.stamp, Meter::default());
         let local = Arc::new(local);

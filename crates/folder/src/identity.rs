@@ -72,6 +72,7 @@ impl Shared {
     }
 
     /// The changes that make each of these file versions the start of its own document.
+    #[boxed]
     pub async fn partings(&self, tree: &Arc<Tree>, strays: &[&Revision]) -> Result<Vec<Change>> {
         let mut changes = Vec::new();
         for (one, source) in strays.iter().zip(content::sources(self, tree, strays).await?) {
@@ -83,6 +84,7 @@ impl Shared {
     }
 
     /// Saves those of the [`Self::partings`] whose versions are still live. No content moves.
+    #[boxed]
     pub async fn part(&self, partings: Vec<Change>) -> Result<Vec<Outcome>> {
         let _turn = self.turns.take(Purpose::Part, &partings).await;
         let mut due = Vec::new();
@@ -112,6 +114,7 @@ impl Shared {
 
 impl Folder {
     /// The hash of the file that is on the disk at a path, if one can be read there.
+    #[boxed]
     pub async fn hash_on_disk(&self, path: &DocPath) -> Result<Option<Hash>> {
         let tree = Arc::new(self.0.open_tree()?);
         let Local::File(stamp) = tree.look(path) else { return Ok(None) };
@@ -159,6 +162,7 @@ impl Folder {
 
     /// Sees to it that the file at a path shares its document with no file elsewhere, as those of
     /// earlier releases may, nor with a linked file that it only resembles.
+    #[boxed]
     pub async fn set_apart(&self, path: &DocPath) -> Result<()> {
         let Some(doc) = self.0.space.entry(path)?.map(|it| it.version.doc) else { return Ok(()) };
         let history = self.0.space.history(doc)?;

@@ -120,6 +120,7 @@ impl Report {
 }
 
 impl Job {
+    #[boxed]
     pub async fn run(self, shared: &Arc<Shared>) -> Report {
         let Self { tree, work, mut claimed, loans, .. } = self;
         let resolved = work.merged();

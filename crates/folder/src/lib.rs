@@ -11,6 +11,9 @@
 //! Local changes are always saved first and never compared with remote ones. The space keeps both
 //! sides of a conflict, and the folder then mirrors what it shows.
 
+#[macro_use]
+extern crate cranny_boxed;
+
 mod adoption;
 mod age;
 mod api;

@@ -34,6 +34,7 @@ impl Planned {
     }
 
     /// Waits until rules count that keep back one of the paths.
+    #[boxed]
     pub async fn overruled(&self, shared: &Shared) {
         let mut seen = self.rules.clone();
         loop {

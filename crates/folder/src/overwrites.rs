@@ -159,12 +159,14 @@ impl Examiner<'_> {
 
 impl Folder {
     /// Saves the files that the brake on overwriting holds, and counts them.
+    #[boxed]
     pub async fn confirm_overwrites(&self) -> Result<u64> {
         Ok(self.release_overwrites(|overwrites| &mut overwrites.confirmed).await?.len() as u64)
     }
 
     /// Replaces those files with their saved versions, and counts them. One that was renamed here is
     /// only removed, and comes back with its deletion.
+    #[boxed]
     pub async fn undo_overwrites(&self) -> Result<u64> {
         let mut count = 0;
         for (path, was_synced) in

@@ -249,6 +249,7 @@ fn database(case: &Case) -> DocPath {
 }
 
 /// Fetches and places files.
+#[boxed]
 pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> Result<Report> {
     let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !tree.can_flush_disk();
     let wanted = |change: &Incoming| Some(change.case.facts.entry.as_ref()?.version);

@@ -134,6 +134,7 @@ impl Outgoing {
 }
 
 /// Saves changes in one manifest, and records them in the same write.
+#[boxed]
 pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) -> Result<Report> {
     shared.trace_descent(&tree, &mut all).await?;
     let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
@@ -245,11 +246,13 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
 
 impl Shared {
     /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
+    #[boxed]
     pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
         self.save_knotted(changes, &[]).await
     }
 
     /// The same with knots, as [`cranny_engine::Space::save_tied`] takes them.
+    #[boxed]
     pub async fn save_knotted(
         &self,
         changes: Vec<Change>,
@@ -260,6 +263,7 @@ impl Shared {
     }
 
     /// The same for a caller that has taken its turn.
+    #[boxed]
     pub async fn save_in_turn(
         &self,
         changes: Vec<Change>,

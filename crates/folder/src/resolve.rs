@@ -34,6 +34,7 @@ struct Pending {
 
 /// Merges each document if that can be done cleanly, or parts it if it has become two files. The paths
 /// that waited for it are looked at again either way, and then show the outcome or the conflict.
+#[boxed]
 pub async fn run(shared: &Shared, tree: Arc<Tree>, docs: Vec<DocId>) -> Result<Report> {
     let (mut pending, mut report) = (Pending::default(), Report::default());
     let forerun = HashSet::<_>::from_iter(shared.forerun_docs()?);

@@ -74,6 +74,7 @@ impl Shared {
     }
 
     /// Takes in the space's news as it comes, waking callers only if it concerns the folder.
+    #[boxed]
     pub async fn listen(folder: Weak<Self>, news: Arc<Mutex<UnboundedReceiver<News>>>) {
         poll_fn(|context| {
             // The lock is held until the news is in the state, so that a caller misses none.

@@ -10,6 +10,7 @@ use crate::{Folder, Result, index::Record, limits::ROUND_PATHS_MAX, tally};
 impl Folder {
     /// Downloads and verifies the versions of these files. Returns those that the stores do not serve
     /// whole, each with the reason. It fails while a store that may have one is out.
+    #[boxed]
     pub(crate) async fn not_served(
         &self,
         files: &[(DocPath, Record)],
@@ -33,6 +34,7 @@ impl Folder {
     }
 
     /// Those of these recorded paths that are folders, or files that the stores serve whole.
+    #[boxed]
     pub(crate) async fn replaceable(&self, recorded: &[(DocPath, bool)]) -> Result<Vec<DocPath>> {
         let mut paths = Vec::new();
         for page in recorded.chunks(ROUND_PATHS_MAX) {

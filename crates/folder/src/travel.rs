@@ -39,6 +39,7 @@ pub struct Cleared {
 impl Folder {
     /// Saves what is queued, then checks that every local copy is safely stored: each file is read
     /// again, and each version is downloaded and verified. Returns how many files that was.
+    #[boxed]
     pub async fn verify_stored(&self) -> Result<u64> {
         let status = self.sync().await?;
         if let Some(path) = status.queued_paths.first() {

@@ -34,6 +34,7 @@ pub struct Turn<'a> {
 
 impl Turns {
     /// Waits until all the documents that these changes build on are free, and holds none meanwhile.
+    #[boxed]
     pub async fn take(&self, purpose: Purpose, changes: &[Change]) -> Turn<'_> {
         let docs = Vec::from_iter(changes.iter().flat_map(|one| &one.base).map(|it| it.doc));
         loop {

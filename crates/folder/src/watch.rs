@@ -57,6 +57,7 @@ impl Watching {
     }
 
     /// Starts a watcher if one is needed, and says how long to wait for the next survey.
+    #[boxed]
     pub async fn renew(&mut self, shared: &Arc<Shared>) -> Result<Duration> {
         let ((returns, failed, _), now) = (health(&shared.state.lock()), shared.runtime.now());
         let is_needed = self.started.is_none_or(|started| {

@@ -98,6 +98,7 @@ impl Allowance {
     }
 
     /// Waits for a request's turn under the rate limit.
+    #[boxed]
     pub async fn take_turn(self: &Arc<Self>, urgency: Urgency) {
         let Some(turn) = self.0.lock().join(urgency, Instant::now()) else { return };
         if !std::mem::replace(&mut self.0.lock().is_serving, true) {
@@ -108,6 +109,7 @@ impl Allowance {
     }
 
     /// Waits until the store is ready again. It fails at once if that is further off than `patience`.
+    #[boxed]
     pub async fn stay_away(&self, urgency: Urgency, patience: Duration) -> Result<(), StoreError> {
         let refused_at = self.0.lock().refused_at;
         let hold_off = Duration::from_millis(HOLD_OFFS_MS[urgency as usize]);

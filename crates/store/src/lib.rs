@@ -25,6 +25,9 @@
 //! # Ok(()) }
 //! ```
 
+#[macro_use]
+extern crate cranny_boxed;
+
 pub mod probe;
 pub mod server;
 

@@ -87,6 +87,7 @@ impl Pacer {
 
     /// Waits for the turn of a request that may move `bytes`. It fails at once if the store is
     /// paused beyond `patience`.
+    #[boxed]
     pub async fn admit(
         &self,
         traffic: Traffic,

@@ -40,6 +40,7 @@ impl Mailbox {
         Ok(copies.into_iter().flatten().filter_map(|sealed| place.open(sealed).ok()).collect())
     }
 
+    #[boxed]
     pub(super) async fn delete(&self, place: &Place) -> Result<()> {
         self.ask(|store| store.delete(place.name, Traffic::Control)).await.map(drop)
     }

@@ -105,6 +105,7 @@ impl Paired {
 
 impl Meeting {
     /// Makes a code that names the first of `session`'s home stores to answer.
+    #[boxed]
     pub async fn new(device: &Device, session: &Session) -> Result<Self> {
         let trials = device.homes(session)?.into_iter().map(|store| {
             let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
@@ -123,12 +124,14 @@ impl Meeting {
     }
 
     /// The device that has answered, if one has.
+    #[boxed]
     pub async fn caller(&self) -> Result<Option<Caller>> {
         Ok(self.mailbox.get(&self.code.hello()).await?.pop())
     }
 
     /// Ties the two devices, and invites the caller to those of `sessions` that it lacks, in at
     /// most `role`. Returns those. Call it only once the owner has compared the [words](PairCode::words).
+    #[boxed]
     pub async fn welcome(
         &self,
         caller: &Caller,
@@ -180,11 +183,13 @@ impl Meeting {
     }
 
     /// Tells the caller that it is not welcome.
+    #[boxed]
     pub async fn turn_away(&self) -> Result<()> {
         Ok(self.mailbox.put(&self.code.reply(), &(self.keys.identity(), Bytes::new())).await?)
     }
 
     /// Removes what the meeting left in the store.
+    #[boxed]
     pub async fn clean_up(&self) -> Result<()> {
         self.mailbox.delete(&self.code.hello()).await?;
         Ok(self.mailbox.delete(&self.code.reply()).await?)
@@ -193,6 +198,7 @@ impl Meeting {
 
 impl Greeting {
     /// Answers a code.
+    #[boxed]
     pub async fn send(device: &Device, code: PairCode) -> Result<Self> {
         device.renew_tag_if_out()?;
         let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
@@ -211,6 +217,7 @@ impl Greeting {
     }
 
     /// If the old device has replied, enters every space that it offered.
+    #[boxed]
     pub async fn enter(&self, landing: &Landing) -> Result<Option<Paired>> {
         let place = self.code.reply();
         let Some((signer, wrapped)) = self.mailbox.get::<(Identity, Bytes)>(&place).await?.pop()

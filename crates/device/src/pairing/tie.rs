@@ -72,6 +72,7 @@ impl Device {
     /// `collect`, it also asks to enter the spaces that they offer.
     ///
     /// Only spaces that are open take part. With nothing new to offer, only `collect` costs requests.
+    #[boxed]
     pub async fn tend_ties(&self, collect: bool) -> Result<()> {
         let _turn = self.ties_turn().lock().await;
         let sessions = self.open_sessions();
@@ -96,6 +97,7 @@ impl Device {
     }
 
     /// Keeps a tie, in place of any earlier one to the same device. It offers spaces only with a `role`.
+    #[boxed]
     pub(super) async fn add_tie(
         &self,
         carrier: &Session,
@@ -234,6 +236,7 @@ impl Device {
 
     /// Turns down the offers of a space that are waiting, as far as the other spaces can be reached.
     /// The offering device refuses any that this misses.
+    #[boxed]
     pub(crate) async fn decline_offers(&self, slot: SlotId, space: SpaceId) -> Result<()> {
         let (carriers, _) = self.read_spaces(Some(slot)).await;
         let _turn = self.ties_turn().lock().await;
@@ -249,6 +252,7 @@ impl Device {
     }
 
     /// Takes a space's name and invite out of what this device keeps for its peers.
+    #[boxed]
     pub(crate) async fn withdraw_offers(&self, space: SpaceId) -> Result<()> {
         let _turn = self.ties_turn().lock().await;
         for carrier in self.open_sessions() {

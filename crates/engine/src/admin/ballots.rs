@@ -20,6 +20,7 @@ const BEING_REVOKED: Error = Error::Waiting("another admin has begun to revoke t
 
 impl Space {
     /// Runs ballots until the chain has moved on, by whoever's record, or nothing is left to propose.
+    #[boxed]
     pub(super) async fn decide(
         &self,
         outboxes: &mut Outboxes,

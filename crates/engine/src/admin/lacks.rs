@@ -62,6 +62,7 @@ impl State {
 impl Space {
     /// Whether no admin could write anew a closing whose pages are gone. A device that is no admin
     /// cannot tell.
+    #[boxed]
     pub(crate) async fn is_lost_to_all_admins(&self, closing: Hash) -> Result<bool> {
         if !self.with(State::is_acting_admin) {
             return Ok(false);
@@ -73,6 +74,7 @@ impl Space {
 
     /// Whether papers have long been missing, and no admin is left that could bring them back. Waiting
     /// would leave their thief in for good. Their device stops saving once its epoch is empty.
+    #[boxed]
     pub(super) async fn gives_up_on_papers(&self) -> Result<bool> {
         let (missing, admins) = self.with(|state| {
             let is_known = |id: &DeviceId| state.roster.devices.contains_key(id);

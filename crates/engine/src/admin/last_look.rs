@@ -56,6 +56,7 @@ impl State {
 
 impl Space {
     /// Puts this admin's decisions on every home store. A drain starts only after that.
+    #[boxed]
     pub(crate) async fn spread_decisions(&self) -> Result<()> {
         if self.with(|state| state.local.rotate_from == Some(state.standing.top.id())) {
             return Err(ROTATING_AGAIN);
@@ -65,6 +66,7 @@ impl Space {
     }
 
     /// Hears of every chain beside `epoch` that an admin has published, or a device has saved under.
+    #[boxed]
     pub(crate) async fn look_for_rivals(&self, epoch: EpochId) -> Result<()> {
         let is_kit = self.with(State::is_kit);
         let need = if is_kit { Need::Wary } else { Need::All };
@@ -109,6 +111,7 @@ impl Space {
     }
 
     /// Hears of the epochs that devices save in and that the stores have forgotten.
+    #[boxed]
     pub(crate) async fn read_reports_of_forgotten_epochs(&self) -> Result<()> {
         self.read_reports(Need::Quorum, Heed::Forgotten).await.map(drop)
     }

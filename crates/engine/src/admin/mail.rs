@@ -126,6 +126,7 @@ impl State {
 impl Space {
     /// Tells every peer the chain, with a vote on what follows it, and returns once a quorum has each
     /// letter. Those that a record has just removed are told too, and so are the homes that it left.
+    #[boxed]
     pub(super) async fn send(
         &self,
         outboxes: &mut Outboxes,
@@ -141,6 +142,7 @@ impl Space {
     }
 
     /// Tells some peers a chain, which need not be this admin's own, and perhaps a vote.
+    #[boxed]
     pub(super) async fn tell(
         &self,
         outboxes: &mut Outboxes,
@@ -275,6 +277,7 @@ impl Space {
     }
 
     /// Puts on every home store the letters of this admin's that only some have.
+    #[boxed]
     pub(super) async fn spread_mail(&self, peers: &BTreeSet<Peer>) -> Result<()> {
         let spreads = peers.iter().map(|peer| async move {
             let from = self.spread_length(peer)?;
@@ -294,6 +297,7 @@ impl Space {
     }
 
     /// Deletes this admin's letters to one that it has cut off. Nobody else who stays can name them.
+    #[boxed]
     pub(crate) async fn withdraw_letters(&self, device: DeviceId) -> Result<()> {
         let peers = self.with(|state| {
             let identity = state.identity(device).filter(|_| state.ever_was(device, Role::Admin));
@@ -318,11 +322,13 @@ impl Space {
     }
 
     /// Reads the peers' mailboxes to their ends, and takes in the chains that they tell of.
+    #[boxed]
     pub(super) async fn read_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
         self.read_mail_heeding(peers, need, Heed::Trusted).await
     }
 
     /// The same, and also takes in the chains that go on by keys that are cut off.
+    #[boxed]
     pub(super) async fn read_all_mail(&self, peers: &BTreeSet<Peer>, need: Need) -> Result<()> {
         self.read_mail_heeding(peers, need, Heed::All).await
     }

@@ -116,6 +116,7 @@ impl State {
 
 impl Space {
     /// Takes the chain one step on, if it needs that and it is this admin's turn.
+    #[boxed]
     pub(crate) async fn govern(&self) -> Result<Next> {
         self.hear_sponsors().await?;
         // A home that is gone must not hold up the rotation that says so.
@@ -196,6 +197,7 @@ impl Space {
 
     /// Decides one record if any is needed, and publishes what is decided. The kit passes the device
     /// that it is letting in.
+    #[boxed]
     pub(crate) async fn advance_chain(&self, entrant: Option<&Enrolment>) -> Result<()> {
         self.settle().await?;
         let mut outboxes = self.admin.outboxes.lock().await;

@@ -52,6 +52,7 @@ impl State {
 
 impl Space {
     /// Puts the grants and then the commit of the chain's newest epoch, which is this admin's.
+    #[boxed]
     pub(super) async fn publish_epoch(&self) -> Result<()> {
         let own = self.with(|state| state.authority.own.clone());
         let Some(epoch) = own.epoch.clone() else { return Ok(()) };
@@ -76,6 +77,7 @@ impl Space {
     }
 
     /// Hands a new space's first epoch to the kit.
+    #[boxed]
     pub(crate) async fn publish_first_epoch(&self) -> Result<()> {
         self.admin.lead_after(self.with(|state| state.authority.own.head()));
         self.publish_epoch().await
@@ -83,6 +85,7 @@ impl Space {
 
     /// Puts on every home store all that a device needs to leave the epochs below this admin's latest.
     /// Then no one store's loss can hide it from a device that asks two.
+    #[boxed]
     pub(crate) async fn complete_grants(&self, again: bool) -> Result<()> {
         let Some((epoch, number)) = self.with(State::last_own_epoch) else { return Ok(()) };
         let granted = self.with(|state| state.authority.notes.granted);
@@ -104,6 +107,7 @@ impl Space {
 
     /// Whether a copy of this device has put another epoch over this admin's latest grant to itself,
     /// and so probably over the other devices' too.
+    #[boxed]
     pub(super) async fn were_grants_replaced(&self) -> Result<bool> {
         let Some((epoch, number)) = self.with(State::last_own_epoch) else { return Ok(false) };
         let keys = self.granted_keys(self.keys.identity(), number, &epoch.stratum.homes, Need::All);
@@ -111,6 +115,7 @@ impl Space {
     }
 
     /// Whether the signer of a chain's newest epoch has granted it to this admin.
+    #[boxed]
     pub(super) async fn is_granted(
         &self,
         branch: &Branch,
@@ -141,6 +146,7 @@ impl Space {
     }
 
     /// Puts the commit of a chain's newest epoch, for as long as nothing follows that or rivals it.
+    #[boxed]
     pub(crate) async fn put_commit(&self, own: &Branch, everywhere: bool) -> Result<()> {
         let Some(epoch) = own.epoch.as_deref().cloned() else { return Ok(()) };
         let (id, stratum) = (epoch.id(), epoch.stratum.clone());
@@ -255,6 +261,7 @@ impl Space {
     }
 
     /// A grant's name and stored form, unless its recipient is to get none.
+    #[boxed]
     pub(super) async fn wrap_grant(
         &self,
         mut grant: Grant,
@@ -288,6 +295,7 @@ impl Space {
     }
 
     /// Covers what gives a device keys for as long as it is in, since nobody would delete what came later.
+    #[boxed]
     pub(crate) async fn cover_grants(&self, to: DeviceId) -> Result<Cover> {
         let granting = self.admin.begin_granting(to);
         let cover = self.cover_while(move |state| state.authority.roster().is_in(to)).await?;

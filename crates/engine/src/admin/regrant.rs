@@ -146,6 +146,7 @@ impl Space {
 
     /// Checks a grant on its home stores, and says whether it is lost. With `repair`, one of this
     /// admin's own that no store has is made anew.
+    #[boxed]
     pub(crate) async fn check_grant(
         &self,
         site: &GrantSite,

@@ -53,6 +53,7 @@ impl State {
 
 impl Space {
     /// Reads the logs if a device would otherwise go for want of its sponsor's word.
+    #[boxed]
     pub(super) async fn hear_sponsors(&self) -> Result<()> {
         let unvouched = self.with(State::unvouched);
         // One that has been demoted may be out of reach of the logs, and leaves them to the admins.

@@ -77,6 +77,7 @@ impl State {
 
 impl Space {
     /// Hears of the chains that a peer's unanswered votes have begun beside `epoch`.
+    #[boxed]
     pub(super) async fn follow_up_votes(
         &self,
         peer: &Peer,
@@ -119,6 +120,7 @@ impl Space {
     ///
     /// Its votes do not count, so deciding now could fork the chain. An honest one stops within S and a
     /// lease of the request, which came before this admin `began`. A thief gains this wait only once.
+    #[boxed]
     pub(super) async fn let_targets_finish(&self, place: Hash, began: Duration) -> Result<()> {
         let mut voters = BTreeSet::new();
         for peer in self.with(State::peers) {
@@ -142,6 +144,7 @@ impl Space {
 
     /// Tells the other admins of a fork. This one may be unable to end it, or be lost first, and an
     /// admin that was appointed since would close without knowing of it.
+    #[boxed]
     pub(super) async fn pass_on_fork(&self) -> Result<()> {
         if self.untold_rivals().is_empty() {
             return Ok(());
@@ -151,6 +154,7 @@ impl Space {
     }
 
     /// The same, for a caller that has settled. No ballot on a fork begins before it.
+    #[boxed]
     pub(super) async fn tell_of_rivals(&self, outboxes: &mut Outboxes) -> Result<()> {
         for (rival, peers) in self.untold_rivals() {
             self.tell(outboxes, peers, (&rival, None)).await?;
@@ -181,6 +185,7 @@ impl Space {
     /// look, which needs every home store.
     ///
     /// Returns how long it is until the next of them is due.
+    #[boxed]
     pub(super) async fn hear_out_silenced(&self) -> Result<Option<Duration>> {
         let (mut peers, turn) = self.with(|state| {
             let listens = state.standing.open.len() > 1 && state.is_acting_admin();

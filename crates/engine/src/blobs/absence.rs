@@ -66,6 +66,7 @@ impl Space {
     }
 
     /// Whether anything is served at one of these sites.
+    #[boxed]
     pub(crate) async fn shows_any(&self, sites: &[Site]) -> Result<bool> {
         let looks =
             sites.iter().map(|(store, name)| self.reach.holds(*store, *name, Traffic::Move));
@@ -74,6 +75,7 @@ impl Space {
 
     /// Whether an intact common copy is read from an epoch that is not `leaving`. They are asked from
     /// the lowest up, which a move that is under way cannot outrun.
+    #[boxed]
     pub(crate) async fn stays_common(
         &self,
         row: &UploadRow,
@@ -94,6 +96,7 @@ impl Space {
         stores
     }
 
+    #[boxed]
     pub(crate) async fn pause_between_looks(&self, stores: &[StoreId]) {
         let bounds = stores.iter().filter_map(|store| self.reach.spec(*store));
         let pause = bounds.map(|it| it.staleness).fold(self.staleness().max(PAUSE_MIN), Ord::max);

@@ -29,6 +29,7 @@ pub(crate) struct Holdings {
 impl Space {
     /// Checks a blob's pieces, and returns the blob too if it is lost. With `only`, it passes over
     /// a blob that has nothing to do with that store.
+    #[boxed]
     pub(crate) async fn check_blob(
         &self,
         row: Arc<UploadRow>,
@@ -72,6 +73,7 @@ impl Space {
     }
 
     /// Whether a blob has too few pieces, and none on `store`, which could hold one. It reads no content.
+    #[boxed]
     pub(crate) async fn lacks_copy_on(
         &self,
         store: StoreId,
@@ -102,6 +104,7 @@ impl Space {
     }
 
     /// Reads down the ranks until as many true pieces are found as should be kept.
+    #[boxed]
     pub(crate) async fn holdings(
         &self,
         layout: &Arc<Layout>,
@@ -149,6 +152,7 @@ impl Space {
 
     /// Makes lost blobs anew from this device's files. It takes those that it made out of `lost`,
     /// and returns their number.
+    #[boxed]
     pub(crate) async fn restore_blobs(&self, lost: &mut BTreeSet<BlobId>) -> Result<u64> {
         if lost.is_empty() || self.with(|state| state.check_writable().is_err()) {
             return Ok(0);

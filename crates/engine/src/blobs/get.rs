@@ -31,6 +31,7 @@ impl Space {
     ///
     /// A store that is out holds up neither the next epoch nor the next look. Its reads stay on
     /// their way, and are waited for only when nobody else can have the blob.
+    #[boxed]
     pub(crate) async fn get_blob(&self, row: &UploadRow, blob: BlobId) -> Result<Bytes> {
         let visible = self.now() + self.staleness();
         let mut search = Search::default();
@@ -68,6 +69,7 @@ impl Space {
     }
 
     /// Looks once in each epoch that could hold a blob. It can pass one that is on the move.
+    #[boxed]
     pub(crate) async fn find_blob(
         &self,
         row: &UploadRow,
@@ -83,6 +85,7 @@ impl Space {
     ///
     /// A blob leaves an epoch only for a later one, where it may take S to show. So the epochs are
     /// asked from the lowest up, S apart, and again if a new one has begun by the end.
+    #[boxed]
     pub(crate) async fn trace_blob(
         &self,
         row: &UploadRow,
@@ -109,6 +112,7 @@ impl Space {
     }
 
     /// Fetches a blob from the first of `epochs` that has it.
+    #[boxed]
     pub(crate) async fn read_first(
         &self,
         epochs: Vec<EpochId>,
@@ -141,6 +145,7 @@ impl Space {
     }
 
     /// [`Self::read_blob`] at any place.
+    #[boxed]
     pub(crate) async fn read_laid_out(
         &self,
         layout: &Arc<Layout>,
@@ -225,6 +230,7 @@ impl Space {
     }
 
     /// Fetches and opens one piece. One that does not open is reported, and counts as absent.
+    #[boxed]
     pub(super) async fn read_piece(
         &self,
         layout: &Arc<Layout>,
@@ -253,6 +259,7 @@ impl Space {
     }
 
     /// The blob, if enough of these pieces are true.
+    #[boxed]
     pub(super) async fn join(
         &self,
         layout: &Layout,
@@ -268,6 +275,7 @@ impl Space {
     }
 
     /// Reports the stores whose pieces do not agree with `plain`, and returns their ranks.
+    #[boxed]
     pub(super) async fn false_ranks(
         &self,
         layout: &Arc<Layout>,

@@ -99,6 +99,7 @@ impl Space {
     }
 
     /// The user's file at a path, if it has this size. Whoever reads it must check its bytes.
+    #[boxed]
     pub(crate) async fn local_file(&self, path: DocPath, size: u64) -> Option<Arc<dyn Source>> {
         let open = self.freight.lender.lock().clone()?;
         let find = move || {
@@ -109,6 +110,7 @@ impl Space {
     }
 
     /// A blob's plain bytes, if local files still hold every one of them.
+    #[boxed]
     pub(crate) async fn rebuild(
         &self,
         recipes: &Recipes,

@@ -75,11 +75,13 @@ const TOO_FEW_STORES: Error = Error::Waiting("too many stores are destroyed");
 
 impl Space {
     /// Returns a lease on an epoch whose key no revoked device holds.
+    #[boxed]
     pub(crate) async fn hold_clean_epoch(&self) -> Result<EpochLease> {
         self.hold_epoch_once(State::check_writable).await
     }
 
     /// Returns a lease on an epoch that a write is cleared for.
+    #[boxed]
     pub(crate) async fn hold_cleared_epoch(&self, write: &Clearance) -> Result<EpochLease> {
         self.hold_epoch_once(|state| write.check(state, self.now())).await
     }
@@ -147,6 +149,7 @@ impl Space {
     /// nobody would know to delete a copy whose maker failed halfway.
     ///
     /// `source` is the epoch in which it was found, unless it was made from local files.
+    #[boxed]
     pub(crate) async fn copy_blob(
         &self,
         blob: BlobId,
@@ -173,6 +176,7 @@ impl Space {
     /// Returns a lease on an epoch in which a blob is no more exposed than it was in `source`. That
     /// need not be clean: the admins may learn that it is not only from the manifests that wait for
     /// this copy, and their next move takes the copy along.
+    #[boxed]
     pub(crate) async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
         let lease = self.hold_epoch().await?;
         let exposes_nothing = self.with(|State { authority, standing, epochs, .. }| {
@@ -198,6 +202,7 @@ impl Space {
     }
 
     /// Encrypts a blob for the stores that are healthy now.
+    #[boxed]
     pub(crate) async fn seal_blob(&self, lease: &EpochLease, blob: BlobId, plain: Bytes) -> Sealed {
         let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
         let ranks = self.ranks_to_try(&layout);
@@ -212,6 +217,7 @@ impl Space {
 
     /// Puts a sealed blob's pieces, moving down the ranks for each store that is out. Once a quorum
     /// is acknowledged it says whether that was in time, and the rest follow in the background.
+    #[boxed]
     pub(crate) async fn spread_blob(
         &self,
         lease: &EpochLease,

@@ -77,6 +77,7 @@ impl Receipts {
     }
 
     /// Asks for the blobs that an outage has put in doubt, and says whether none is lost.
+    #[boxed]
     pub async fn still_hold(&self, space: &Space) -> bool {
         let doubted = self.0.lock().doubted.clone();
         let looks =
@@ -106,6 +107,7 @@ impl Space {
     }
 
     /// Has the content of a manifest checked, if an outage may lie between their puts.
+    #[boxed]
     pub(crate) async fn doubt_uploads_if_held_up(&self, manifest: &Manifest) -> Result<()> {
         let Some(store) = self.sole_store() else { return Ok(()) };
         let has_waited = self.wall().abs_diff(manifest.time) > QUEUE_SECONDS_MAX;

@@ -147,6 +147,7 @@ impl LargeFile {
     }
 
     /// The epoch under which an earlier attempt put this very blob, if the stores still hold it.
+    #[boxed]
     pub async fn put_before(
         &self,
         space: &Space,
@@ -272,6 +273,7 @@ impl Space {
 
     /// A blob of an upload that this run is making, if it was put under one of `epochs` and its file
     /// still holds its bytes. That spares a move the download.
+    #[boxed]
     pub(crate) async fn rebuild_unfinished(
         &self,
         blob: BlobId,

@@ -38,6 +38,7 @@ impl Space {
     }
 
     /// Waits until a move may use `bytes` more.
+    #[boxed]
     pub(crate) async fn spend_on_move(&self, bytes: u64) {
         let throttle = &self.freight.throttle;
         let _turn = throttle.turn.lock().await;

@@ -56,6 +56,7 @@ impl Default for Uplink {
 }
 
 impl Uplink {
+    #[boxed]
     pub async fn admit(&self, lane: &Lane, bytes: u64) -> Pass {
         let _turn = lane.turn.lock().await;
         let is_idle = || Arc::strong_count(&lane.passes) == 1;

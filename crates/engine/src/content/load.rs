@@ -26,6 +26,7 @@ use crate::{Result, Runtime, Sink};
 const LOCAL_STEPS: usize = 16;
 
 /// Loads files into their sinks, and returns one outcome for each, in order.
+#[boxed]
 pub(crate) async fn load(
     runtime: &Arc<dyn Runtime>,
     key: &ContentKey,

@@ -32,6 +32,7 @@ use crate::{Error, Result, Runtime};
 const STEPS_AT_ONCE: usize = 16;
 
 /// Stores files, and returns once every blob is put. A source that fails spoils only its own item.
+#[boxed]
 pub(crate) async fn store(
     runtime: &Arc<dyn Runtime>,
     key: &ContentKey,

@@ -88,6 +88,7 @@ impl Budget {
     }
 
     /// Waits for room for a second copy of a blob. Nothing that waits may happen while it is held.
+    #[boxed]
     pub async fn admit_copy(&self, blob: BlobId) -> SemaphorePermit<'_> {
         let room = self.copies.acquire_many(weight(blob).min(COPY_BYTES) as u32);
         room.await.expect("it is never closed")
@@ -105,17 +106,20 @@ impl Window {
     }
 
     /// Waits for room for a blob that is fetched or moved.
+    #[boxed]
     pub async fn admit_blob(&self, blob: BlobId) -> Room {
         self.admit(weight(blob)).await
     }
 
     /// Waits for room for a new blob. It counts for more, since a save also holds the segments that
     /// it is packing.
+    #[boxed]
     pub(super) async fn admit_new_blob(&self, blob: BlobId) -> Room {
         self.admit((weight(blob) * 8 / 5).max(NEW_BLOB_BYTES_MIN)).await
     }
 
     /// Waits for room for `bytes`, which are at most a blob's.
+    #[boxed]
     pub(super) async fn admit(&self, bytes: u64) -> Room {
         let _turn = self.turn.lock().await;
         tokio::select! {

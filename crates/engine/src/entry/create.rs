@@ -26,6 +26,7 @@ use crate::{
 
 impl Space {
     /// Creates a space with this device as its admin. The kit is not kept anywhere.
+    #[boxed]
     pub async fn create(env: Env, profile: Profile, new: NewSpace) -> Result<(Self, Kit)> {
         let ids: Vec<_> = new.stores.iter().map(|store| store.id).collect();
         if ids.is_empty() || ids.iter().collect::<BTreeSet<_>>().len() < ids.len() {

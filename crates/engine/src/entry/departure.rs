@@ -18,6 +18,7 @@ pub struct Departure(Space);
 
 impl Departure {
     /// Takes the flag down now. Otherwise the next sync does.
+    #[boxed]
     pub async fn withdraw(self) -> Result<()> {
         let space = self.0.clone();
         drop(self);
@@ -34,6 +35,7 @@ impl Drop for Departure {
 
 impl Space {
     /// Has other devices stop counting on this one. Any that said so first shows once this returns.
+    #[boxed]
     pub async fn announce_departure(&self) -> Result<Departure> {
         let place = self.reach.anchor().ok_or(Error::Closed)?.ticket.departure();
         let homes = self.top().stratum.homes.clone();
@@ -54,6 +56,7 @@ impl Space {
     }
 
     /// Whether another device is on its way out, as far as its tickets open here.
+    #[boxed]
     pub(super) async fn is_departing(&self, device: DeviceId) -> Result<bool> {
         let top = self.top();
         for ticket in self.unretired_tickets(device)? {

@@ -38,6 +38,7 @@ impl Space {
     ///
     /// [`Self::open`] then fails with [`Error::Waiting`] until the sponsor has answered. If this
     /// fails after it has saved the anchor, [`Self::open`] asks again.
+    #[boxed]
     pub async fn request_entry(env: &Env, profile: Profile, invite: Invite) -> Result<Anchor> {
         if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
             return Err(Error::Invalid(
@@ -60,6 +61,7 @@ impl Space {
 
     /// Fails if another device's request waits for the invite's sponsor. A caller asks before its own is
     /// put, which would take that one's place.
+    #[boxed]
     pub async fn require_unused(env: &Env, own: &Profile, invite: &Invite) -> Result<()> {
         // Asking for entry says what is wrong with such an invite.
         if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
@@ -85,6 +87,7 @@ impl Space {
     ///
     /// Fails with [`Error::Revoked`] on a notice, and with [`Error::PickupLost`] if the shares are
     /// gone without one.
+    #[boxed]
     pub async fn open(env: Env, anchor: Anchor) -> Result<Self> {
         let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
         let keys = DeviceKeys::new(reach.fetch_pickup().await?);

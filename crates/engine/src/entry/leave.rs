@@ -50,6 +50,7 @@ pub enum EarlierPickups {
 
 impl Space {
     /// Why this device should not leave, if anything stands in the way.
+    #[boxed]
     pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
         let status = self.status();
         // No other device is needed for one: a helper's pieces pass on.
@@ -77,6 +78,7 @@ impl Space {
     }
 
     /// Whether a device that could let this one back in has keys, and is not leaving too.
+    #[boxed]
     pub async fn has_way_back(&self) -> Result<bool> {
         let devices = self.devices();
         let me = devices.iter().find(|device| device.id == self.me);
@@ -90,11 +92,13 @@ impl Space {
 
     /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only
     /// a revocation ends that.
+    #[boxed]
     pub async fn own_entries_with_keys(&self) -> Result<Vec<DeviceId>> {
         self.others_with_keys(|own, other| own.tag == other.tag).await
     }
 
     /// The same for other devices of this one's names, which it may have been before it started anew.
+    #[boxed]
     pub async fn namesakes_with_keys(&self) -> Result<Vec<DeviceId>> {
         self.others_with_keys(|own, other| {
             own.tag != other.tag && (&own.device, &own.member) == (&other.device, &other.member)
@@ -135,6 +139,7 @@ impl Space {
     }
 
     /// Whether any of these devices still has keys. One that went travelling stays in the roster.
+    #[boxed]
     pub async fn any_has_keys(&self, devices: Vec<DeviceId>) -> Result<bool> {
         for device in devices {
             if device == self.me || !self.has_left(device).await? {
@@ -240,6 +245,7 @@ impl Space {
     }
 
     /// Moves to a pickup that no copy of this device's disk from before now names, or is forwarded to.
+    #[boxed]
     pub async fn renew_pickup(&self) -> Result<()> {
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
@@ -253,6 +259,7 @@ impl Space {
 
     /// Makes every copy of this device's disk from before [`Self::renew_pickup`] worthless, and says
     /// whether no undelete can change that. If this fails, call it again.
+    #[boxed]
     pub async fn retire_pickups(&self) -> Result<bool> {
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
@@ -316,6 +323,7 @@ impl Space {
 
 impl Reach {
     /// Asks every home store to delete its share, and succeeds if too few can be left to open it.
+    #[boxed]
     pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
         let existing = self.existing(&ticket.homes);
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));

@@ -28,6 +28,7 @@ const ANSWER_SLACK: Duration = Duration::from_secs(2);
 
 /// Tells the sponsor of this device's own logins, unless it has. It returns once the sponsor must read
 /// that, or else its answer must show.
+#[boxed]
 pub(super) async fn tell(
     reach: &Reach,
     keys: &DeviceKeys,
@@ -96,6 +97,7 @@ fn homes(invite: &Invite) -> Vec<StoreId> {
 
 impl Space {
     /// Has this device's next manifest say what a joiner has told of its logins to this space's stores.
+    #[boxed]
     pub(super) async fn note_joiners_logins(
         &self,
         invite: &Invite,

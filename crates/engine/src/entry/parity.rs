@@ -22,6 +22,7 @@ const PICKUPS_AT_ONCE: usize = 256;
 impl Space {
     /// Replaces the shares that a home store has lost of the devices that are in, and counts them.
     /// They will take its "not found" at its word again, so the caller has refilled it.
+    #[boxed]
     pub(crate) async fn mend_shares(&self, store: StoreId) -> Result<u64> {
         let (mut lost, mut forwarded) = (Vec::new(), Vec::new());
         for device in self.with(|state| Vec::from_iter(state.active())) {

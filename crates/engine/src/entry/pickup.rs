@@ -35,6 +35,7 @@ const SPREAD_AFTER_LOSS: Duration = Duration::from_millis(50);
 const SPREAD_AT_LEISURE: Duration = Duration::from_secs(5);
 
 /// A read lease of at least `least` that suits this device's link to the home stores.
+#[boxed]
 pub(super) async fn suitable_lease(
     reach: &Reach,
     homes: &[StoreSpec],
@@ -60,6 +61,7 @@ pub(super) async fn suitable_lease(
 ///
 /// Two shares of three would not outlast one lost disk. So with a home out, the pickup is one of two
 /// stores, either of which opens it, until [`Space::mend_pickup`] can move it to all three.
+#[boxed]
 pub(super) async fn make_pickup(
     reach: &Reach,
     space: SpaceId,
@@ -146,6 +148,7 @@ impl Space {
 
     /// Moves this device's pickup if a share is lost, the home stores have changed, its link is
     /// quick again, or a revoked device or a demoted admin knows its names.
+    #[boxed]
     pub(crate) async fn mend_pickup(&self) -> Result<Next> {
         let _alone = self.pickup_turn.lock().await;
         let next = self.move_pickup_if_due().await?;
@@ -274,6 +277,7 @@ impl Space {
     /// Announces a new pickup on every home, waits S, looks for a notice, and only then writes it
     /// to disk. The revoker puts its notice, waits S and looks for announcements, so one of them
     /// sees the other.
+    #[boxed]
     pub(super) async fn move_pickup(
         &self,
         old: Anchor,

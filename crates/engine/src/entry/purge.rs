@@ -39,6 +39,7 @@ pub(super) fn known_keepers(stores: &[StoreSpec]) -> Keepers {
 impl Space {
     /// Purges every pickup of this device's but the present one, once those are deleted. Says whether
     /// none of them can be brought back.
+    #[boxed]
     pub(super) async fn purge_earlier_from(&self, keepers: &Keepers) -> Result<bool> {
         let present = self.reach.anchor().map(|anchor| anchor.ticket.seed);
         let (_, mut tickets) = self.tickets(self.me)?;
@@ -50,6 +51,7 @@ impl Space {
 
     /// Those of the stores that have had a share of this device's. Versioning can be turned on at any
     /// time, so each is tried again, and only a plain answer counts as "cannot".
+    #[boxed]
     pub(super) async fn keepers(&self) -> Result<Keepers> {
         let (_, tickets) = self.tickets(self.me)?;
         let mut stores = self.stores();
@@ -84,6 +86,7 @@ impl Space {
 impl Reach {
     /// Has the `keepers` destroy what they keep of a deleted pickup. Says whether too little is left to
     /// open it, and fails if that hangs on a store which may answer later.
+    #[boxed]
     pub(super) async fn purge_shares(&self, ticket: &Ticket, keepers: &Keepers) -> Result<bool> {
         if !ticket.homes.iter().any(|home| keepers.contains_key(home)) {
             return Ok(true);

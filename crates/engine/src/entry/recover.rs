@@ -53,6 +53,7 @@ impl Space {
     }
 
     /// The newest epoch that a kit leads to. This only reads, and fetches no title or document.
+    #[boxed]
     pub async fn try_kit(env: Env, kit: &Kit) -> Result<Option<EpochId>> {
         Ok(match follow_grants(&Reach::new(env, &kit.signpost.homes, None), kit).await?.0 {
             Reached::Chains(chains) => chains.last().map(|it| it.roster().epoch()),
@@ -61,6 +62,7 @@ impl Space {
     }
 
     /// Fails if a recovery would wait for a home store, as for one that is out or full.
+    #[boxed]
     pub async fn try_kits_homes(env: Env, kit: &Kit) -> Result<()> {
         let reach = Reach::new(env, &kit.signpost.homes, None);
         let newest = match follow_grants(&reach, kit).await?.0 {
@@ -76,11 +78,13 @@ impl Space {
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
     /// had revoked each other and those that either had revoked. `env.disk` must be empty, also when
     /// trying again.
+    #[boxed]
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
         Self::recover_without(env, profile, kit, &[]).await
     }
 
     /// [`Self::recover`], for a user who declares the stores with these URLs destroyed.
+    #[boxed]
     pub async fn recover_without(
         env: Env,
         profile: Profile,

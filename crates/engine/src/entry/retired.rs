@@ -50,6 +50,7 @@ impl Space {
     }
 
     /// Says that none of this device's pickups but `kept` is to be mended or left in a store.
+    #[boxed]
     pub(super) async fn retire_tickets(&self, kept: Option<&Ticket>) -> Result<()> {
         let mut tickets = self.unretired_tickets(self.me)?;
         tickets.retain(|ticket| kept.is_none_or(|kept| kept.seed != ticket.seed));
@@ -127,6 +128,7 @@ impl Space {
     }
 
     /// Destroys the [outgrown](Self::outgrown_tickets) pickups, for a cut-off would need their stores too.
+    #[boxed]
     pub(super) async fn retire_outgrown_pickups(&self) -> Result<Next> {
         let (mut destroyed, mut next) = (Vec::new(), Next::Idle);
         let outgrown = self.outgrown_tickets()?;
@@ -165,6 +167,7 @@ impl Space {
     }
 
     /// Deletes the shares of retired pickups that a store serves. A revoked device's are its revoker's.
+    #[boxed]
     pub(crate) async fn sweep_retired_pickups(&self, store: StoreId) -> Result<()> {
         let devices = self.with(|state| {
             let several = state.roster.devices.iter().filter(|(_, device)| device.pickups > 1);

@@ -95,6 +95,7 @@ impl Space {
     }
 
     /// Notes the copies that an earlier recovery gave up. It may have stopped, and its notes with it.
+    #[boxed]
     pub(super) async fn note_copies_given_up(&self, homes: &[StoreId]) {
         let looks = homes.iter().map(|home| self.note_given_up_on(homes, *home));
         // A home that is out must not hold up the recovery. Admins keep looking for its losses.
@@ -147,6 +148,7 @@ impl Space {
 
 impl Reach {
     /// Fails unless a write quorum of `homes` has room for a recovery.
+    #[boxed]
     pub(super) async fn try_put(&self, homes: &[StoreId]) -> Result<()> {
         self.try_put_of(homes, TRIAL_BYTES).await
     }

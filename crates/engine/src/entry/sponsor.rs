@@ -158,6 +158,7 @@ impl Space {
     }
 
     /// Ends the invites made for the device with this tag, unless it has used them.
+    #[boxed]
     pub async fn withdraw_invites(&self, tag: DeviceTag) -> Result<()> {
         let wall = self.wall();
         self.close_invites(tag, |offered| offered.only == Some(tag) && offered.is_open(wall))
@@ -250,6 +251,7 @@ impl Space {
     /// is just starting to use a new invite. It returns as soon as no invite is open.
     ///
     /// This is for a device that is about to go offline, and would leave them waiting.
+    #[boxed]
     pub async fn admit_waiting(&self) -> Result<()> {
         let (began, wall) = (self.now(), self.wall());
         let open = || self.offered().map(|all| all.into_iter().filter(|one| one.is_open(wall)));
@@ -273,6 +275,7 @@ impl Space {
     /// to an admin, or an admin's decision to a sponsor.
     ///
     /// A sponsor that has only just asked the admins stays for as long as a running one would take.
+    #[boxed]
     pub async fn see_joiners_in(&self) -> Result<()> {
         let any = |holds: &dyn Fn(&Offered) -> bool| Ok(self.offered()?.iter().any(holds));
         let asked_at = self.sponsor.asked_at.lock().take();
@@ -301,6 +304,7 @@ impl Space {
     }
 
     /// Looks once for requests, enrols their devices, and answers those whose enrolment is saved.
+    #[boxed]
     pub(crate) async fn admit_joiners(&self) -> Result<Next> {
         // An invite from format 1 waits, since an answer with no chain would only spend it.
         if self.with(State::awaits_upgrade) {

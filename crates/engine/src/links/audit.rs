@@ -42,6 +42,7 @@ impl Space {
     }
 
     /// Reads back the doubted links that are due, and has those that do not open put again.
+    #[boxed]
     pub(crate) async fn audit_links(&self) -> Result<Next> {
         let mut waits = Vec::new();
         for kept in self.kept_where(|row| row.doubted && row.stage == LinkStage::Open) {

@@ -32,6 +32,7 @@ pub(super) struct Doubts<'a> {
 impl Space {
     /// How each of these files compares with a version. The `rivals` are versions of other documents
     /// from which they may have been made instead. It never waits for a lender.
+    #[boxed]
     pub async fn compare(
         &self,
         files: Vec<Vec<u8>>,
@@ -144,6 +145,7 @@ impl Space {
     }
 
     /// Compares a version with its parent, and tells the other keepers.
+    #[boxed]
     pub(super) async fn check_descent(&self, id: LinkId, one: &Revision) -> Result<()> {
         let Some(file) = one.file else { return Ok(()) };
         let mut passes = false;

@@ -26,6 +26,7 @@ const CHUNKS_AT_ONCE: usize = 16;
 
 impl Space {
     /// Brings an open link up to date, unless another keeper has.
+    #[boxed]
     pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
         let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
         let last = kept.row.shown.map(|(version, _)| version);
@@ -61,6 +62,7 @@ impl Space {
     }
 
     /// Puts the version that a link should show: its parts, and then the head that lists them.
+    #[boxed]
     pub(super) async fn put_edition(
         &self,
         doc: DocId,
@@ -133,6 +135,7 @@ impl Space {
         self.flush().await
     }
 
+    #[boxed]
     pub(super) async fn read_head(&self, ticket: &Ticket) -> Result<Option<Edition>> {
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         let open = |bytes| parse_head(&key, &signer, bytes);

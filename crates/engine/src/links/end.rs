@@ -28,6 +28,7 @@ const NEWS_TIME: Duration = Duration::from_secs(30);
 
 impl Space {
     /// Takes the first step for the user's requests to unshare, which no other duty's trouble holds up.
+    #[boxed]
     pub async fn take_up_unshares(&self) -> Result<()> {
         let _alone = self.keeper.putting.lock().await;
         self.state_unshares().await
@@ -35,6 +36,7 @@ impl Space {
 
     /// Puts the user's requests to unshare in this device's log, where any keeper can take them up.
     /// If the stores are too full for that, the links' copies go first, which also makes room.
+    #[boxed]
     pub(super) async fn state_unshares(&self) -> Result<()> {
         let docs = self.with(|state| state.local.unshares.clone());
         if docs.is_empty() || self.with(|state| state.require_writer().is_err()) {
@@ -69,6 +71,7 @@ impl Space {
     }
 
     /// Destroys links' copies, and says so. One that fails does not stop the others.
+    #[boxed]
     pub(super) async fn end_links(&self, links: &[Kept]) -> Result<()> {
         if !links.is_empty() {
             self.look_at_vacated_stores().await;
@@ -102,6 +105,7 @@ impl Space {
     }
 
     /// Ends again the links that a store has brought back from a backup, and has the open ones renewed.
+    #[boxed]
     pub(crate) async fn sweep_links(&self, store: StoreId) -> Result<()> {
         let mut returned = Vec::new();
         for kept in self.kept_where(|row| row.stage == LinkStage::Ended) {
@@ -121,6 +125,7 @@ impl Space {
 
     /// Deletes every link's copy from a removed store, to which no keeper puts any more. Returns false
     /// if this device cannot name them all.
+    #[boxed]
     pub(crate) async fn clear_links_off(&self, store: StoreId) -> Result<bool> {
         let kept = self.kept_where(|_| true);
         if kept.len() < self.links().len() {
@@ -151,6 +156,7 @@ impl Space {
         Ok(is_there)
     }
 
+    #[boxed]
     pub(super) async fn shows_a_sign(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<bool> {
         let signs = signs(&ticket.link_key());
         let copies =
@@ -203,6 +209,7 @@ impl Space {
     }
 
     /// Deletes every name that a link could use.
+    #[boxed]
     pub(super) async fn delete_copy(&self, ticket: &Ticket, stores: &[StoreId]) -> Result<()> {
         let key = ticket.link_key();
         let signs = signs(&key);
@@ -215,6 +222,7 @@ impl Space {
 
     /// Deletes the content of a link that has no file to show. A store that is out keeps its copy
     /// until the link ends.
+    #[boxed]
     pub(super) async fn delete_parts(&self, ticket: &Ticket) -> Result<()> {
         let key = ticket.link_key();
         let stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));

@@ -73,6 +73,7 @@ struct Kept {
 
 impl Space {
     /// [`Self::share_on`] the widest terms.
+    #[boxed]
     pub async fn share(&self, doc: DocId) -> Result<Link> {
         self.share_on(doc, LinkTerms { follows_moves: true, is_redundant: true }).await
     }
@@ -80,6 +81,7 @@ impl Space {
     /// Returns a link to a document, once the link shows its present version.
     ///
     /// If this device keeps such a link to it already, that one is put afresh and returned.
+    #[boxed]
     pub async fn share_on(&self, doc: DocId, terms: LinkTerms) -> Result<Link> {
         self.catch_up_once().await?;
         self.with(|state| state.require_writer())?;
@@ -228,6 +230,7 @@ impl Space {
     }
 
     /// Renews and ends the links that need it, where it is this device's turn.
+    #[boxed]
     pub(crate) async fn keep_links(&self) -> Result<Next> {
         if !self.is_caught_up() {
             return Ok(Next::Idle);

@@ -30,6 +30,7 @@ const STRAGGLER_TIME: Duration = Duration::from_secs(2);
 /// It may miss an edition of the last few seconds. That there is nothing to show, it says only once
 /// the stores' staleness has passed.
 /// If it has to start over, the sink may be left with bytes past the size returned.
+#[boxed]
 pub async fn open_link(
     runtime: Arc<dyn Runtime>,
     connector: &dyn Connector,
@@ -80,6 +81,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Makes one attempt.
+    #[boxed]
     pub async fn read(&self, sink: &dyn Sink) -> Result<u64> {
         let (edition, holder) = self.head().await?;
         let gone = || {

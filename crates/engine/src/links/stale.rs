@@ -15,6 +15,7 @@ const REMOVED_STORE_PATIENCE: Duration = Duration::from_secs(5);
 impl Space {
     /// Sees to it that a store serves no replaced edition of the open links that this device keeps.
     /// One that links no longer use loses its copies. On another they are marked to be put again.
+    #[boxed]
     pub async fn sweep_open_links(&self, store: StoreId) -> Result<()> {
         for kept in self.kept_links().iter().filter(|kept| kept.stage == LinkStage::Open) {
             let ticket = self.link_ticket(kept).filter(|ticket| ticket.homes.contains(&store));
@@ -33,6 +34,7 @@ impl Space {
     }
 
     /// Deletes a link's copy from those of its stores that get no more editions, if they answer.
+    #[boxed]
     pub(super) async fn clear_removed_stores(&self, ticket: &Ticket) -> Result<()> {
         let mut stores = self.reach.existing(&ticket.homes);
         stores.retain(|store| !self.is_used_for_links(*store));

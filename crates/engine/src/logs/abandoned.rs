@@ -67,6 +67,7 @@ impl Space {
     }
 
     /// Whether `epoch` was seen too lately to have been emptied, or one home shows its marker now.
+    #[boxed]
     pub(super) async fn has_sign_of_life(&self, epoch: &Epoch) -> bool {
         let (seen, drain_time) = (*self.lookout.seen_alive.lock(), self.with(State::drain_time));
         // A device that shares its sweeps holds the long lease, which a drain waits for too.
@@ -89,6 +90,7 @@ impl Space {
     }
 
     /// Settles whether an epoch that no grant follows is abandoned.
+    #[boxed]
     pub(super) async fn judge_life(&self, epoch: &Epoch, has_sign: bool) -> Result<()> {
         let (sent, was_abandoned) = (self.now(), self.with(State::is_abandoned));
         let mut lives = has_sign || self.top().id() != epoch.id();
@@ -137,6 +139,7 @@ impl Space {
         join_all(looks).await.contains(&Ok(true))
     }
 
+    #[boxed]
     pub(crate) async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
         let found = self.reach.find(homes, name, need, Traffic::Control, |_| Some(())).await?;
         Ok(!found.values.is_empty())

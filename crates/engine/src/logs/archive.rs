@@ -42,6 +42,7 @@ const LAYER_BYTES: usize = 16 << 20;
 
 impl Space {
     /// Reads the pages that this device lacks of every closing that it has found.
+    #[boxed]
     pub(crate) async fn read_closings(&self) -> Result<()> {
         if self.with(|state| state.archive.unread.is_empty()) {
             return Ok(());
@@ -140,6 +141,7 @@ impl Space {
         }
     }
 
+    #[boxed]
     pub(super) async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
         if pages.iter().map(|page| page.content.size()).sum::<u64>() > 2 * RECORD_BYTES_MAX as u64 {
             return Err(FormatError::TooLarge.into());
@@ -161,6 +163,7 @@ impl Space {
 
     /// Archives every manifest that this device has applied, and publishes the closing of the
     /// ancestors of `below`. The caller has drained them.
+    #[boxed]
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle_to_write().await?;

@@ -43,6 +43,7 @@ impl Unaudited {
 
 impl Space {
     /// Reads each entry back as soon as it can no longer be overwritten unseen.
+    #[boxed]
     pub(crate) async fn audit_own_log(&self) -> Result<Next> {
         while let Some(wait) = self.next_read_back()? {
             self.settle().await?;
@@ -63,11 +64,13 @@ impl Space {
     }
 
     /// Reads back every entry that is not audited yet, and says whether none was replaced.
+    #[boxed]
     pub(super) async fn read_own_back(&self) -> Result<bool> {
         self.read_back_these(self.unaudited()?).await
     }
 
     /// Reads back what earlier runs saved, as part of reading this device's own log to its end.
+    #[boxed]
     pub(super) async fn read_back_unless_settled(&self) -> Result<()> {
         if self.writer.knows_own_log() {
             Ok(())
@@ -83,6 +86,7 @@ impl Space {
     }
 
     /// Takes in entries of this device's own log. It reads no archive, whose lock may be the caller's.
+    #[boxed]
     pub(super) async fn take_in_own(&self, entries: &[Verified]) -> Result<()> {
         let mut is_news = false;
         for Verified { entry, manifest } in entries {

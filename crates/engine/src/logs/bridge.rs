@@ -33,6 +33,7 @@ impl State {
 
 impl Space {
     /// Publishes empty manifests from `head` to where a lost closing took this device's chain.
+    #[boxed]
     pub(super) async fn bridge_for_others(&self, mut head: Head, lost: &Closing) -> Result<()> {
         let last = lost.heads.get(&self.me).map_or(0, |it| it.sequence);
         // A stolen admin's closing can claim any length.
@@ -62,6 +63,7 @@ impl Space {
     }
 
     /// Fills the gaps in this device's chain, or fails while another device may still fill them.
+    #[boxed]
     pub(super) async fn bridge_own_gap(&self) -> Result<()> {
         let _alone = self.writer.bridging.lock().await;
         while let Some(id) = self.with(|state| state.beyond_own_gap().next()) {

@@ -29,6 +29,7 @@ impl State {
 
 impl Space {
     /// Reads again the ends that no copy can overwrite any more. What fails is left for the next call.
+    #[boxed]
     pub(super) async fn confirm_ends(&self) -> Result<()> {
         if self.reach.are_homes_short() || !self.is_caught_up() {
             return Ok(());

@@ -137,6 +137,7 @@ impl State {
 impl Space {
     /// Settles whether an epoch whose marker does not show is forgotten. If so, it returns the places
     /// where this device was granted one epoch, and is now granted another.
+    #[boxed]
     pub(super) async fn retrace(&self, top: &Epoch) -> Result<BTreeSet<Lead>> {
         // An issuer that remembers the epoch puts its grants back.
         let is_due = |state: &State| {
@@ -164,6 +165,7 @@ impl Space {
 
     /// Has an admin ask each of two homes for its own next grant, and says whether that led on. A read asks
     /// only one, which may have gone back with this disk. Found later, its manifests there would pass for a copy's.
+    #[boxed]
     pub(super) async fn follow_own_grant(&self) -> Result<bool> {
         let top = self.top();
         let homes = self.reach.existing(&top.stratum.homes);
@@ -186,6 +188,7 @@ impl Space {
     }
 
     /// Tells of a forgotten epoch, and has a running admin listen for those who do.
+    #[boxed]
     pub(crate) async fn mend_forgotten_epochs(&self) -> Result<Next> {
         self.tell_of_forgotten_epoch().await?;
         if !self.is_resident() {
@@ -209,6 +212,7 @@ impl Space {
     }
 
     /// Tells the admins of the newest epoch on each former sole home that has forgotten it.
+    #[boxed]
     pub(crate) async fn tell_former_sole_homes(&self) -> Result<()> {
         let is_due = |state: &State| {
             state.is_committed() && !state.is_abandoned() && !state.authority.is_forked
@@ -229,6 +233,7 @@ impl Space {
     }
 
     /// Puts back the commit and tells the admins, if the stores have forgotten the newest epoch.
+    #[boxed]
     pub(crate) async fn tell_of_forgotten_epoch(&self) -> Result<()> {
         let is_look_due = |state: &State| {
             state.doubts.sole_homes_due <= self.now() && !state.former_sole_homes().is_empty()
@@ -287,6 +292,7 @@ impl Space {
     }
 
     /// Has an admin read every device's report, if that is due.
+    #[boxed]
     pub(crate) async fn hear_of_forgotten_epochs(&self) -> Result<()> {
         let [pause, retry_pause] = HEARING_PAUSES.map(|pause| self.now() + pause);
         let is_due = self.with(|state| state.doubts.hearing_due) <= self.now();

@@ -35,6 +35,7 @@ const CARRIED_BYTES_MAX: usize = 8 << 20;
 const FORWARDERS_SWEEPING_MAX: usize = 32;
 
 impl Space {
+    #[boxed]
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
         let lease = self.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
@@ -56,6 +57,7 @@ impl Space {
     }
 
     /// Publishes the manifests that a closing missed, and both sides of any fork.
+    #[boxed]
     pub(crate) async fn forward(&self) -> Result<Next> {
         if self.has_twin() {
             return Err(self.yield_to_twin().await);
@@ -153,6 +155,7 @@ impl Space {
     }
 
     /// Reads again where a chain has forked, to find its other side.
+    #[boxed]
     pub(super) async fn reread_forks(&self) -> Result<()> {
         for (epoch, device, position) in self.with(|state| state.chains.reread.clone()) {
             self.accept(self.read_entry((epoch, device), position, Need::Quorum).await?).await?;
@@ -217,6 +220,7 @@ impl Space {
 
     /// Rescues the uploads that some facts name, and `more`. Returns the facts that undo each of their
     /// versions whose chunks nobody can supply.
+    #[boxed]
     pub(super) async fn rescue_content(
         &self,
         stated: &[Fact],

@@ -86,6 +86,7 @@ pub(crate) fn sure_part(lease: Duration) -> Duration {
 
 /// Follows grants from each lead until none is left. A grant whose commit is gone still names the
 /// next admins, so a device can sleep through any number of epochs. The kit is an admin in each.
+#[boxed]
 pub(crate) async fn walk(
     reach: &Reach,
     keys: &DeviceKeys,
@@ -166,6 +167,7 @@ async fn follow(
     Ok(followed)
 }
 
+#[boxed]
 pub(super) async fn read_offers(
     reach: &Reach,
     keys: &DeviceKeys,
@@ -218,6 +220,7 @@ impl State {
 
 impl Space {
     /// Returns a lease for puts with at least a quarter of its time left, looking for grants if need be.
+    #[boxed]
     pub(crate) async fn hold_epoch(&self) -> Result<EpochLease> {
         let length = self.put_lease_length();
         self.hold_epoch_of(length, length / 4).await
@@ -225,6 +228,7 @@ impl Space {
 
     /// Returns once what has been read may be accepted, looking for grants if that is so for less
     /// than `margin`. A drain does not wait for this lease, and `done` does.
+    #[boxed]
     pub(crate) async fn hold_epoch_for(&self, margin: Duration) -> Result<()> {
         self.hold_epoch_of(self.epoch_lease_length(), margin).await.map(drop)
     }
@@ -255,6 +259,7 @@ impl Space {
     }
 
     /// Looks for grants with requests sent from now on.
+    #[boxed]
     pub(crate) async fn recheck_epoch(&self) -> Result<EpochLease> {
         let asked = self.now();
         // The look in progress may have been sent before this call.
@@ -267,6 +272,7 @@ impl Space {
 
     /// Whether a put that was sent under `lease`, and has just been acknowledged, is sure to be
     /// found by whoever closes that epoch (I5). A look that is sent afterwards will do, however slow.
+    #[boxed]
     pub(crate) async fn landed_in_time(&self, lease: &EpochLease) -> Result<bool> {
         let (acknowledged, mut latest) = (self.now(), Some(lease.clone()));
         while self.keeps(Safeguard::EpochLease) {
@@ -285,6 +291,7 @@ impl Space {
     }
 
     /// Whether nobody can have begun to delete from the leased epoch.
+    #[boxed]
     pub(crate) async fn is_still_leased(&self, lease: &EpochLease) -> Result<bool> {
         if self.now() < lease.until || !self.keeps(Safeguard::EpochLease) {
             return Ok(true);

@@ -9,6 +9,7 @@ use crate::{Error, Result, Space, state::State, upkeep::Next};
 impl Space {
     /// Reads the whole archive, and restates this admin's database if any of it is gone. A thief can
     /// destroy it until it has been moved.
+    #[boxed]
     pub(crate) async fn mend_archive(&self) -> Result<()> {
         let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
         // Readers ignore a closing of a branch that its author does not write in.
@@ -24,6 +25,7 @@ impl Space {
     }
 
     /// Whether any page of these closings is gone.
+    #[boxed]
     pub(super) async fn lacks_pages(&self, closings: &[Arc<Closing>]) -> Result<bool> {
         for layer in closings.iter().flat_map(|closing| &closing.layers) {
             match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
@@ -36,6 +38,7 @@ impl Space {
 
     /// Mends the archive after closings that were written side by side. The one may have replaced
     /// lost pages that the other keeps, and that every later closing would inherit.
+    #[boxed]
     pub(crate) async fn check_concurrent_closings(&self) -> Result<Next> {
         if !self.owes_archive_check() {
             return Ok(Next::Idle);

@@ -118,6 +118,7 @@ impl Space {
     }
 
     /// Publishes what this device knows and a joiner could not learn.
+    #[boxed]
     pub(crate) async fn mend_omissions(&self) -> Result<Next> {
         if !self.owes_omissions() {
             return Ok(Next::Idle);

@@ -127,6 +127,7 @@ impl Space {
 
     /// Reads this device's own log to its end, once per run, before anything is added to it. The
     /// disk may be a restored backup that has forgotten manifests, the last of them still stale.
+    #[boxed]
     pub(crate) async fn settle(&self) -> Result<()> {
         if self.writer.knows_own_log() {
             return Ok(());
@@ -167,6 +168,7 @@ impl Space {
     }
 
     /// Settles, and makes sure that no other copy of this disk writes too.
+    #[boxed]
     pub(crate) async fn settle_to_write(&self) -> Result<()> {
         self.settle().await?;
         Box::pin(self.take_seat()).await
@@ -178,6 +180,7 @@ impl Space {
     }
 
     /// Puts every manifest that is in the outbox now.
+    #[boxed]
     pub async fn flush(&self) -> Result<()> {
         if !self.has_unsaved() {
             return Ok(());
@@ -187,6 +190,7 @@ impl Space {
     }
 
     /// [`Self::flush`], for a caller that knows where its log ends.
+    #[boxed]
     pub(super) async fn put_outbox(&self) -> Result<()> {
         let goal = self.with(|state| state.chains.get(self.me).head.sequence);
         let _alone = self.writer.putting.lock().await;

@@ -72,12 +72,14 @@ impl State {
 
 impl Space {
     /// Sees everything that was saved before this call, and publishes what is queued.
+    #[boxed]
     pub async fn refresh(&self) -> Result<()> {
         self.read_saved().await?;
         self.flush().await
     }
 
     /// Sees everything that was saved before this call.
+    #[boxed]
     pub async fn read_saved(&self) -> Result<()> {
         let (ends, visible) = (self.latest_ends(), self.now() + self.staleness());
         // An outage shows at once, and not only after the wait.
@@ -92,6 +94,7 @@ impl Space {
 
     /// Sees all that a running device is promised to, without waiting out the stores' staleness. It
     /// may miss what was saved in the last few seconds.
+    #[boxed]
     pub async fn read_news(&self) -> Result<()> {
         let from = self.now() + wait_for_promise(self.staleness());
         self.reach.hold_lease().await?;
@@ -102,6 +105,7 @@ impl Space {
     /// Reads the news for at most `patience`, unless it has read them all within the last `fresh`, and
     /// returns whether it has them. It fails only if most home stores are out, or the space has
     /// stopped: what is urgent can then go on with the rest unread.
+    #[boxed]
     pub async fn look_around(&self, fresh: Duration, patience: Duration) -> Result<bool> {
         let now = self.now();
         self.reach.hold_lease().await?;
@@ -128,6 +132,7 @@ impl Space {
     }
 
     /// Reads every open log to its end.
+    #[boxed]
     pub(crate) async fn catch_up(&self) -> Result<()> {
         // Devices tend to start together, so a run's first is no more urgent than a poll. A later
         // one may be what a revocation waits for.
@@ -161,6 +166,7 @@ impl Space {
     }
 
     /// Catches up unless that has happened in this run.
+    #[boxed]
     pub(crate) async fn catch_up_once(&self) -> Result<()> {
         let _alone = self.reader.catching_up.lock().await;
         if !self.is_caught_up() {
@@ -209,16 +215,19 @@ impl Space {
     }
 
     /// Reads these logs to their ends. One that fails does not stop the others.
+    #[boxed]
     pub(crate) async fn scan(&self, logs: BTreeSet<Log>, need: Need) -> Result<()> {
         self.scan_with(logs, &Lengths::new(), need, true).await
     }
 
     /// [`Self::scan`] for logs whose lengths a relay has reported, so that each takes one round trip.
+    #[boxed]
     pub(crate) async fn scan_reported(&self, lengths: &Lengths) -> Result<()> {
         self.scan_with(lengths.keys().copied().collect(), lengths, Need::Quorum, true).await
     }
 
     /// Takes in entries that were read from logs or from a digest.
+    #[boxed]
     pub(crate) async fn accept(&self, entries: Vec<Verified>) -> Result<()> {
         if entries.is_empty() {
             return Ok(());
@@ -233,6 +242,7 @@ impl Space {
     }
 
     /// Reads the admins' logs, newest epoch first, so that closed logs are never read.
+    #[boxed]
     pub(crate) async fn look_for_closings(&self) -> Result<()> {
         for mut logs in self.with(State::admin_logs) {
             let revoked = self.with(|state| state.standing.revoked.clone());
@@ -242,6 +252,7 @@ impl Space {
         self.read_closings().await
     }
 
+    #[boxed]
     pub(super) async fn accept_unguarded(&self, entries: Vec<Verified>) -> Result<()> {
         let mut entries = entries.iter().peekable();
         while entries.peek().is_some() {
@@ -263,6 +274,7 @@ impl Space {
 
     /// Reads the newest epoch's admins' logs and no archive. An archive that cannot be read stops
     /// every other scan, and only a later closing can replace it.
+    #[boxed]
     pub(crate) async fn take_in_admin_logs(&self) -> Result<()> {
         let (epoch, admins) =
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
@@ -277,6 +289,7 @@ impl Space {
     }
 
     /// Reads a log from this device's cursor, and says whether it may go on.
+    #[boxed]
     pub(super) async fn read_log(
         &self,
         log: Log,
@@ -338,6 +351,7 @@ impl Space {
 
     /// Reads one position of a log. Anything but that device's signed entry for that very place
     /// counts as absent.
+    #[boxed]
     pub(crate) async fn read_entry(
         &self,
         log: Log,

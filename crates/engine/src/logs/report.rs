@@ -56,6 +56,7 @@ impl State {
 impl Space {
     /// Reports the newest epoch if it follows a reset, an admin's removal or a change of home stores,
     /// so as to stop depending on those.
+    #[boxed]
     pub(crate) async fn part_from_removed_admins(&self) -> Result<()> {
         let is_due = self.with(|state| {
             let authority = &state.authority;
@@ -68,6 +69,7 @@ impl Space {
     }
 
     /// Reports the leased epoch unless that is done, and returns whether it was.
+    #[boxed]
     pub(crate) async fn report_epoch(&self, lease: &EpochLease) -> Result<bool> {
         let epoch = &lease.epoch;
         let due = self.with(|state| {
@@ -96,6 +98,7 @@ impl Space {
     }
 
     /// Reports on the epoch's present and former homes, and on each set of homes `elsewhere`.
+    #[boxed]
     pub(super) async fn put_reports(
         &self,
         cover: &Cover,

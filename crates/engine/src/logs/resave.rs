@@ -47,6 +47,7 @@ impl Space {
     /// Saves again each live file of this device's forked or stranded manifests whose content may be gone.
     /// One that is gone, and is not on this disk either, is noted as lost, which keeps it from being
     /// [whole](Self::is_whole). Returns whether there is none such.
+    #[boxed]
     pub(super) async fn save_forked_files_again(&self) -> Result<bool> {
         if self.with(State::exposed_up_to) == 0 {
             return Ok(true);
@@ -74,6 +75,7 @@ impl Space {
     }
 
     /// Reads what has been dropped and freed so far, unless the archive is beyond reading.
+    #[boxed]
     pub(super) async fn read_compactions(&self) -> Result<()> {
         match Box::pin(self.read_saved()).await {
             Err(Error::Missing | Error::Format(_)) => Ok(()),

@@ -91,6 +91,7 @@ impl Space {
 
     /// Puts back what is gone from the ends of these logs and, if anything is, of all others too:
     /// their authors may be away. The caller has waited out staleness since it took the ends.
+    #[boxed]
     pub(crate) async fn mend_logs(&self, LogEnds(epoch, first): LogEnds) -> Result<()> {
         let mend_each = async |lengths: Vector| {
             let mends = lengths.into_iter().map(|(id, length)| self.mend_log((epoch, id), length));
@@ -109,6 +110,7 @@ impl Space {
 
     /// Puts back the entries that are gone from the end of the first `length` of a log, and says
     /// whether any were. The caller has waited out staleness since they were saved.
+    #[boxed]
     pub(super) async fn mend_log(&self, log: Log, length: u64) -> Result<bool> {
         let ((epoch, device), mut first_gone) = (log, length);
         while first_gone > 0 && self.top().id() == epoch {
@@ -151,6 +153,7 @@ impl Space {
 
     /// Puts back the entries before one that has just been put, if a sole store has been out since the
     /// last. It may be back with a backup, and readers would stop at the gap.
+    #[boxed]
     pub(super) async fn mend_log_before(&self, manifest: &Manifest) -> Result<()> {
         let Some(store) = self.sole_store() else { return Ok(()) };
         let log = (manifest.epoch, self.me);
@@ -168,6 +171,7 @@ impl Space {
 
     /// Puts back what is gone from the ends of the logs: at each start, and whenever the bell has
     /// changed, as it does when the stores go back to before a save.
+    #[boxed]
     pub(crate) async fn watch_own_log(&self) -> Result<Next> {
         let mut checked = None;
         while self.is_resident() {
@@ -186,6 +190,7 @@ impl Space {
 
     /// Looks after the trail of a revocation for as long as no admin has taken it up. Its target holds
     /// the key to those logs, and by erasing one entry could stay in and keep every write queued.
+    #[boxed]
     pub(crate) async fn guard_revocation_trail(&self) -> Result<Next> {
         // Devices that did not ask share the work, in case the one that did is gone.
         let sharers = self.with(|state| match state.local.intents.is_empty() {
@@ -202,6 +207,7 @@ impl Space {
     }
 
     /// Puts back what is gone of that trail in the newest epoch.
+    #[boxed]
     pub(crate) async fn mend_revocation_trail(&self) -> Result<()> {
         for device in self.with(State::revocation_trail) {
             let epoch = self.hold_epoch().await?.epoch.id();
@@ -215,6 +221,7 @@ impl Space {
 
     /// Reads back all that this device has saved and no closing holds, and puts back what is gone.
     /// Once a device has left, nobody else may be able to.
+    #[boxed]
     pub async fn secure_own_log(&self) -> Result<()> {
         let top = self.hold_epoch().await?.epoch.id();
         let mut is_mended = false;
@@ -245,6 +252,7 @@ impl Space {
     }
 
     /// Puts these entries of a log in the newest epoch anew, as far as this device has them.
+    #[boxed]
     pub(crate) async fn remake_entries(&self, log: Log, positions: &[u64]) -> Result<()> {
         self.recheck_epoch().await?;
         if self.with(State::is_abandoned) {
@@ -290,6 +298,7 @@ impl Space {
         Ok(try_concurrently(ENTRIES_AT_ONCE, reads).await?.into_iter().flatten().collect())
     }
 
+    #[boxed]
     pub(super) async fn put_entries_again(&self, entries: Vec<&Verified>) -> Result<()> {
         let puts = entries.into_iter().map(|entry| self.put_entry_again(entry));
         try_concurrently(ENTRIES_AT_ONCE, puts).await.map(drop)

@@ -34,6 +34,7 @@ struct Read {
 impl Space {
     /// Reads these logs to their ends. One that fails does not stop the others. Unless `guarded`, it
     /// accepts what a revoked device wrote without a look for closings.
+    #[boxed]
     pub(super) async fn scan_with(
         &self,
         mut logs: BTreeSet<Log>,

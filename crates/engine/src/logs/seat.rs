@@ -75,6 +75,7 @@ impl Seat {
 
 impl Space {
     /// Takes the seat if this disk may be a copy, and says so in the log, so that the other stops.
+    #[boxed]
     pub(super) async fn take_seat(&self) -> Result<()> {
         while !self.has_twin() && !self.is_seated()? {
             self.contest_seat().await?;
@@ -87,6 +88,7 @@ impl Space {
 
     /// Whether this disk may put now. If not, it has taken one step towards that, and the caller must
     /// look at its log again.
+    #[boxed]
     pub(super) async fn hold_seat(&self) -> Result<bool> {
         if self.is_seated()? {
             return self.is_still_seated(LOOK_LASTS).await;
@@ -95,6 +97,7 @@ impl Space {
     }
 
     /// Whether a put that has just been acknowledged will be read by any copy that takes the seat.
+    #[boxed]
     pub(super) async fn has_kept_seat(&self) -> Result<bool> {
         self.is_still_seated(LOOK_LASTS + PUT_SLACK).await
     }
@@ -110,6 +113,7 @@ impl Space {
     }
 
     /// Looks at the seat while a write has other things to wait for.
+    #[boxed]
     pub(super) async fn look_at_seat(&self) {
         if self.is_seated() == Ok(true) {
             // The look that counts is made before the put.

@@ -22,6 +22,7 @@ const FLAGS_AT_ONCE: usize = 8;
 
 impl Space {
     /// Makes looks for grants that are sent from now on give the long lease on the newest epoch.
+    #[boxed]
     pub(super) async fn raise_slow_flag(&self) -> Result<()> {
         let epoch = self.top();
         let (place, homes) = (epoch.stratum.key.slow_flag(), &epoch.stratum.homes);
@@ -40,6 +41,7 @@ impl Space {
     }
 
     /// Makes looks for grants rare in the newest epoch, for a device that is short of requests.
+    #[boxed]
     pub(crate) async fn take_long_epoch_lease(&self) -> Result<()> {
         match self.had_slow_flag(self.top().id(), self.now()) {
             true => Ok(()),
@@ -53,6 +55,7 @@ impl Space {
     }
 
     /// How much longer a drain that has `waited` must go on, if an epoch below `epoch` has the flag.
+    #[boxed]
     pub(crate) async fn slow_drain_left(
         &self,
         epoch: EpochId,
@@ -63,6 +66,7 @@ impl Space {
     }
 
     /// How much longer a slow device can save in any of these epochs.
+    #[boxed]
     pub(crate) async fn slow_leases_left(
         &self,
         epochs: BTreeSet<EpochId>,

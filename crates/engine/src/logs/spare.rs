@@ -28,6 +28,7 @@ impl State {
 
 impl Space {
     /// Puts the spare of a closing's entry, unless its epoch has been followed meanwhile.
+    #[boxed]
     pub(super) async fn put_spare_closing(&self, entry: &LogEntry) -> Result<()> {
         let lease = self.hold_epoch().await?;
         if lease.epoch.id() != entry.manifest.unverified()?.epoch {
@@ -39,6 +40,7 @@ impl Space {
 
     /// Takes in the spares of the closings that the logs have not shown. Nothing need hint at one: a
     /// closed log looks just like one that has not grown.
+    #[boxed]
     pub(crate) async fn read_spare_closings(&self) -> Result<()> {
         let epochs = self.with(|state| Vec::from_iter(state.open_records().cloned()));
         for epoch in epochs.into_iter().rev().filter(|it| self.with(|s| s.awaits_closing(it.id())))

@@ -28,6 +28,7 @@ const BLOBS_AT_ONCE: usize = 8;
 impl Space {
     /// Rescues the uploads that only a concurrent closing held, and those that were moved into a
     /// branch that is shunned. Nobody forwards their manifests, since those are archived.
+    #[boxed]
     pub(super) async fn rescue_strays(&self) -> Result<()> {
         if !self.is_caught_up() || !self.with(State::owes_rescue) {
             return Ok(());
@@ -57,6 +58,7 @@ impl Space {
 
     /// Rescues the uploads of which a store that is to be swept holds a blob that was never moved.
     /// What looks like a restored backup may be the only copy, in an upload that no job knew.
+    #[boxed]
     pub(crate) async fn rescue_unmoved(
         &self,
         old: &Stratum,
@@ -183,6 +185,7 @@ impl Space {
 
     /// Copies an upload's blobs out of the closed epochs. Returns false if it is finished and some
     /// blob of it is nowhere, and cannot be made from this device's files.
+    #[boxed]
     pub(super) async fn rescue_upload(
         &self,
         id: UploadId,

@@ -54,6 +54,7 @@ impl Space {
 
     /// Fails if a copy wrote under earlier keys while this device was away. Its next position, in a
     /// new epoch, says nothing of those.
+    #[boxed]
     pub(crate) async fn look_behind(&self, epoch: EpochId) -> Result<()> {
         let heard_by = |covered| self.now() < covered + self.staleness() + AWAY_AFTER;
         if *self.writer.looked_behind.lock() != Some(epoch)
@@ -69,6 +70,7 @@ impl Space {
     }
 
     /// Looks at the seat and at this device's next position while a save has other things to wait for.
+    #[boxed]
     pub(crate) async fn look_ahead(&self) {
         tokio::join!(biased; self.look_at_next_position(), self.look_at_seat());
     }
@@ -100,6 +102,7 @@ impl Space {
     }
 
     /// Reads what an entry is about to overwrite. A copy of this device may have saved there.
+    #[boxed]
     pub(super) async fn look_for_twin(&self, entry: &LogEntry, manifest: &Manifest) -> Result<()> {
         let is_contested = self.has_twin() && !entry.carried.is_empty();
         if self.has_looked(manifest.epoch, LOOK_LASTS) && !self.has_twin()
@@ -146,6 +149,7 @@ impl Space {
 
     /// Stops this device, which has a twin, once the stores hold all that it has of either side.
     /// After a transient error it is still running, and another call goes on from there.
+    #[boxed]
     pub(crate) async fn yield_to_twin(&self) -> Error {
         let _alone = self.writer.yielding.lock().await;
         if tables::get(&*self.db, &Table::Seat.key(())) == Ok(Some(Seat::Left)) {

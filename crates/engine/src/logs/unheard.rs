@@ -56,6 +56,7 @@ impl Space {
     }
 
     /// Puts an entry of this device's, and returns once a quorum has it.
+    #[boxed]
     pub(super) async fn put_own_entry(
         &self,
         lease: &EpochLease,
@@ -134,6 +135,7 @@ impl Space {
     }
 
     /// Takes in what every home store has at a position, and says whether they differ.
+    #[boxed]
     pub(crate) async fn read_beneath(&self, log: Log, position: u64) -> Result<bool> {
         let found = self.read_entry(log, position, Need::All).await?;
         let differ = found.len() > 1;
@@ -146,6 +148,7 @@ impl Space {
     }
 
     /// Reads what lies beneath each claim in the epochs that are about to be closed.
+    #[boxed]
     pub(super) async fn read_beneath_claims(&self, below: EpochId) -> Result<()> {
         let closing = self.with(|state| &state.epochs.ancestors(below) & &state.standing.open);
         let mut claims = Vec::new();

@@ -49,6 +49,7 @@ impl State {
 
 impl Space {
     /// Takes in what was saved in such logs, like any manifests that a closing has missed.
+    #[boxed]
     pub(super) async fn read_logs_closed_by_hearsay(&self) -> Result<()> {
         let epochs = self.with(State::closed_by_hearsay);
         if epochs.is_empty() {
@@ -66,6 +67,7 @@ impl Space {
     }
 
     /// Reads on in each log of a closed epoch, on these of its homes, from where the archive has it end.
+    #[boxed]
     pub(crate) async fn read_beyond_closing(
         &self,
         stratum: &Stratum,
@@ -83,6 +85,7 @@ impl Space {
         try_concurrently(LOGS_AT_ONCE, reads).await.map(drop)
     }
 
+    #[boxed]
     pub(crate) async fn read_on(
         &self,
         stratum: &Stratum,

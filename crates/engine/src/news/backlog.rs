@@ -118,6 +118,7 @@ impl Backlog {
 
 impl Space {
     /// Accepts the held entries whose turn has come. If that fails, they stay held.
+    #[boxed]
     pub(super) async fn accept_held(&self, backlog: &mut Backlog) -> Result<()> {
         let mut result = Ok(());
         // An entry by a device whose enrolment is held too takes a second round.
@@ -142,6 +143,7 @@ impl Space {
 
     /// Reads the logs that were reported before `reported` and are still behind, longest wanted
     /// first. It leaves the rest for the next poll as soon as the stores are slow.
+    #[boxed]
     pub(super) async fn fetch_lacking(
         &self,
         backlog: &mut Backlog,

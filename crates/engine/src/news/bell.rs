@@ -79,6 +79,7 @@ impl Space {
     }
 
     /// Rings the bell of the leased epoch.
+    #[boxed]
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
         let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
@@ -94,6 +95,7 @@ impl Space {
     }
 
     /// Rings the bell of an epoch that this device does not write in.
+    #[boxed]
     pub(crate) async fn put_ring(&self, stratum: &Stratum) -> Result<()> {
         let ring = Ring::superseded(&mut self.rng());
         let name = stratum.key.bell().name;
@@ -109,6 +111,7 @@ impl Space {
 
     /// Makes sure, once per epoch, that idle devices in the older ones have been told to look for
     /// grants. The issuer may have died between its commit and its ring.
+    #[boxed]
     pub(crate) async fn herald(&self, lease: &EpochLease) -> Result<()> {
         let top = lease.epoch.id();
         if self.news.with(|tidings| tidings.heralded) == Some(top) {
@@ -148,6 +151,7 @@ impl Space {
 
     /// Polls the bell, and starts or extends a watch if any store's value has changed. Returns the
     /// values that were read.
+    #[boxed]
     pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
         let Heard { bells, rings, superseded } = self.read_bell(&self.stratum(epoch)).await?;

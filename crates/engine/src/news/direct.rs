@@ -16,6 +16,7 @@ use crate::{
 impl Space {
     /// Reads the logs of recent writers, and now and then every log. Outside a small space it
     /// reads every log each time, and seldom. Returns the pause to take.
+    #[boxed]
     pub(super) async fn watch_logs(
         &self,
         listener: &mut Listener,
@@ -47,6 +48,7 @@ impl Space {
 
     /// Reads every log that may still grow, and returns whether that ends the watch. Where reads are
     /// cheap it takes in the drained ones too, which a device on a slow link may have added to.
+    #[boxed]
     pub(super) async fn sweep_alone(&self, listener: &mut Listener) -> Result<bool> {
         let began = self.now();
         let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES && !listener.is_thrifty();

@@ -27,6 +27,7 @@ const MISSED_AT_FIRST: u32 = 3;
 
 impl Space {
     /// Reads what the lanes have brought, and relays for a term if one is vacant. Returns the pause to take.
+    #[boxed]
     pub(super) async fn follow_relays(&self, listener: &mut Listener) -> Result<Duration> {
         let began = self.now();
         let Some(venues) = self.venues(listener) else { return Ok(DIGEST_PAUSE) };

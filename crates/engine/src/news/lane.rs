@@ -176,6 +176,7 @@ pub(super) fn put_after(
 
 impl Space {
     /// Reads a lane's board, and returns what it brings if it is new.
+    #[boxed]
     pub(super) async fn read_lane(
         &self,
         venues: &Venues,
@@ -302,6 +303,7 @@ impl Space {
     }
 
     /// The boards that the stores show for a lane, less those of revoked relays.
+    #[boxed]
     pub(super) async fn read_boards(
         &self,
         stratum: &Stratum,

@@ -180,6 +180,7 @@ impl State {
 
 impl Space {
     /// Looks for news once, then waits until it is time to look again.
+    #[boxed]
     pub(crate) async fn poll_news(&self) -> Result<Next> {
         let listener = &mut *self.news.listener.lock().await;
         if listener.epoch.is_none() {

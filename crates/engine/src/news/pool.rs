@@ -127,6 +127,7 @@ impl Space {
     }
 
     /// Finishes once a poll that began now had better be given up for a shared sweep.
+    #[boxed]
     pub(super) async fn until_pool_is_due(&self) {
         loop {
             self.clock().sleep_until(self.now() + OWN_SWEEP_TIME_MAX).await;
@@ -138,6 +139,7 @@ impl Space {
 
     /// Leaves a scarce allowance of requests to a cut-off that this device is making. Each refusal
     /// pauses all of a device's requests, so ranking them is not enough.
+    #[boxed]
     pub(crate) async fn yield_to_cut_offs(&self) {
         let is_cutting = |state: &State| {
             state.cuts_owed().iter().any(|device| !state.cut_reaches(*device, |cut| cut.quorum))
@@ -156,6 +158,7 @@ impl Space {
     }
 
     /// Reads the board, and sweeps if it is this device's turn. Returns when to look again.
+    #[boxed]
     pub(super) async fn share_sweeps(&self, listener: &mut Listener) -> Result<Duration> {
         let Some(mut pool) = listener.pool.take() else { return Ok(self.now()) };
         let is_sweeper = pool.latest.is_some_and(|it| it.sweeper == self.me);

@@ -51,6 +51,7 @@ impl Recall {
 impl Space {
     /// Fetches unread bulletins while much is lacking that was reported before `reported`. Returns
     /// whether it is the logs' turn.
+    #[boxed]
     pub(super) async fn recall_bulletins(
         &self,
         venues: &Venues,

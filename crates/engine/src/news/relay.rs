@@ -98,6 +98,7 @@ fn is_refusal(error: &Error) -> bool {
 impl Space {
     /// Relays in a lane until the space goes quiet or another device has the lane. With a `pause`, it
     /// first only claims the lane, and looks that long for a better claim.
+    #[boxed]
     pub(super) async fn relay(
         &self,
         listener: &mut Listener,

@@ -110,6 +110,7 @@ impl Stream {
 
 impl Space {
     /// Fetches the bulletins that are due, oldest first.
+    #[boxed]
     pub(super) async fn read_stream(
         &self,
         venues: &Venues,
@@ -169,6 +170,7 @@ impl Space {
     }
 
     /// Looks for one bulletin in each epoch that it may be in, from `lowest` up.
+    #[boxed]
     pub(super) async fn read_bulletin(
         &self,
         venues: &Venues,

@@ -57,6 +57,7 @@ impl Reach {
         let _ = self.write_guard.set(guard);
     }
 
+    #[boxed]
     pub(super) async fn may_write(&self, store: StoreId) -> Result<()> {
         let Some(guard) = self.write_guard.get() else { return Ok(()) };
         match guard(store).await {
@@ -67,6 +68,7 @@ impl Reach {
 
     /// Puts to one store. Nothing is sent while the read lease or `cover` has run out, and the put
     /// is given up if either cannot be renewed.
+    #[boxed]
     pub async fn put(
         &self,
         cover: &Cover,

@@ -14,6 +14,7 @@ use crate::{Result, Traffic};
 impl Reach {
     /// Takes up the anchor that this one has been forwarded to, and says whether there is any. A
     /// running device may need that too: it may have started just before its old shares went.
+    #[boxed]
     pub(super) async fn follow_forward(&self) -> Result<bool> {
         let Some(anchor) = self.anchor() else { return Ok(false) };
         let Some(next) = self.read_forward(&anchor).await? else { return Ok(false) };
@@ -45,6 +46,7 @@ impl Reach {
     }
 
     /// Leaves the way from `old` to `new` on the stores that both use, or else on the old ones that answer.
+    #[boxed]
     pub async fn put_forward(&self, old: &Anchor, new: &Anchor) -> Result<()> {
         let place = old.ticket.forward(&old.unwrap_key);
         let sealed = place.seal(new, &mut self.runtime().rng());
@@ -65,6 +67,7 @@ impl Reach {
     }
 
     /// Copies a pickup's forward to one of its homes, if that lacks it and one of `sources` has it.
+    #[boxed]
     pub async fn mend_forward(
         &self,
         ticket: &Ticket,

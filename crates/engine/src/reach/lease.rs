@@ -141,6 +141,7 @@ impl Reach {
     }
 
     /// Returns once the lease is valid.
+    #[boxed]
     pub async fn hold_lease(&self) -> Result<()> {
         self.under_lease(async { Ok(()) }).await
     }
@@ -291,6 +292,7 @@ impl Reach {
 
     /// The lease that a pickup gives, whether or not its device could announce it. A revoker asks
     /// once the deletion of its shares must have shown.
+    #[boxed]
     pub async fn lease_of(&self, ticket: &Ticket) -> Result<Duration> {
         let place = ticket.slow_flag();
         // Nobody mends a flag that a store has lost, so every home that answers in time is heard.
@@ -304,12 +306,14 @@ impl Reach {
     }
 
     /// Whether a quorum read finds anything at a place.
+    #[boxed]
     pub async fn has_flag(&self, homes: &[StoreId], place: &Place) -> Result<bool> {
         let found = self.find(homes, place.name, Need::Quorum, Traffic::Control, |_| Some(()));
         Ok(!found.await?.values.is_empty())
     }
 
     /// Fetches this device's pickup, which starts a read lease from when the requests were sent.
+    #[boxed]
     pub async fn fetch_pickup(&self) -> Result<Secret> {
         if self.lease.lock().owes_flag {
             self.take_slow_lease().await?;
@@ -427,6 +431,7 @@ impl Reach {
     }
 
     /// Looks for a revocation notice. On finding one, wipes this device's keys and stops.
+    #[boxed]
     pub async fn heed_notice(&self, anchor: &Anchor) -> Result<()> {
         let place = &anchor.ticket.notice();
         let notice = |store| async move {

@@ -229,6 +229,7 @@ impl Reach {
     }
 
     /// Fetches from one store under the read lease.
+    #[boxed]
     pub async fn get(
         &self,
         store: StoreId,
@@ -241,6 +242,7 @@ impl Reach {
     }
 
     /// [`Self::get`] for a control object, which waits for a turn if it is large.
+    #[boxed]
     pub async fn get_in_turn(
         &self,
         store: StoreId,
@@ -252,6 +254,7 @@ impl Reach {
     }
 
     /// Whether a store serves anything at all under a name.
+    #[boxed]
     pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
         self.give_way(store, traffic).await;
         let look = || {
@@ -324,6 +327,7 @@ impl Reach {
     }
 
     /// Deletes from one store.
+    #[boxed]
     pub async fn delete(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
         self.may_write(store).await?;
@@ -332,6 +336,7 @@ impl Reach {
     }
 
     /// Has one store destroy what it keeps of a deleted object, and says whether it has.
+    #[boxed]
     pub async fn purge(&self, store: StoreId, name: Name) -> Result<bool> {
         self.may_write(store).await?;
         self.hold_lease().await?;
@@ -340,6 +345,7 @@ impl Reach {
     }
 
     /// Deletes a name that nothing honest will be put under again.
+    #[boxed]
     pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
         self.may_write(store).await?;
@@ -419,6 +425,7 @@ impl Reach {
         self.stopped.get().map_or(Ok(()), Err)
     }
 
+    #[boxed]
     pub async fn until_stopped(&self) -> Error {
         self.stopped.wait_for(Option::is_some).await.unwrap_or(Error::Closed)
     }

@@ -38,6 +38,7 @@ pub(crate) struct Found<T> {
 pub(crate) struct Rest(oneshot::Receiver<bool>);
 
 impl Rest {
+    #[boxed]
     pub async fn landed(self) -> bool {
         self.0.await.unwrap_or(false)
     }
@@ -117,6 +118,7 @@ impl Reach {
     }
 
     /// Puts a control object on every home store, and returns once a quorum has it.
+    #[boxed]
     pub async fn put_quorum(
         &self,
         cover: &Cover,
@@ -129,6 +131,7 @@ impl Reach {
 
     /// Puts to each of `stores`, and returns once `needed` have it. The rest go on in the background.
     /// One that fails is tried again while another keeps the put waiting, since that may be silent.
+    #[boxed]
     pub async fn put_until(
         &self,
         cover: &Cover,
@@ -181,6 +184,7 @@ impl Reach {
     ///
     /// A full store that the space is leaving does without, if the others make a quorum. It gets room
     /// only from the move, which waits for this.
+    #[boxed]
     pub async fn put_everywhere(
         &self,
         cover: &Cover,
@@ -261,6 +265,7 @@ impl Reach {
     }
 
     /// Deletes a name from every one of `stores` that is not destroyed.
+    #[boxed]
     pub async fn delete_all(&self, stores: &[StoreId], name: Name, traffic: Traffic) -> Result<()> {
         let stores = self.existing(stores);
         let deletions = stores.iter().map(|store| self.delete(*store, name, traffic));

@@ -16,6 +16,7 @@ const QUEUE_TIME_MIN: Duration = Duration::from_millis(250);
 impl Reach {
     /// Whether a store answers a look at `name` with no queue on the way. A request to it that has
     /// long been waiting is then likely to be lost.
+    #[boxed]
     pub async fn answers_at_once(&self, store: StoreId, name: Name) -> bool {
         if self.is_short(store) || self.hold_lease().await.is_err() {
             return false;

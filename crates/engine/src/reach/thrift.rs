@@ -198,6 +198,7 @@ impl Reach {
 
     /// Holds a request back if it can wait and its store is short. That comes before its lease, which
     /// would take requests of its own to keep.
+    #[boxed]
     pub(super) async fn give_way(&self, store: StoreId, traffic: Traffic) {
         self.note_shortages(store);
         let most = match traffic {

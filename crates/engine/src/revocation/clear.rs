@@ -26,6 +26,7 @@ const ROTATION_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Space {
     /// Does this device's share of the active job. An admin also starts jobs.
+    #[boxed]
     pub(crate) async fn clear(&self) -> Result<Next> {
         let is_admin = self.with(State::is_acting_admin);
         let Some((job, progress)) = self.job_at_hand() else {

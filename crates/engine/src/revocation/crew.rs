@@ -48,6 +48,7 @@ impl State {
 
 impl Space {
     /// Offers to help with the move that the newest epoch will bring, and watches for its job.
+    #[boxed]
     pub(crate) async fn volunteer(&self) -> Result<Next> {
         let top = self.top().id();
         let is_wanted = self.with(|state| {
@@ -102,6 +103,7 @@ impl Space {
     }
 
     /// Reads the offers that no relay has brought yet. One that is slow to come is done without.
+    #[boxed]
     pub(super) async fn hear_volunteers(&self, epoch: EpochId) {
         let awaited = self.with(|state| state.awaited_volunteers(epoch));
         let logs = awaited.into_iter().map(|device| (epoch, device));

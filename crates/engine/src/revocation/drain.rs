@@ -84,6 +84,7 @@ impl State {
 
 impl Space {
     /// Closes the epochs that have drained.
+    #[boxed]
     pub(crate) async fn drain(&self) -> Result<Next> {
         if !self.is_caught_up() {
             return Ok(Next::Idle);
@@ -115,6 +116,7 @@ impl Space {
     }
 
     /// Waits until no reader can still accept what a revoked device puts in a job's epochs.
+    #[boxed]
     pub(super) async fn outlast_readers(&self, job: &Job) {
         if !self.keeps(Safeguard::Drain) {
             return;

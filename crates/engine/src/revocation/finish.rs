@@ -35,6 +35,7 @@ impl JobState {
 
 impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
+    #[boxed]
     pub(crate) async fn finish_job(&self) -> Result<Next> {
         // Another admin's closing may have overtaken the one that was to see to them.
         if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
@@ -155,6 +156,7 @@ impl Space {
 
     /// Puts back the records that lead to the newest epoch, if a sole store has gone back to a backup
     /// from before them. The job deletes the older way in.
+    #[boxed]
     pub(super) async fn secure_way_in(&self, job: &Job) -> Result<()> {
         let Some(store) = self.sole_store() else { return Ok(()) };
         if self.reach.holds(store, self.top().stratum.key.commit().name, Traffic::Move).await? {
@@ -233,6 +235,7 @@ impl Space {
     }
 
     /// Waits until nothing that was just deleted from a job's epochs can be served.
+    #[boxed]
     pub(super) async fn wait_out_staleness(&self, job: &Job) {
         let bound = self.with(|state| state.staleness_of(job.from.iter().copied()));
         if self.keeps(Safeguard::StalenessWait) {

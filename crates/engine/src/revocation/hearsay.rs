@@ -72,6 +72,7 @@ impl State {
 impl Space {
     /// Looks at the pieces of earlier jobs whose helpers are lost. Their own revocations look again,
     /// once they are cut off.
+    #[boxed]
     pub(super) async fn check_lost_helpers(&self) -> Result<()> {
         let doubted = self.with(State::pieces_in_doubt);
         if !doubted.is_empty() {
@@ -88,6 +89,7 @@ impl Space {
     }
 
     /// The same for a job that is about to end, since other devices have only this admin's word.
+    #[boxed]
     pub(super) async fn check_lost_helpers_of(
         &self,
         job: &Job,
@@ -115,6 +117,7 @@ impl Space {
     }
 
     /// Moves and deletes whatever a job's leavers have falsely said to be gone.
+    #[boxed]
     pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
         if self.with(|state| state.follows_an_admin(job)) {
             let answering = &self.ask_destroyed_stores().await?;
@@ -142,6 +145,7 @@ impl Space {
     }
 
     /// The part of [`Self::check_hearsay`] that is about earlier jobs. It need not wait for the move.
+    #[boxed]
     pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
         let (doubted, follows_an_admin) =
             self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
@@ -161,6 +165,7 @@ impl Space {
     }
 
     /// [`Self::look_at_pieces`] for the whole of each of these epochs.
+    #[boxed]
     pub(crate) async fn look_at_emptied(
         &self,
         epochs: Vec<EpochId>,
@@ -188,6 +193,7 @@ impl Space {
 
     /// Finds the stores that answer although another admin has declared them destroyed. For the rest
     /// of this run they are only retired, so that deletions reach them.
+    #[boxed]
     pub(super) async fn ask_destroyed_stores(&self) -> Result<BTreeSet<StoreId>> {
         let stores = self.with(|state| Vec::from_iter(state.destroyed_by_hearsay().cloned()));
         if stores.is_empty() {
@@ -208,6 +214,7 @@ impl Space {
     }
 
     /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
+    #[boxed]
     pub(super) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
         let key = Table::ClosedLogs.key(stratum.id);
         let known: &Vector = &tables::get(&*self.db, &key)?.unwrap_or_default();
@@ -247,6 +254,7 @@ impl Space {
 
     /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
     /// are the epochs that an unfinished job is emptying.
+    #[boxed]
     pub(super) async fn sweep_leftovers(
         &self,
         stratum: &Stratum,

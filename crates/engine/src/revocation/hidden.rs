@@ -63,6 +63,7 @@ impl State {
 
 impl Space {
     /// Empties the hidden epochs, or fails while what was saved in them has yet to be carried.
+    #[boxed]
     pub(super) async fn empty_hidden_epochs(&self) -> Result<()> {
         let hidden = tables::values::<(EpochId, Offer)>(&self.db, Table::Hidden.key(()));
         for (epoch, offer) in hidden.collect::<Result<Vec<_>>>()? {

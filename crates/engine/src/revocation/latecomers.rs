@@ -54,6 +54,7 @@ impl Space {
     }
 
     /// Makes the looks that are due on a store. While it sweeps what they find, `done` is withdrawn.
+    #[boxed]
     pub(crate) async fn look_for_latecomers(&self, store: StoreId) -> Result<()> {
         let mut watches = self.watches_due()?;
         watches.retain(|watch| watch.store == store);

@@ -76,6 +76,7 @@ impl Leeway {
     }
 
     /// Waits for room for work that has this many requests and bytes on their way at a time.
+    #[boxed]
     pub async fn admit(&self, reach: &Reach, requests: u64, bytes: u64) -> SemaphorePermit<'_> {
         let mut share = self.share.lock().await;
         share.judge(

@@ -31,6 +31,7 @@ fn too_open(store: &StoreSpec, message: String) -> Error {
 impl Space {
     /// Whether a replaced credential is of no more use on its store. It must be refused twice, a while
     /// apart, since a cancellation may reach a provider's servers one by one.
+    #[boxed]
     pub(crate) async fn is_cancelled(&self, store: &StoreSpec, secret: &str) -> Result<bool> {
         let old = StoreSpec { credential: secret.to_owned(), ..store.clone() };
         self.require_working(store).await?;
@@ -47,6 +48,7 @@ impl Space {
     }
 
     /// Fails while anyone can list a store, as a thief then can with no credential.
+    #[boxed]
     pub(crate) async fn require_closed(&self, store: &StoreSpec) -> Result<()> {
         if self.grants(store, Power::ListOpenly, TRAFFIC).await? {
             let message = "anyone can list it with no credential; turn that off, and try again";
@@ -57,6 +59,7 @@ impl Space {
 
     /// Fails while a credential that is out of use, and that no revocation waits for, has one of
     /// these powers on `store`. Every device has those. An admin has the next epoch wait for a dormant one.
+    #[boxed]
     pub(super) async fn require_leftovers_harmless(
         &self,
         store: StoreId,
@@ -159,12 +162,14 @@ impl Space {
     }
 
     /// A proxy or a broken store may refuse everyone, so it must accept the credential that is in use.
+    #[boxed]
     pub(crate) async fn require_working(&self, store: &StoreSpec) -> Result<()> {
         let name = Name::random(&mut self.rng());
         self.reach.holds(store.id, name, TRAFFIC).await.map(drop)
     }
 
     /// Whether the store refuses this credential a get, or a put where it serves gets to anyone.
+    #[boxed]
     pub(crate) async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
         let (name, connector) = (Name::random(&mut self.rng()), &self.reach.env.connector);
         let client = connector.connect_afresh(old);
@@ -188,6 +193,7 @@ impl Space {
     }
 
     /// Whether the store grants this credential a power. A refused one has none.
+    #[boxed]
     pub(crate) async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
         let client = self.reach.env.connector.connect_afresh(spec);
         match self.reach.under_lease(async { Ok(client.grants(power, TRAFFIC).await) }).await? {

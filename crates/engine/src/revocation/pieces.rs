@@ -113,6 +113,7 @@ pub(super) fn piece_of(key: &impl serde::Serialize) -> u16 {
 impl Space {
     /// Clears these pieces in order, adding each to `finished`. One that fails does not stop the
     /// others. In a very large space it leaves the last for another call.
+    #[boxed]
     pub(super) async fn clear_pieces(
         &self,
         job: &Job,

@@ -13,6 +13,7 @@ const TRIES: usize = 3;
 
 impl Space {
     /// Whether another credential for one of the space's stores shows the same place.
+    #[boxed]
     pub async fn is_same_place(&self, spec: &StoreSpec) -> Result<bool> {
         if self.is_known_place(spec)? {
             return Ok(true);
@@ -26,6 +27,7 @@ impl Space {
 
     /// Whether this device has a working credential for a store that is known to lead to the right place.
     /// Without one, a wiped store and another user's folder give the same answers.
+    #[boxed]
     pub async fn can_vouch_for(&self, store: StoreId) -> Result<bool> {
         let Some(shared) = self.reach.spec(store) else { return Ok(false) };
         let own = shared.with_own(&self.reach.env.own_credentials);
@@ -68,6 +70,7 @@ impl Space {
     }
 
     /// Whether a store that is to be added is one of the space's under another name, or a copy of one.
+    #[boxed]
     pub async fn is_twin(&self, spec: &StoreSpec) -> Result<bool> {
         if self.is_found_at(spec).await? {
             return Ok(true);
@@ -94,6 +97,7 @@ impl Space {
     }
 
     /// Gives up each remembered addition of a place that another admin has added under another name.
+    #[boxed]
     pub(crate) async fn drop_planned_twins(&self) -> Result<()> {
         for spec in self.planned_additions() {
             // One that is out must not hold up the rotation.

@@ -26,6 +26,7 @@ impl Space {
     /// to be cancelled.
     ///
     /// It must be called after the deletions that it is to vouch for.
+    #[boxed]
     pub(super) async fn confirm_powers(
         &self,
         stores: BTreeSet<StoreId>,
@@ -74,6 +75,7 @@ impl Space {
     }
 
     /// Whether a store grants `power` to this device's credential, or to the one that devices share.
+    #[boxed]
     pub(crate) async fn grants(
         &self,
         store: &StoreSpec,
@@ -86,6 +88,7 @@ impl Space {
 
 impl Reach {
     /// [`Space::grants`], which needs no open space.
+    #[boxed]
     pub(crate) async fn grants(
         &self,
         store: &StoreSpec,

@@ -34,11 +34,13 @@ impl Space {
     ///
     /// If a store proves staler than its bound, this raises the bound and fails, so that the caller
     /// starts again with the longer wait.
+    #[boxed]
     pub(crate) async fn confirm_gone(&self, deleted: Copies, traffic: Traffic) -> Result<()> {
         self.read_back(deleted, traffic).await.map(drop)
     }
 
     /// [`Self::confirm_gone`], which also says whether anything had to be deleted again.
+    #[boxed]
     pub(super) async fn read_back(&self, deleted: Copies, traffic: Traffic) -> Result<bool> {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(false);

@@ -49,6 +49,7 @@ impl Space {
 
     /// Puts this device's new revocations in its log, where any admin can take them up, and
     /// acknowledges its own demotion there.
+    #[boxed]
     pub(crate) async fn state_revocations(&self) -> Result<Next> {
         let stated = self.try_to_state_revocations().await;
         if let Err(error) = &stated {

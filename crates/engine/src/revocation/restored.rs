@@ -42,12 +42,14 @@ impl State {
 
 impl Space {
     /// Finishes the sweeps that were interrupted, as far as their stores answer.
+    #[boxed]
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
         let stores = Vec::from_iter(self.with(State::half_swept_stores));
         self.sweep_reachable(&stores, Search::Markers).await
     }
 
     /// [`Self::sweep_if_restored`] for each of `stores`. One that is out is left for later.
+    #[boxed]
     pub(crate) async fn sweep_reachable(&self, stores: &[StoreId], search: Search) -> Result<()> {
         for store in self.reach.existing(stores) {
             match self.sweep_if_restored(store, search).await {
@@ -60,6 +62,7 @@ impl Space {
 
     /// Deletes again what a restored backup brought back. Until then, the revocations that it
     /// undermines are not shown as cut off or done.
+    #[boxed]
     pub(crate) async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
         // A link that cannot be swept yet is marked, and its own duty keeps trying.
         let links = self.sweep_links(store).await;
@@ -70,6 +73,7 @@ impl Space {
     }
 
     /// Has the cut-offs repeated whose pickup shares a store serves again.
+    #[boxed]
     pub(super) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
@@ -92,11 +96,13 @@ impl Space {
     }
 
     /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
+    #[boxed]
     pub(crate) async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
         self.sweep_emptied_beside(store, search, &[]).await
     }
 
     /// The same by the markers, unless the store is out. `leaving` are as in [`Self::sweep_again`].
+    #[boxed]
     pub(crate) async fn sweep_if_it_answers(
         &self,
         store: StoreId,
@@ -133,6 +139,7 @@ impl Space {
         if has_swept { self.call_for_words() } else { Ok(()) }
     }
 
+    #[boxed]
     pub(super) async fn has_come_back(
         &self,
         stratum: &Stratum,
@@ -162,6 +169,7 @@ impl Space {
     /// A restore undoes whole pieces, unless the backup is younger than one piece's work. So it is
     /// enough to ask each store for one name of each piece. A backup from before an earlier job, restored
     /// at any time, shows that job's markers instead, and the leavers have those keys too.
+    #[boxed]
     pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let earlier = self.reach.existing(&all).into_iter().map(|store| async move {
@@ -199,6 +207,7 @@ impl Space {
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
     /// that an unfinished job is emptying.
+    #[boxed]
     pub(super) async fn sweep_again(
         &self,
         stratum: &Stratum,

@@ -19,6 +19,7 @@ const ENTRIES_AT_ONCE: usize = 16;
 
 impl Space {
     /// Returns once every home store shows all that this device has saved in the newest epoch.
+    #[boxed]
     pub(crate) async fn show_own_log_everywhere(&self) -> Result<()> {
         self.clock().sleep_until(self.now() + self.staleness()).await;
         if self.spread_own_log().await? {
@@ -29,6 +30,7 @@ impl Space {
 
     /// Copies this device's entries of the newest epoch to the homes that lack them, and returns
     /// whether any did.
+    #[boxed]
     pub(crate) async fn spread_own_log(&self) -> Result<bool> {
         let top = &self.top();
         let length =
@@ -48,6 +50,7 @@ impl Space {
 
     /// Reads on in a device's logs if every home store answers by `deadline`, and one has more. Until then
     /// it also reads the admins', whose closings may have replaced those.
+    #[boxed]
     pub(super) async fn ask_every_home_about(
         &self,
         device: DeviceId,

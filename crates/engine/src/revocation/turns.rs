@@ -155,6 +155,7 @@ impl Space {
     ///
     /// When the signs stop, that admin may have begun its next. So this waits for a first sign to
     /// show: of that one, and then of each admin that is ahead in the queue.
+    #[boxed]
     pub(crate) async fn give_way(&self, like: Chore) -> bool {
         let others =
             |state: &State| state.logs_of(state.acting_admins().filter(|id| *id != self.me));

@@ -52,6 +52,7 @@ impl Space {
     }
 
     /// Clears those removed stores that answer, and that no device needs.
+    #[boxed]
     pub(crate) async fn vacate_stores(&self) -> Result<()> {
         for store in self.with(State::stores_to_vacate) {
             Box::pin(self.vacate_store(store)).await.or_else(Error::unless_transient)?;
@@ -60,6 +61,7 @@ impl Space {
     }
 
     /// Finds out which vacated stores are silent, so that no request waits out its time there.
+    #[boxed]
     pub(crate) async fn look_at_vacated_stores(&self) {
         let stores = self.reach.existing(&Vec::from_iter(self.with(State::vacated_stores)));
         concurrently(stores.len().max(1), stores.iter().map(|store| self.answers(*store))).await;

@@ -87,6 +87,7 @@ impl State {
 
 impl Space {
     /// Returns once no older program can save, enrol or rotate, and all that they did has been read.
+    #[boxed]
     pub(crate) async fn stop_older_programs(&self) -> Result<()> {
         let (mut put, mut open) = (BTreeSet::new(), BTreeSet::new());
         while self.with(State::awaits_upgrade) {
@@ -114,6 +115,7 @@ impl Space {
     }
 
     /// Puts the signs on every home store, while an epoch of format 1 is still to be closed.
+    #[boxed]
     pub(crate) async fn spread_stop_signs(&self) -> Result<()> {
         let homes = self.with(|state| {
             let open = state.standing.open.iter().filter(|id| state.is_former_epoch(**id));
@@ -128,6 +130,7 @@ impl Space {
 
     /// Puts this admin's signs on a store that may have missed or lost them. An older program that
     /// finds none there and on one other saves in an epoch that nobody reads.
+    #[boxed]
     pub(crate) async fn mend_stop_signs(&self, store: StoreId) -> Result<()> {
         let signs = self.with(|state| state.lasting_signs(&*self.db))?;
         let signs = Vec::from_iter(signs.into_iter().map(|(to, number)| (to, number, vec![store])));

@@ -30,6 +30,7 @@ pub(crate) struct Walk {
 }
 
 /// Follows grants from each lead until none is left, whether or not their commits still are.
+#[boxed]
 pub(crate) async fn walk(
     reach: &Reach,
     keys: &DeviceKeys,
@@ -94,6 +95,7 @@ async fn read_commit(
 impl Space {
     /// Takes in what older programs have committed, if the chain is not known yet. Returns where its
     /// first grant may be.
+    #[boxed]
     pub(crate) async fn follow_former_format(&self) -> Result<BTreeSet<Lead>> {
         let leads = self.with(State::former_format_leads);
         if leads.is_empty() {

@@ -52,6 +52,7 @@ enum Object {
 
 impl Space {
     /// Verifies every copy of every object, and with `repair` puts back those that are bad or gone.
+    #[boxed]
     pub async fn check(&self, repair: bool) -> Result<Check> {
         self.refresh().await?;
         if repair {
@@ -76,6 +77,7 @@ impl Space {
 
     /// Fails unless the stores hold all the records by which another device or the kit finds the
     /// documents. It puts back those that it can. Once this device has left, nobody else may be able to.
+    #[boxed]
     pub async fn secure_records(&self) -> Result<()> {
         self.secure_own_log().await?;
         // No record counts as lost while a home is out, and asking it for each would take long.
@@ -94,6 +96,7 @@ impl Space {
     }
 
     /// Has an admin put back all that leads the kit and sleeping devices to the documents.
+    #[boxed]
     pub(super) async fn mend_records(&self) -> Result<()> {
         if self.with(State::is_acting_admin) {
             self.check_on(Scope { store: None, content: false, repair: true }).await?;
@@ -147,6 +150,7 @@ impl Space {
     }
 
     /// Checks the objects of a scope, and makes anew those of which no store has a good copy.
+    #[boxed]
     pub(super) async fn check_on(&self, scope: Scope) -> Result<Check> {
         let objects = self.objects(scope)?;
         // Some of these may have been put a moment ago, and would look lost.

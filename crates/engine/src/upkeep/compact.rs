@@ -105,6 +105,7 @@ impl Survey {
 impl Space {
     /// Frees what is past the history period and that no unrevoked device can still need, and reaps
     /// crashed uploads. Only an admin frees: a writer says what it no longer needs, and stops there.
+    #[boxed]
     pub async fn compact(&self) -> Result<Compaction> {
         let _alone = self.duties.compacting.lock().await;
         self.abandon_uploads()?;
@@ -171,6 +172,7 @@ impl Space {
     }
 
     /// Publishes what a compaction has deleted, as soon as the stores take puts and the keys have changed.
+    #[boxed]
     pub(crate) async fn finish_compaction(&self) -> Result<Next> {
         let is_due = |state: &State| {
             state.local.compacted_at == UNFINISHED && state.is_acting_admin() && state.is_still()
@@ -343,6 +345,7 @@ impl Space {
     }
 
     /// Publishes this device's view daily, and compacts daily if it is an admin.
+    #[boxed]
     pub(crate) async fn compact_on_schedule(&self) -> Result<Next> {
         self.clock().sleep(SCHEDULE_PAUSE / 2 + self.clock().jitter(SCHEDULE_PAUSE)).await;
         // With the stores in reach, a file that is still there would be on its way again.

@@ -55,6 +55,7 @@ impl Space {
     }
 
     /// Deletes the names that are due and whose epochs are empty. Returns the time until the next is.
+    #[boxed]
     pub(super) async fn sweep_hung_puts(&self) -> Option<Duration> {
         let (now, mut due) = (self.now(), Vec::new());
         self.hung_puts.0.lock().retain(|copies, put| {

@@ -85,6 +85,7 @@ impl State {
 impl Space {
     /// Remembers to delete an object if it was acknowledged too late for whoever clears its epoch
     /// to know of it.
+    #[boxed]
     pub(crate) async fn sweep_if_late(
         &self,
         lease: &EpochLease,
@@ -101,6 +102,7 @@ impl Space {
     }
 
     /// Remembers to delete an epoch's commit, unless the chain is seen to end with that epoch still.
+    #[boxed]
     pub(crate) async fn sweep_if_followed(&self, epoch: &Stratum, name: Name) -> Result<()> {
         if self.hold_epoch().await.is_ok()
             && self.with(|state| state.authority.roster().epoch() == epoch.id)
@@ -120,6 +122,7 @@ impl Space {
     }
 
     /// Puts an object of the leased epoch on its home stores, and returns once a quorum has it.
+    #[boxed]
     pub(crate) async fn put_leased(
         &self,
         lease: &EpochLease,
@@ -130,6 +133,7 @@ impl Space {
     }
 
     /// [`Self::put_leased`], for an object whose last copy is to be made later if it fails now.
+    #[boxed]
     pub(crate) async fn put_leased_as(
         &self,
         object: Option<Shortfall>,
@@ -143,6 +147,7 @@ impl Space {
     }
 
     /// [`Self::sweep_if_late`] for a put on the home stores, when its last copy has landed or failed.
+    #[boxed]
     pub(crate) async fn sweep_rest_if_late(
         &self,
         lease: &EpochLease,
@@ -185,6 +190,7 @@ impl Space {
     }
 
     /// Deletes what is due. A store that is out keeps its objects on the list.
+    #[boxed]
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
         if self.departures.load(Relaxed) > 0 {
             return Ok(Next::Idle);

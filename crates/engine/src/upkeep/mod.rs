@@ -223,6 +223,7 @@ impl Duty {
 impl Space {
     /// Performs every duty until the space stops, and says why it did: follows the news, retries
     /// queued manifests, admits joiners, carries out revocations, repairs and compacts.
+    #[boxed]
     pub async fn run(&self) -> Error {
         let _duties = Background::start(self, true);
         self.reach.until_stopped().await
@@ -230,6 +231,7 @@ impl Space {
 
     /// Does what a device owes before it goes offline again: admits joiners, and takes revocations
     /// and rotations as far as this device can.
+    #[boxed]
     pub async fn tend(&self) -> Result<()> {
         self.catch_up_once().await?;
         let upgrades = self.with(State::awaits_upgrade);
@@ -258,6 +260,7 @@ impl Space {
     }
 
     /// Has an admin that is not running make the change of keys that saves are waiting for, if any.
+    #[boxed]
     pub async fn unblock_saves(&self) -> Result<()> {
         if self.is_resident() || !self.with(|state| state.lacks_keys() && state.is_acting_admin()) {
             return Ok(());
@@ -272,6 +275,7 @@ impl Space {
 
     /// Has an admin that is not running close the older epochs, which a rotation that moves nothing
     /// leaves open.
+    #[boxed]
     pub(super) async fn close_older_epochs(&self) -> Result<()> {
         let is_due =
             |state: &State| (state.may_close() || state.owes_commit()) && !state.owes_move();

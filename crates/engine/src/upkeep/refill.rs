@@ -27,6 +27,7 @@ const STAGGER: Duration = Duration::from_secs(10);
 
 impl Space {
     /// Notes that a store is to be refilled, if it is seen to lack something.
+    #[boxed]
     pub(super) async fn look_for_losses(&self, store: StoreId) -> Result<()> {
         if !self.may_refill(store) {
             return Ok(());
@@ -62,6 +63,7 @@ impl Space {
     }
 
     /// Puts back a store's records, and notes each blob that it lacks. Returns whether that is all done.
+    #[boxed]
     pub(super) async fn refill(&self, store: StoreId) -> Result<bool> {
         if !self.may_refill(store) {
             return Ok(true);

@@ -71,6 +71,7 @@ pub(super) fn sparse_blobs(uploads: &[UploadRow], census: &Census) -> BTreeSet<B
 
 impl Space {
     /// Repacks the files that have chunks in these blobs, and counts them.
+    #[boxed]
     pub(super) async fn repack(&self, sparse: &BTreeSet<BlobId>) -> Result<u64> {
         if sparse.is_empty() {
             return Ok(0);
@@ -91,6 +92,7 @@ impl Space {
     }
 
     /// Withdraws the repacks and partings that a change has crossed, if this device wrote either.
+    #[boxed]
     pub(crate) async fn withdraw_repacks(&self) -> Result<Next> {
         let crossed = tables::values(&self.db, Table::Crossed.key(())).take(BATCH_CHUNKS_MAX);
         let crossed: Vec<DocId> = crossed.collect::<Result<_>>()?;

@@ -41,6 +41,7 @@ impl State {
 impl Space {
     /// Looks at the stores that answer, as a running device does hourly. It sweeps them of what a backup has
     /// brought back, and notes what they have lost for [`Self::replenish`].
+    #[boxed]
     pub async fn look_for_restores(&self) -> Result<()> {
         let is_due = |state: &State| {
             let has_deleted = !state.standing.emptied.is_empty() || !state.local.cuts.is_empty();
@@ -68,6 +69,7 @@ impl Space {
     }
 
     /// Gives each home store the stop signs and pickup shares that it lacks, and counts the shares.
+    #[boxed]
     pub(super) async fn mend_homes(&self) -> Result<u64> {
         let mend = async |home| {
             self.mend_stop_signs(home).await?;
@@ -86,6 +88,7 @@ impl Space {
     }
 
     /// Puts the newest epoch's commit anew, unless that epoch has been emptied.
+    #[boxed]
     pub(super) async fn remake_commit(&self) -> Result<()> {
         let top = self.recheck_epoch().await?.epoch.id();
         let own = self.with(|state| state.authority.own.clone());
@@ -99,6 +102,7 @@ impl Space {
     /// Sees to it that the newest epoch has its commit. Once a sweep has deleted the markers of the
     /// epochs before it, nothing else tells it from one that has been emptied. Stores that have lost it
     /// have lost the grants and the archive too, and the sweep is about to delete the older way in.
+    #[boxed]
     pub(crate) async fn secure_commit(&self) -> Result<()> {
         let (check, is_lost) = self.check_control(self.top(), None, false).await?;
         let homes = self.reach.existing(&self.top().stratum.homes).len() as u64;
@@ -112,6 +116,7 @@ impl Space {
     }
 
     /// Looks at the markers, hourly and whenever a store comes back, and at the emptied epochs' in between.
+    #[boxed]
     pub(crate) async fn watch_stores(&self) -> Result<Next> {
         let (mut due, mut swept_at) = (self.now(), self.now());
         let (mut vacate_at, mut vacate_pause) = (self.now(), RETURN_PAUSE);
@@ -171,6 +176,7 @@ impl Space {
         }
     }
 
+    #[boxed]
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
         let lease = self.hold_epoch().await?;
@@ -185,6 +191,7 @@ impl Space {
     }
 
     /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.
+    #[boxed]
     pub(crate) async fn check_control(
         &self,
         epoch: Arc<Epoch>,
@@ -273,6 +280,7 @@ impl Space {
 
     /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back
     /// what a move has deleted.
+    #[boxed]
     pub(crate) async fn put_back(
         &self,
         epoch: EpochId,

@@ -124,10 +124,12 @@ impl Space {
     }
 
     /// Makes every missing copy whose store answers now. The rest wait for another call.
+    #[boxed]
     pub async fn replenish(&self) -> Result<()> {
         self.replenish_once().await.map(drop)
     }
 
+    #[boxed]
     pub(crate) async fn replenish_while_running(&self) -> Result<Next> {
         while self.is_resident() && self.is_caught_up() && self.has_shortfalls() {
             self.clock().sleep(RETRY_PAUSE).await;
@@ -191,6 +193,7 @@ impl Space {
         Ok(waits)
     }
 
+    #[boxed]
     pub(super) async fn stores_that_are_out(&self) -> Result<BTreeSet<StoreId>> {
         self.reach.hold_lease().await?;
         let stores = self.reach.existing(&self.top().stratum.stores);
@@ -200,6 +203,7 @@ impl Space {
     }
 
     /// Whether a store that is not destroyed answers promptly.
+    #[boxed]
     pub(crate) async fn answers(&self, store: StoreId) -> bool {
         let look = self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control);
         if self.reach.spec(store).is_none_or(|spec| spec.state == StoreState::Destroyed) {

@@ -24,6 +24,7 @@ const ABSENCE_MAX: Duration = Duration::from_secs(300);
 
 impl Space {
     /// Closes the older epochs, if it is this admin's turn and the stores can take that.
+    #[boxed]
     pub(super) async fn tidy_epochs(&self) -> Result<()> {
         let is_due = || {
             let stores = self.reach.existing(&self.top().stratum.stores);

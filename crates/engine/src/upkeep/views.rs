@@ -24,6 +24,7 @@ impl State {
 
 impl Space {
     /// Tells compactors what this device has seen, if that has grown.
+    #[boxed]
     pub async fn publish_view(&self) -> Result<()> {
         self.catch_up_once().await?;
         let published = self.view_of(self.me)?;

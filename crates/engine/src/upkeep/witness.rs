@@ -155,6 +155,7 @@ impl Space {
     }
 
     /// Those of these records that `store` lacks and could be given, unless that is known already.
+    #[boxed]
     pub(super) async fn lacking_on(
         &self,
         store: StoreId,

@@ -41,6 +41,7 @@ pub(super) struct Attempts {
 impl Space {
     /// Makes this admin a lender, which vaults content once that is `after` old. It also takes on any
     /// vault that is still to be emptied or swept. Repeating it changes only `after`.
+    #[boxed]
     pub async fn start_lending(&self, kit: &Kit, after: Duration) -> Result<()> {
         let keys = DeviceKeys::new(kit.secret.clone());
         if keys.identity().space() != self.space {
@@ -119,6 +120,7 @@ impl Space {
 
     /// Has this device lend no more. It gives a key up only to a lender that has just answered. The last
     /// closes the vault instead, and makes its content common again in [`Self::run`] or [`Self::tend_vault`].
+    #[boxed]
     pub async fn stop_lending(&self) -> Result<()> {
         let _alone = self.desk.appointing.lock().await;
         self.refresh().await?;

@@ -118,6 +118,7 @@ impl Space {
     }
 
     /// Fetches a blob, whether it is common or vaulted by now.
+    #[boxed]
     pub(crate) async fn get_anywhere(&self, row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {
         let found = self.search_everywhere(row, blob).await;
         match &found {
@@ -188,11 +189,13 @@ impl Space {
     }
 
     /// Whether a vault may have a blob that is not common. It is asked, if a lender answers.
+    #[boxed]
     pub(crate) async fn may_be_vaulted(&self, row: &Arc<UploadRow>, blob: BlobId) -> bool {
         !matches!(self.get_vaulted(&(row.clone(), blob)).await, Ok(None))
     }
 
     /// Fetches a blob from its vault, with this device's own key or by a loan.
+    #[boxed]
     pub(super) async fn get_vaulted(&self, item: &Item) -> Result<Option<Bytes>> {
         let (row, blob) = item;
         let Some(id) = self.with(|state| state.vault_of(row, *blob)) else { return Ok(None) };
@@ -232,6 +235,7 @@ impl Space {
     }
 
     /// Lets the lenders have the last receipts before the space closes.
+    #[boxed]
     pub(crate) async fn hand_in_receipts(&self) {
         let sent = async {
             while !self.desk.borrower.0.lock().receipts.is_empty() {
@@ -360,6 +364,7 @@ impl Space {
     }
 
     /// Whether a lender answers an ask for nothing.
+    #[boxed]
     pub(super) async fn is_lending(&self, lender: DeviceId) -> Result<bool> {
         let ask = Ask { nonce: self.rng().random(), blobs: Vec::new(), receipts: Vec::new() };
         Ok(matches!(Box::pin(self.exchange(lender, &ask)).await?, Outcome::Answered(_)))

@@ -22,6 +22,7 @@ use crate::{
 
 impl Space {
     /// Empties one batch, or says that the vault is empty.
+    #[boxed]
     pub(super) async fn empty_step(&self, vault: &Kept, recalls: &mut Recalls) -> Result<Next> {
         let closed_in = *recalls.closed_in.entry(vault.id).or_insert(self.top().id());
         let is_heard = |state: &State| {
@@ -68,6 +69,7 @@ impl Space {
 
     /// Empties the vault of an upload whose record came late, as one does that a closing missed. Says
     /// whether there was one.
+    #[boxed]
     pub(super) async fn empty_late_upload(&self, vault: &Kept) -> Result<bool> {
         for id in tables::values::<UploadId>(&self.db, Part::Late.key(vault.id)) {
             let row = self.upload_row(id?)?;

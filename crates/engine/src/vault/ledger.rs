@@ -72,6 +72,7 @@ impl Space {
 
     /// Puts the first entry of this device's ledger, if it is joining an open vault. A vault's first
     /// lender leaves that to its first recall, since nobody would delete it if its appointment failed.
+    #[boxed]
     pub(super) async fn begin_ledger(&self, vault: &Kept) -> Result<()> {
         // One that an earlier appointment began must not pass for whole on a store that has lost it.
         let needs_none = |state: &State| {
@@ -84,6 +85,7 @@ impl Space {
     }
 
     /// Adds to this device's ledger, and returns once a quorum has all of that.
+    #[boxed]
     pub(super) async fn write_ledger(&self, vault: &Kept, entry: LedgerEntry) -> Result<()> {
         self.settle_to_write().await?;
         let mut all = self.desk.ledgers.0.lock().await;
@@ -139,6 +141,7 @@ impl Space {
     }
 
     /// Reads every ledger to its end on every home store, and fails if an entry may be gone from all.
+    #[boxed]
     pub(super) async fn read_ledgers(&self, vault: &Kept) -> Result<()> {
         let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
         let others =
@@ -161,6 +164,7 @@ impl Space {
     }
 
     /// Says that this lender has looked at its markers, and that its own ledger is whole.
+    #[boxed]
     pub(super) async fn say_waiting(&self, vault: &Kept) -> Result<()> {
         let top = self.top().id();
         let is_said = |state: &State| {
@@ -174,6 +178,7 @@ impl Space {
     }
 
     /// Keeps the other ledgers from passing for whole on stores that have gone back in time.
+    #[boxed]
     pub(super) async fn doubt_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
         let others = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
         let firsts = others.iter().filter(|it| **it != self.me).map(|it| vault.key.ledger(*it, 0));
@@ -193,6 +198,7 @@ impl Space {
 
     /// Whether the home stores have lost the ledger of a device that lends no more, or never got the
     /// key, and so will not put it back.
+    #[boxed]
     pub(super) async fn has_lost_former_ledger(&self, vault: &Kept) -> bool {
         let mut former = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
         self.with(|state| former.retain(|it| !state.serving_lenders(vault.id).contains(it)));
@@ -254,6 +260,7 @@ impl Space {
     }
 
     /// Gives each home store what it may lack of this device's ledger, and of those that nobody adds to.
+    #[boxed]
     pub(super) async fn spread_ledgers(&self, vault: &Kept) -> Result<()> {
         self.settle().await?;
         self.read_own_ledger(vault).await?;
@@ -290,6 +297,7 @@ impl Space {
 
     /// Deletes every ledger from these stores. They tell who has read what. One that another lender has
     /// just deleted is read back all the same.
+    #[boxed]
     pub(super) async fn destroy_ledgers(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
         let lenders = self.with(|state| Vec::from_iter(state.vaults.all[&vault.id].appointed()));
         // A device begins its ledger before its appointment, which may never come.

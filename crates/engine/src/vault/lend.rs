@@ -91,6 +91,7 @@ struct Round {
 
 impl Space {
     /// Looks for asks, and answers those that are new.
+    #[boxed]
     pub(crate) async fn lend(&self) -> Result<Next> {
         let vaults = self.with(State::live_kept_vaults);
         if vaults.is_empty() || !self.is_caught_up() {

@@ -11,23 +11,27 @@ use crate::{Error, Result, Space, Traffic, reach::Cover, state::State, tasks::co
 impl Space {
     /// Looks at the markers on the stores that answer, of all that the vault may have used. One that is
     /// out is looked at when it comes back.
+    #[boxed]
     pub(super) async fn inspect_each_store(&self, vault: &Kept) {
         self.mark_each_store(vault, false).await;
     }
 
     /// The same, and it may raise them.
+    #[boxed]
     pub(super) async fn mark_each_store(&self, vault: &Kept, raises: bool) {
         let stores = self.answering(self.with(|state| state.vault_stores(vault))).await;
         let _ = self.mark_stores(vault, stores, raises).await;
     }
 
     /// Raises them on the home stores that answer.
+    #[boxed]
     pub(super) async fn mark_homes(&self, vault: &Kept) {
         let homes = self.answering(self.top().stratum.homes.iter().copied().collect()).await;
         let _ = self.mark_stores(vault, homes, true).await;
     }
 
     /// Looks at the markers before a word. The stores in use must answer. A retired one may be gone.
+    #[boxed]
     pub(super) async fn inspect_for_word(&self, vault: &Kept) -> Result<()> {
         let in_use = self.reach.existing(&self.top().stratum.stores);
         let mut retired = self.with(|state| state.vault_stores(vault));
@@ -37,6 +41,7 @@ impl Space {
     }
 
     /// Looks at this lender's markers on a store that has come back.
+    #[boxed]
     pub(crate) async fn inspect_vaults_on(&self, store: StoreId) -> Result<()> {
         for vault in self.with(State::kept_vaults) {
             if self.with(|state| state.vault_stores(&vault).contains(&store)) {
@@ -47,6 +52,7 @@ impl Space {
     }
 
     /// Raises the markers after a deletion. Each is read first, since it may show an earlier loss.
+    #[boxed]
     pub(super) async fn raise_markers(
         &self,
         vault: &Kept,

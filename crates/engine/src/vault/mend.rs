@@ -29,6 +29,7 @@ impl State {
 
 impl Space {
     /// Looks at the markers every few minutes, and refills the stores that have lost something.
+    #[boxed]
     pub(super) async fn watch_vaults(&self, passes: &mut Passes) -> Result<()> {
         for vault in self.with(State::kept_vaults) {
             if self.now() >= passes.inspect_at {
@@ -76,6 +77,7 @@ impl Space {
     }
 
     /// Deletes the places of the blobs that compaction has freed, in every vault of this lender's.
+    #[boxed]
     pub(crate) async fn free_vaulted(&self) -> Result<()> {
         for vault in self.with(State::live_kept_vaults) {
             self.delete_freed(&vault).await?;
@@ -90,6 +92,7 @@ impl Space {
     }
 
     /// Deletes from one store the places of blobs that compaction has no room to free.
+    #[boxed]
     pub(crate) async fn make_room_in_vaults(
         &self,
         garbage: &[(&UploadRow, BlobId)],
@@ -107,6 +110,7 @@ impl Space {
         Ok(())
     }
 
+    #[boxed]
     pub(super) async fn delete_freed(&self, vault: &Kept) -> Result<()> {
         let (mut sites, mut deleted) = (BTreeSet::new(), Batch::new());
         let mut rows = uploads::stored(&self.db).peekable();
@@ -135,6 +139,7 @@ impl Space {
     }
 
     /// Checks what the vaults hold, as far as this device lends from them. Returns the blobs that are lost.
+    #[boxed]
     pub(crate) async fn check_vaults(&self, repair: bool) -> Result<(Check, BTreeSet<BlobId>)> {
         let (mut check, mut lost) = (Check::default(), BTreeSet::new());
         if !self.with(State::has_vault) {

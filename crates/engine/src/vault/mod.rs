@@ -64,6 +64,7 @@ pub(crate) struct Desk {
 impl Space {
     /// Does all that is due of a lender now, as [`Self::run`] would in its own time: finishes recalls,
     /// vaults what is old enough and has its common copies deleted, or empties a closed vault.
+    #[boxed]
     pub async fn tend_vault(&self) -> Result<()> {
         if self.with(|state| state.kept_vaults().is_empty()) {
             return Ok(());

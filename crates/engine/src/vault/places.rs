@@ -125,6 +125,7 @@ impl Space {
     }
 
     /// Fetches a blob from the first of these places that has it.
+    #[boxed]
     pub(super) async fn read_places(
         &self,
         places: Places,
@@ -147,6 +148,7 @@ impl Space {
     }
 
     /// Fetches a blob from the first of these epochs' places that has it.
+    #[boxed]
     pub(super) async fn read_shelves(
         &self,
         vault: &Kept,
@@ -159,6 +161,7 @@ impl Space {
     }
 
     /// How to make these blobs from this device's files.
+    #[boxed]
     pub(super) async fn recipes_of(&self, items: &[Item]) -> Result<Recipes> {
         if items.is_empty() {
             return Ok(Recipes::default());
@@ -168,6 +171,7 @@ impl Space {
     }
 
     /// Has it on record that these blobs may be put in the newest epoch, and returns that.
+    #[boxed]
     pub(super) async fn announce_shelving(&self, vault: &Kept, items: &[Item]) -> Result<EpochId> {
         let epoch = self.hold_clean_epoch().await?.epoch.id();
         let mut spans = Vec::<(UploadId, Range<u32>)>::new();
@@ -186,6 +190,7 @@ impl Space {
     }
 
     /// Publishes a statement that holds only in one epoch.
+    #[boxed]
     pub(super) async fn state_in(&self, epoch: EpochId, vault: &Kept, it: Statement) -> Result<()> {
         let draft = |state: &State| {
             state.check_shelvable(vault, epoch)?;
@@ -196,6 +201,7 @@ impl Space {
 
     /// Puts a blob at its place in `epoch`, which has been announced. As for a save, a quorum is enough.
     /// The rest is remembered, since the deletion that follows may be what makes room for it.
+    #[boxed]
     pub(super) async fn shelve_blob(
         &self,
         vault: &Kept,
@@ -228,6 +234,7 @@ impl Space {
     }
 
     /// Puts the pieces of these ranks, and fails unless the epoch was still the newest by the end.
+    #[boxed]
     pub(super) async fn put_pieces(
         &self,
         lease: &EpochLease,
@@ -265,6 +272,7 @@ impl Space {
     }
 
     /// Deletes objects, raises the markers, and reads the deletions back.
+    #[boxed]
     pub(super) async fn destroy(
         &self,
         vault: &Kept,

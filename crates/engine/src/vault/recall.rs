@@ -117,6 +117,7 @@ impl State {
 
 impl Space {
     /// Takes each vault's recall or emptying one step on.
+    #[boxed]
     pub(crate) async fn recall(&self) -> Result<Next> {
         let vaults = self.with(State::kept_vaults);
         let mut next = self.review_appointments()?;
@@ -235,6 +236,7 @@ impl Space {
     }
 
     /// Publishes a word, unless a store has just been found to have brought deleted places back.
+    #[boxed]
     pub(super) async fn give_word(
         &self,
         vault: &Kept,

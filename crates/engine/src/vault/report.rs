@@ -123,6 +123,7 @@ impl Space {
     }
 
     /// The kept versions that a device has borrowed any of. Only a lender knows.
+    #[boxed]
     pub async fn lent_to(&self, device: DeviceId) -> Result<Option<Vec<Lent>>> {
         let vaults = self.with(State::kept_vaults);
         if vaults.is_empty() {

@@ -122,6 +122,7 @@ impl Space {
     }
 
     /// Puts again the blobs that these stores may have lost, and whose first copies a move is yet to delete.
+    #[boxed]
     pub(super) async fn shelve_again(&self, vault: &Kept, lossy: &[StoreId]) -> Result<()> {
         let mut after = None;
         while !lossy.is_empty()
@@ -148,6 +149,7 @@ impl Space {
     }
 
     /// Whether the stores serve enough pieces at one of a blob's places. It fetches none whole.
+    #[boxed]
     pub(super) async fn is_on_shelf(&self, vault: &Kept, (row, blob): &Item) -> bool {
         for epoch in self.with(|state| state.shelves(vault.id, row, *blob)) {
             let mut lacking = self.vault_layout(vault, epoch, *blob).scheme.needed;
@@ -166,6 +168,7 @@ impl Space {
     }
 
     /// Deletes these places from some stores, once each kept blob that they hold lies elsewhere.
+    #[boxed]
     pub(super) async fn sweep_places(
         &self,
         vault: &Kept,
@@ -217,6 +220,7 @@ impl Space {
     }
 
     /// Whether an intact copy is read from one of a vault's places that is not `leaving`.
+    #[boxed]
     pub(super) async fn stays_vaulted(
         &self,
         vault: &Kept,
@@ -229,6 +233,7 @@ impl Space {
     }
 
     /// Whether this device reads an intact copy of a blob from an open vault. Only a lender can.
+    #[boxed]
     pub(crate) async fn is_safe_in_vault(&self, blob: BlobId) -> Result<bool> {
         let item = (self.upload_row(blob.upload)?, blob);
         let Some((_, id)) = item.0.vaulted() else { return Ok(false) };

@@ -54,6 +54,7 @@ impl State {
 
 impl Space {
     /// Withdraws what rests on lenders' words, since a store has brought objects of `epoch` back.
+    #[boxed]
     pub(crate) async fn doubt_vaults_on(&self, store: StoreId, epoch: EpochId) -> Result<()> {
         let doubted = self.with(|state| {
             let is_doubted = |(id, vault): &(&VaultId, &Vault)| {
@@ -93,6 +94,7 @@ impl Space {
     }
 
     /// Says after each closing that an emptied vault is still empty.
+    #[boxed]
     pub(super) async fn vouch_for_emptied(&self, vault: &Kept) -> Result<Next> {
         if self.empty_late_upload(vault).await? {
             return Ok(Next::Again);
@@ -113,6 +115,7 @@ impl Space {
     }
 
     /// Does now what is due of the keeper of emptied vaults, as far as the stores answer.
+    #[boxed]
     pub(super) async fn tend_emptied_vaults(&self) -> Result<()> {
         for vault in &self.with(State::kept_vaults) {
             self.inspect_each_store(vault).await;
@@ -130,6 +133,7 @@ impl Space {
 
     /// Deletes again, from the stores that may have brought them back, the places that revoked devices
     /// may know. Until then this device shows none of their revocations as done.
+    #[boxed]
     pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<()> {
         let stores = self.held(vault.id, |held| held.restored.clone());
         if stores.is_empty() {

@@ -68,6 +68,7 @@ struct Survey {
 
 impl Space {
     /// Vaults what has become old enough, and looks after what is vaulted.
+    #[boxed]
     pub(crate) async fn shelve_on_schedule(&self) -> Result<Next> {
         if self.with(|it| it.kept_vaults().is_empty())
             || !self.is_resident()
@@ -106,6 +107,7 @@ impl Space {
 
     /// Has a running admin see for itself that each sweep has left nothing. It would otherwise have to
     /// once a helper is lost, and that `done` would grow with the vault.
+    #[boxed]
     pub(crate) async fn look_at_sweeps(&self) -> Result<Next> {
         let unseen = self.with(|state| {
             let is_due = self.is_resident() && state.is_acting_admin() && state.are_keys_at_rest();
@@ -135,6 +137,7 @@ impl Space {
     }
 
     /// Makes a pass as of a wall time, and asks for any sweep at once. Returns whether another should follow.
+    #[boxed]
     pub(super) async fn shelve_now(&self, wall: u64) -> Result<bool> {
         let mut passes = self.desk.shelving.lock().await;
         for vault in self.with(State::kept_vaults).iter().filter(|_| self.now() < passes.inspect_at)
@@ -289,6 +292,7 @@ impl Space {
         Ok(whole)
     }
 
+    #[boxed]
     pub(super) async fn shelve_batch(&self, vault: &Kept, batch: &[Item]) -> Result<()> {
         let recipes = Arc::new(self.recipes_of(batch).await?);
         let epoch = self.announce_shelving(vault, batch).await?;

@@ -78,6 +78,7 @@ pub enum Fate {
 
 impl Folder {
     /// Assesses a lost device from the local catalogue, all of which it reads.
+    #[boxed]
     pub async fn exposure(&self, suspects: Suspects) -> Result<Exposure> {
         let space = self.0.space.clone();
         offload(&*self.0.runtime, move || Ok(suspects.assess(&space)?.0)).await
@@ -85,11 +86,13 @@ impl Folder {
 
     /// Undoes the lost device's standing changes. Others' later work is left alone, and so are the
     /// changes that are [in doubt](Fate::InDoubt).
+    #[boxed]
     pub async fn undo(&self, suspects: Suspects) -> Result<Restored> {
         self.undo_changes(suspects, true).await
     }
 
     /// [`Self::undo`], for the changes that are in doubt too.
+    #[boxed]
     pub async fn undo_in_doubt(&self, suspects: Suspects) -> Result<Restored> {
         self.undo_changes(suspects, false).await
     }

@@ -108,6 +108,7 @@ impl Shared {
     }
 
     /// The change that takes back the forerunner in a document, unless somebody has built on that.
+    #[boxed]
     pub async fn recall_forerunner(&self, tree: &Arc<Tree>, doc: DocId) -> Result<Option<Change>> {
         let saves = self.index.forerunners()?.saves;
         let Some((save, replaced)) = saves.into_iter().find(|(save, _)| save.doc == doc) else {

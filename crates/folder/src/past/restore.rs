@@ -15,6 +15,7 @@ impl Folder {
     ///
     /// If nothing is there, or with `every_document`, they are those of all documents that ever had
     /// the path. It reads the whole catalogue.
+    #[boxed]
     pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
         let (space, path) = (self.0.space.clone(), path.clone());
         offload(&*self.0.runtime, move || history_at(&space, &path, every_document)).await
@@ -24,6 +25,7 @@ impl Folder {
     ///
     /// `version` is the start of the version's id. With `None`, a deleted file comes back as it
     /// last was. Local changes are saved first, so history keeps them.
+    #[boxed]
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
         let _driver = self.0.driver();
         let undeleted = self.clear_way(Some(path)).await?;
@@ -48,6 +50,7 @@ impl Folder {
 
     /// Gives every document that was in a folder at a moment the name and content that it had then.
     /// Local changes are saved first, so history keeps them.
+    #[boxed]
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
         let _driver = self.0.driver();
         let undeleted = self.clear_way(rewind.scope.as_ref()).await?;

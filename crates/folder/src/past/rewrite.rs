@@ -73,6 +73,7 @@ impl Restored {
 
 impl Folder {
     /// [`Self::rewrite`] for going back in time, where each side of a conflict gets the rank that it had.
+    #[boxed]
     pub(super) async fn rewrite_by_rank(
         &self,
         all: Vec<Rewrite>,
@@ -84,6 +85,7 @@ impl Folder {
     }
 
     /// Saves the rewrites, and brings the followed ones to the disk. The caller holds a driver.
+    #[boxed]
     pub(super) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
         let tree = Arc::new(self.0.open_tree()?);
         let size = |one: &Rewrite| {

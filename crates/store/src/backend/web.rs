@@ -65,12 +65,14 @@ impl Endpoint {
     }
 
     /// Sends a request that has no body, outside the three verbs.
+    #[boxed]
     pub async fn ask(&self, method: &str, path: &str) -> Result<Reply, StoreError> {
         let method = method.parse().expect("callers name valid methods");
         self.client.send(self.request(method, path, Bytes::new())?, Terms::GLANCE).await
     }
 
     /// Whether asking for the folder with `method` shows anything, to the credential or to anyone.
+    #[boxed]
     pub async fn lists(&self, method: &str, power: Power) -> Result<bool, Failure> {
         let method: Method = method.parse().expect("callers name valid methods");
         let mut request = self.request(method.clone(), &self.path, Bytes::new())?;
@@ -90,6 +92,7 @@ impl Endpoint {
 }
 
 /// Sends half of a put.
+#[boxed]
 pub(super) async fn begin_put(client: &Client, request: Result<Request, StoreError>) -> bool {
     let Ok(mut request) = request else { return false };
     *request.body_mut() = vec![0; 2 * BEGUN_BYTES].into();

@@ -97,6 +97,7 @@ struct Drainable<'a> {
 }
 
 impl Connection {
+    #[boxed]
     pub async fn new(
         stream: Box<dyn Stream>,
         forward: Option<Forward>,
@@ -115,6 +116,7 @@ impl Connection {
     }
 
     /// Sends one request and reads its reply, then joins `pool` if it is still sound.
+    #[boxed]
     pub async fn exchange(
         self: Box<Self>,
         request: Request,

@@ -89,6 +89,7 @@ impl Dialer {
         if is_direct { self.spares } else { 0 }
     }
 
+    #[boxed]
     pub(super) async fn dial(&self, origin: &Uri) -> Result<Box<Connection>, StoreError> {
         let start = Instant::now();
         let mut connection =

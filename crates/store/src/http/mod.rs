@@ -88,6 +88,7 @@ impl Client {
     }
 
     /// Sends a request, and reads its answer. It follows no redirect.
+    #[boxed]
     pub async fn send(&self, mut request: Request, terms: Terms) -> Result<Reply, StoreError> {
         request.headers_mut().insert(header::HOST, self.host.clone());
         request.headers_mut().insert(header::USER_AGENT, USER_AGENT);
@@ -126,6 +127,7 @@ pub(crate) fn request(method: Method, target: &str, body: Bytes) -> Result<Reque
 }
 
 /// Reads an answer, never holding more of an object than `terms` allow.
+#[boxed]
 pub(crate) async fn read(response: Response<Incoming>, terms: &Terms) -> Result<Reply, StoreError> {
     let Terms { limit, cuts_short, .. } = *terms;
     let (head, mut incoming) = response.into_parts();

@@ -78,11 +78,13 @@ enum Change {
 }
 
 /// Tries the login, and makes the store's place if it is a new one.
+#[boxed]
 pub(super) async fn begin(client: &Client, is_new: bool) -> Result<(), StoreError> {
     persist(|| client.backend().greet()).await?;
     if is_new { persist(|| client.backend().make_place()).await } else { Ok(()) }
 }
 
+#[boxed]
 pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
     let throttlings = client.throttlings();
     let (created, replaced, deleted, left_alone) = tokio::try_join!(
@@ -122,6 +124,7 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
 
 /// Whether the store refuses blobs for their size, as nginx does unless it is told otherwise. It may
 /// do that in any words, or by hanging up, while it takes small objects.
+#[boxed]
 pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration) -> bool {
     let (name, bytes) = (Name(rand::random()), Bytes::from(vec![0; LARGE_BYTES]));
     let put = persist(|| client.put(name, bytes.clone(), TRAFFIC));
@@ -139,6 +142,7 @@ pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration)
 
 /// Two of these stores that are one place, found by putting one name on all of them. Each has
 /// answered with objects up to the given age.
+#[boxed]
 pub(super) async fn twins(
     stores: &[(Arc<Client>, Duration)],
 ) -> Result<Option<[usize; 2]>, (usize, StoreError)> {
@@ -165,6 +169,7 @@ pub(super) async fn twins(
 }
 
 /// Whether a put that is cut short spoils the object that it was to replace.
+#[boxed]
 pub(super) async fn writes_in_place(client: &Client, seen: &Findings) -> bool {
     let (name, pause) = (Name(rand::random()), INTERRUPT_TIME + 4 * seen.round_trip);
     let is_whole =

@@ -65,6 +65,7 @@ impl ProbeError {
 
 /// Probes a new space's stores, and orders them so that the best home stores come first. Those
 /// that other spaces have `in_use` are not made again.
+#[boxed]
 pub async fn prepare(
     connector: &Connector,
     stores: Vec<StoreSpec>,
@@ -111,6 +112,7 @@ async fn refuse_twins(connector: &Connector, reports: &[Report]) -> Result<(), P
 ///
 /// A declared staleness is trusted unless the store is seen to exceed it. The probe lasts as long
 /// as the store stays stale.
+#[boxed]
 pub async fn probe(
     connector: &Connector,
     spec: StoreSpec,
@@ -121,6 +123,7 @@ pub async fn probe(
 
 /// Does as [`probe`] if the store `is_new`. For one that is in use, a missing folder is an outage,
 /// and the URL stays as it is.
+#[boxed]
 pub async fn examine(
     connector: &Connector,
     mut spec: StoreSpec,

@@ -128,6 +128,7 @@ impl Options {
 
 impl Server {
     /// Starts serving on the current tokio runtime.
+    #[boxed]
     pub async fn start(options: Options, faults: Faults) -> io::Result<Self> {
         let tokens = options.accepted()?;
         if tokens.is_none() && !options.listen.ip().is_loopback() {
@@ -165,6 +166,7 @@ impl Server {
     }
 
     /// Closes every connection and frees the port.
+    #[boxed]
     pub async fn stop(self) {
         drop(self.stop);
         let _ = self.task.await;

@@ -96,6 +96,7 @@ impl Service {
     }
 
     /// An error makes the server hang up.
+    #[boxed]
     pub async fn answer(
         self: Arc<Self>,
         client: IpAddr,

@@ -15,6 +15,7 @@ use crate::{
 ///
 /// The full copy of an abridged commit is read only by a device that lacks the records which were
 /// left out. It is put first, so it is sure to show by the time that the commit is.
+#[boxed]
 pub(crate) async fn read_commit(
     reach: &Reach,
     known: Known<'_>,

@@ -56,6 +56,7 @@ impl Space {
 
     /// Deletes what the helpers have spared, and notes each piece that is done. Each blob that the store
     /// which stays no longer shows is moved again first.
+    #[boxed]
     pub(in crate::revocation) async fn empty_leaving_stores(&self, job: &Job) -> Result<()> {
         let key = Table::Emptied.key(job.below);
         let emptied: BTreeSet<u16> = tables::get(&*self.db, &key)?.unwrap_or_default();
@@ -95,6 +96,7 @@ impl Round {
     }
 
     /// Deletes a blob from the stores that are being left, if a new copy of it shows.
+    #[boxed]
     pub(super) async fn leave_if_moved(
         &self,
         row: &Arc<UploadRow>,
@@ -114,6 +116,7 @@ impl Round {
     }
 
     /// Deletes the old names of a blob that was moved earlier, if its new copy can be read.
+    #[boxed]
     pub(super) async fn replace_moved(
         &self,
         receipt: Receipt,

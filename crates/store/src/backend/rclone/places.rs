@@ -10,6 +10,7 @@ use super::{kind_of, setting_of};
 const REMOTES_MAX: usize = 32;
 
 /// The relative folders that `remote` is or wraps, given what `rclone listremotes --long` prints.
+#[boxed]
 pub(super) async fn relative_folders(
     remote: &str,
     remotes: &str,
