@@ -145,6 +145,9 @@ pub enum Table {
     LinkHearsay,
     /// Document, version: both, for one whose drop was read before what its compactor had seen.
     EarlyDrop,
+    /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
+    /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
+    Superseded = 0x5e,
     /// Blob: one that a read has found in no store, and the documents that need it.
     Loss = 0x60,
     /// Name of a grant: the hashes of what this admin has put there.

@@ -47,11 +47,6 @@ pub struct FolderStatus {
 }
 
 impl FolderStatus {
-    /// How many overwritten files wait for the user to confirm or undo that.
-    pub fn held_overwrites(&self) -> u64 {
-        self.waiting.iter().filter(|one| one.reason == WaitReason::OverwriteBrake).count() as u64
-    }
-
     /// Whether something stays as it is until the user acts.
     pub fn needs_attention(&self) -> bool {
         let passes = |reason| {
@@ -158,19 +153,23 @@ pub enum WaitReason {
     #[error("it is one of many files deleted at once")]
     DeletionBrake,
     #[error(
-        "it is one of many files that were emptied or turned into noise at once, or a restore may have broken off in it"
+        "it is one of many files that were emptied or turned into noise at once, or a restore or a power cut may have damaged it"
     )]
     OverwriteBrake,
     #[error("it is in the vault, and waits for a lender to come online")]
     Lender,
     #[error("it changes once the files that it depends on have arrived")]
     Replacement,
+    #[error("it may be an old copy, as from a backup, and saving it would undo later work")]
+    OldCopy,
+    #[error("it is gone, but a restore or a move of the folder may have left it out")]
+    LeftOut,
 }
 
 impl WaitReason {
     /// Whether what waits is a change that only this device has.
     pub fn is_unsaved(self) -> bool {
-        matches!(self, Self::DatabaseOpen | Self::DeletionBrake | Self::OverwriteBrake)
+        self == Self::DatabaseOpen || self.held_change().is_some()
     }
 }
 

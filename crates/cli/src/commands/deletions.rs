@@ -1,12 +1,16 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_folder::WaitReason::{DeletionBrake, OverwriteBrake};
+use cranny_folder::{Answer, Answered};
 use serde_json::json;
 
-use crate::{context::Context, report::check_placed, words::count};
+use crate::{
+    context::Context,
+    report::check_placed,
+    words::{count, safe},
+};
 
-/// Confirm or undo a mass deletion or overwriting that Cranny is holding back
+/// List, confirm or undo the deletions, overwrites and old copies that Cranny is holding back
 #[derive(clap::Args)]
 pub struct Args {
     /// The space
@@ -25,8 +29,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let folder = &session.folder;
     let status = folder.scan().await?;
     if args.confirm {
-        let deleted = cx.retry(|| folder.confirm_deletions()).await?;
-        let overwritten = cx.retry(|| folder.confirm_overwrites()).await?;
+        let Answered { deletions: deleted, overwrites: overwritten } =
+            cx.retry(|| folder.answer(Answer::Confirm)).await?;
         super::sync::pass(cx, &session).await?;
         let also = (overwritten > 0).then(|| format!(" and overwrote {overwritten}"));
         cx.say(
@@ -34,11 +38,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             format!("Deleted {}{} everywhere.", count(deleted, "file"), also.unwrap_or_default()),
         );
     } else if args.undo {
-        // An overwritten file that was renamed is known for one only while its old path is empty.
-        let files = cx.retry(|| folder.undo_overwrites()).await?
-            + cx.retry(|| folder.undo_deletions()).await?;
-        let is_held = |reason| matches!(reason, DeletionBrake | OverwriteBrake);
-        let others = Vec::from_iter(status.waiting.iter().filter(|it| !is_held(it.reason)));
+        let undone = cx.retry(|| folder.answer(Answer::Undo)).await?;
+        let files = undone.deletions + undone.overwrites;
+        let others =
+            Vec::from_iter(status.waiting.iter().filter(|it| it.reason.held_change().is_none()));
         let after = super::sync::pass(cx, &session).await?;
         check_placed(&session, &after, |path| others.iter().all(|it| it.path != *path))?;
         cx.say(json!({"undone": files}), format!("Brought back {}.", count(files, "file")));
@@ -46,9 +49,14 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         let (deleted, overwritten) = (status.held_deletions, status.held_overwrites());
         let also =
             (overwritten > 0).then(|| format!(" and {}", count(overwritten, "overwritten file")));
+        let holds = Vec::from_iter(status.holds().map(|it| {
+            json!({"path": it.path, "change": it.change, "cause": it.reason, "why": it.reason.to_string()})
+        }));
+        let lines = status.holds().map(|it| format!("\n  {} ({})", safe(&it.path), it.reason));
+        let lines = String::from_iter(lines);
         cx.say(
-            json!({"held_deletions": deleted, "held_overwrites": overwritten}),
-            format!("{}{} held.", count(deleted, "deletion"), also.unwrap_or_default()),
+            json!({"held_deletions": deleted, "held_overwrites": overwritten, "holds": holds}),
+            format!("{}{} held.{lines}", count(deleted, "deletion"), also.unwrap_or_default()),
         );
     }
     Ok(())

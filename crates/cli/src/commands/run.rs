@@ -174,15 +174,11 @@ impl Log<'_> {
             }
             FileEvent::Resumed => ("resumed", None),
             FileEvent::OverwritesHeld => {
-                let why =
-                    "Files were emptied, cut short or turned into noise. See `cranny deletions`.";
+                let why = "Files may be damaged, or old copies. See `cranny deletions`.";
                 return self.line(label, "overwrites-held", None, Some(why.to_owned()));
             }
             FileEvent::DeletionsHeld(files) => {
-                let why = format!(
-                    "{} gone at once. See `cranny deletions`.",
-                    words::count(files, "file")
-                );
+                let why = format!("{} gone. See `cranny deletions`.", words::count(files, "file"));
                 return self.line(label, "deletions-held", None, Some(why));
             }
             _ => return,

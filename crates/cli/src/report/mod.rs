@@ -115,6 +115,10 @@ impl Report {
                 Failure::unfinished(format!("{} held", count(*held, "deletion")))
                     .hint(DELETIONS_HINT)
             }
+            (_, Some(files)) if let held @ 1.. = files.held_overwrites() => {
+                Failure::unfinished(format!("{} held", count(held, "overwritten file")))
+                    .hint(DELETIONS_HINT)
+            }
             (_, Some(FolderStatus { queued: queued @ 1.., .. })) => {
                 Failure::unfinished(format!("{} not saved yet", count(*queued, "change")))
             }

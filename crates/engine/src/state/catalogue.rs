@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Update, facts::Origin};
 use crate::{
-    FileInfo, Result, VersionRef,
+    FileInfo, Result, VersionRef, superseded,
     tables::{self, Table},
 };
 
@@ -112,6 +112,7 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         row.body = Some(body);
         count_replaced(update, &row, u64::saturating_add)?;
         update.tx.put(Table::Version.key(this), &row);
+        superseded::note(&mut update.tx, this, &row, None);
         update.versions.push(this);
     }
     for parent in &version.parents {
@@ -123,6 +124,7 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
             row.superseded = Some(Origin { seen_at: update.wall, ..origin });
             count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(parent), &row);
+            superseded::note(&mut update.tx, parent, &row, version.node.as_ref());
             if update.is_caught_up
                 && update.tx.get::<(DocId, VersionId)>(&Table::EarlyDrop.key(parent))?.is_some()
             {
@@ -170,6 +172,7 @@ fn settle_rivals(
             row.body = Some(other);
             count_replaced(update, &row, u64::saturating_add)?;
             update.tx.put(Table::Version.key(aside), &row);
+            superseded::note(&mut update.tx, aside, &row, None);
             update.rare.push("two versions had one id");
         }
     }

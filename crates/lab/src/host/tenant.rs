@@ -283,8 +283,9 @@ fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Curr
                     let content = record::id(&file.hash.0);
                     host.record.add(Fact::Placed { device, path, content });
                 }
-                // The trace's user means every deletion, however many.
+                // The trace's user means every change.
                 Event::DeletionsHeld(_) => _ = folder.confirm_deletions().await,
+                Event::OverwritesHeld => _ = folder.confirm_overwrites().await,
                 _ => {}
             }
         }

@@ -149,8 +149,8 @@ impl Rig {
                 self.told(by, device, revocation);
             }
         }
-        // The trace's user means every deletion, however many.
-        if line["held_deletions"].as_u64() > Some(0) {
+        // The trace's user means every change.
+        if ["held_deletions", "held_overwrites"].iter().any(|it| line[it].as_u64() > Some(0)) {
             self.for_script(daemon, &["deletions", FOLDER, "--confirm", LIMIT]).await?;
         }
         Ok(line)
