@@ -246,7 +246,7 @@ impl Round<'_> {
                     self.report.edits.push(case.edit(Some(Record::clone(record))));
                     self.report.again.push(case.path);
                 }
-                Step::Adopt => self.adopt(&case),
+                Step::Adopt => self.adopt(&case)?,
                 Step::Vanish => self.note_vanished(&case),
                 Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
                 Step::Wait(reason) => self.report.troubles.push((case.path, (*reason).into())),
@@ -291,7 +291,7 @@ impl Round<'_> {
         self.shared.keep_behind_renames(&mut pushes)?;
         pushes.extend(shuffled);
         self.shared.part_replaced(self.examiner.tree, &mut pushes);
-        let mut pushes = knots::tie(pushes, Outgoing::ties);
+        let mut pushes = self.without_former_copies(knots::tie(pushes, Outgoing::ties))?;
         for later in pushes.iter_mut().flat_map(shuffles::shorten) {
             self.report.again.extend(later.paths());
         }
@@ -300,6 +300,7 @@ impl Round<'_> {
         }
         for (changes, bytes) in knots::pack(pushes, Outgoing::size) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
+            self.shared.state.lock().shuffles.note_saving(&changes);
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
         }
         let (mut pulls, merges) = disputes::hold_back(
@@ -439,8 +440,21 @@ impl Round<'_> {
         Ok(())
     }
 
-    fn adopt(&mut self, case: &Case) {
-        let Some(entry) = &case.facts.entry else { return };
+    fn adopt(&mut self, case: &Case) -> Result<()> {
+        let Some(entry) = &case.facts.entry else { return Ok(()) };
+        if case.facts.has_news()
+            && let Some((holder, _)) =
+                self.shared.holder(self.examiner.tree, &case.path, &case.facts)?
+            && !self.claimed.contains(&holder)
+        {
+            // A job may be superseding this very version under its other name.
+            let mut state = self.shared.state.lock();
+            if state.queue.is_claimed(&holder) {
+                state.queue_change(case);
+                state.obstructed.entry(holder).or_default().insert(case.path.clone());
+                return Ok(());
+            }
+        }
         let stamp = case.facts.stamp().unwrap_or_default();
         let record = Record::of(entry, self.shared.device, stamp, case.trusted);
         if case.facts.record.as_ref().is_none_or(|old| old.version != record.version)
@@ -450,6 +464,7 @@ impl Round<'_> {
         }
         self.report.edits.push(case.edit(Some(record)));
         self.report.settled.push(case.path.clone());
+        Ok(())
     }
 
     fn note_vanished(&self, case: &Case) {
@@ -550,7 +565,7 @@ impl Round<'_> {
                 } else {
                     pushes.push(Outgoing::new(to, Some(case)));
                 }
-            } else if case.facts.outdated || self.has_taken_its_name(&case)? {
+            } else if case.facts.outdated {
                 // An edit beats a deletion.
                 self.forget(&case)?;
             } else {
@@ -561,8 +576,28 @@ impl Round<'_> {
         Ok(pushes)
     }
 
+    /// Takes out the knots that would edit, move or delete a conflict copy which
+    /// [has taken its name](Self::has_taken_its_name). Its record is dropped, and what is at its path
+    /// then counts as a new file.
+    fn without_former_copies(&mut self, knots: Vec<Vec<Outgoing>>) -> Result<Vec<Vec<Outgoing>>> {
+        let mut kept = Vec::new();
+        for knot in knots {
+            let mut former = HashSet::new();
+            for case in knot.iter().flat_map(Outgoing::cases).flat_map(Case::with_logs) {
+                if self.has_taken_its_name(case)? && former.insert(case.path.clone()) {
+                    self.forget(case)?;
+                }
+            }
+            match former.is_empty() {
+                true => kept.push(knot),
+                false => self.report.again.extend(knot.iter().flat_map(Outgoing::paths)),
+            }
+        }
+        Ok(kept)
+    }
+
     /// Whether a conflict copy's version has won its name meanwhile, and the folder holds it there.
-    /// Deleting the copy would then take that file too.
+    /// A change to the copy would then take that file too.
     fn has_taken_its_name(&self, copy: &Case) -> Result<bool> {
         let Some(Record { version, conflict_of: Some(name), .. }) = &copy.facts.record else {
             return Ok(false);

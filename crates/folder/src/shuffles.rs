@@ -38,6 +38,8 @@ pub struct Shuffles {
     left: HashMap<FileId, Sighting>,
     /// Each with when it was first seen away from its recorded path.
     arrived: HashMap<FileId, (Sighting, Duration)>,
+    /// The files that jobs are saving as their documents' next versions, and that are not recorded there yet.
+    saving: HashMap<FileId, DocPath>,
     waiting: BTreeSet<DocPath>,
     /// When those are to be looked at again.
     pub deadline: Option<Duration>,
@@ -64,6 +66,13 @@ impl Shuffles {
         }
     }
 
+    /// Notes a job's changes, so that a file which is renamed before that ends does not pass for new.
+    pub fn note_saving(&mut self, changes: &[Outgoing]) {
+        let continued = changes.iter().filter(|one| one.cases().any(|it| recorded(it).is_some()));
+        let cases = continued.map(|one| &one.case).filter(|it| recorded(it) != present(it));
+        self.saving.extend(cases.filter_map(|it| Some((present(it)?, it.path.clone()))));
+    }
+
     /// Where a recorded file was last seen, if that was not at its path.
     pub fn place_of(&self, recorded: &Stamp) -> Option<&DocPath> {
         self.arrived.get(&recorded.id()).map(|(sighting, _)| &sighting.path)
@@ -74,11 +83,13 @@ impl Shuffles {
         self.left.get(&stamp.id()).map(|sighting| &sighting.path)
     }
 
-    /// Forgets a file whose record has changed.
-    pub fn forget(&mut self, record: &Record) {
-        if let Some(copy) = record.file {
-            self.left.remove(&copy.stamp.id());
-            self.arrived.remove(&copy.stamp.id());
+    /// Forgets a file that its path's new record no longer has. One that was only saved again may have
+    /// been renamed meanwhile.
+    pub fn forget(&mut self, old: &Record, new: Option<&Record>) {
+        let id = |record: &Record| Some(record.file?.stamp.id());
+        if let Some(file) = id(old).filter(|file| new.and_then(id) != Some(*file)) {
+            self.left.remove(&file);
+            self.arrived.remove(&file);
         }
     }
 
@@ -117,7 +128,8 @@ impl Shuffles {
         is_landing: bool,
         now: Duration,
     ) -> Untangled {
-        if self.arrived.is_empty() && !is_landing {
+        self.saving.retain(|_, path| is_busy(path));
+        if self.arrived.is_empty() && self.saving.is_empty() && !is_landing {
             return Untangled { plain: cases, ..Untangled::default() };
         }
         let moves = find_moves(&cases);
@@ -127,6 +139,8 @@ impl Shuffles {
         };
         let is_blocked = |case: &Case| {
             is_landing && case.step == Step::Save && case.facts.record.is_none()
+                || case.step == Step::Save
+                    && present(case).is_some_and(|file| self.saving.contains_key(&file))
                 || self.partners(case).any(&is_busy)
         };
         let blocked = (0..cases.len()).filter(|at| is_blocked(&cases[*at]));

@@ -72,7 +72,7 @@ pub struct State {
     pub arrivals: Arrivals,
     /// The saves that wait for their repository's objects.
     pub behind_objects: BTreeSet<DocPath>,
-    /// For each file that is still in work, the fetches that need a folder in its place.
+    /// For each file that is still in work, the paths that need a folder in its place, or its version.
     pub obstructed: BTreeMap<DocPath, BTreeSet<DocPath>>,
     /// The folders in which each intent is changing names, and which it may leave empty for a moment.
     pub unsettled_folders: HashMap<u64, BTreeSet<DocPath>>,
@@ -433,7 +433,7 @@ impl State {
         self.untallied.extend(stamps.map(|stamp| tally::fingerprint(path, &stamp)));
         if let Some(old) = old {
             self.holdings.remove(path, old);
-            self.shuffles.forget(old);
+            self.shuffles.forget(old, new.as_ref());
             if new.is_none() {
                 self.holdings.clashes.settle(path);
             }

@@ -178,9 +178,10 @@ fn a_rename_or_touch_that_crosses_autosaves_is_no_conflict() {
 }
 
 #[test]
-#[should_panic(expected = "seed 83")]
-fn limit_a_rename_just_after_a_touch_splits_the_file_on_slow_stores() {
-    simulate(83, async |world| cross_autosaves(&world, 83).await);
+fn a_rename_just_after_a_touch_keeps_the_file_whole_on_slow_stores() {
+    for seed in [83, 771105] {
+        simulate(seed, async |world| cross_autosaves(&world, seed).await);
+    }
 }
 
 /// One user saves again and again, while another renames the file and touches it.

@@ -21,6 +21,7 @@ mod random;
 mod rejoining;
 mod resuming;
 mod settling;
+mod swaps;
 mod traps;
 mod verdicts;
 
