@@ -17,7 +17,7 @@ from rig import (
     program,
     wait_until,
 )
-from servers import ENV, need
+from servers import ENV, free_port, need
 
 
 def pair(rig: Rig, urls: Sequence[str], env: dict[str, str], staleness: Sequence[str] = ("--staleness", "0s")) -> tuple[Device, Device]:
@@ -30,12 +30,6 @@ def pair(rig: Rig, urls: Sequence[str], env: dict[str, str], staleness: Sequence
     laptop.do("join", invite, laptop.folder)
     desk.stop()
     return desk, laptop
-
-
-def free_port() -> int:
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
 
 
 def is_listening(port: int) -> bool:

@@ -34,13 +34,22 @@ def need(*programs: str) -> None:
         rig.need(name)
 
 
+RESERVED: list[socket.socket] = []
+
+
+def free_port() -> int:
+    """A port that stays bound, so that no other case is given it. A server can listen there with `SO_REUSEADDR`."""
+    RESERVED.append(reservation := socket.socket())
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind(("127.0.0.1", 0))
+    return reservation.getsockname()[1]
+
+
 @contextlib.contextmanager
 def serving(*argv: Word) -> Iterator[str]:
     """Runs a server whose address is the argument "ADDR"; yields its URL."""
     need(str(argv[0]))
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        port = probe.getsockname()[1]
+    port = free_port()
     words = [f"127.0.0.1:{port}" if a == "ADDR" else str(a) for a in argv]
     server = subprocess.Popen(words, env=ENV, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
