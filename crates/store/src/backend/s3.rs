@@ -15,6 +15,7 @@ use data_encoding::BASE64;
 use hyper::{Method, header};
 use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Bucket, Credentials, S3Action, UrlStyle};
+use tokio::time::sleep;
 use url::{Position, Url};
 
 use super::{
@@ -35,6 +36,14 @@ const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
 
 /// Marks the answers about a deleted object of which a bucket may keep earlier versions.
 const DELETE_MARKER: &str = "x-amz-delete-marker";
+
+/// The pauses before a change to one name is tried again. Google and R2 take one a second.
+const SAME_NAME_PAUSES: [Duration; 3] =
+    [Duration::from_secs(1), Duration::from_secs(1), Duration::from_secs(2)];
+
+/// Backblaze's caps, which it calls `AccessDenied` like any refusal.
+const STORAGE_CAP: &str = "storage cap exceeded";
+const DAILY_CAP: &str = "cap exceeded";
 
 pub(super) struct S3 {
     client: Client,
@@ -175,9 +184,17 @@ impl S3 {
         let (put, get) = (Verb::probe(), Verb::Get { limit: 0 });
         let ask = async |verb, version: Option<&str>| {
             let parameters = Vec::from_iter(version.map(|version| ("versionId", version)));
+            // Starting again with another name would meet a limit on changes to one name for ever.
+            for pause in SAME_NAME_PAUSES {
+                let reply = self.request(&key, verb, &parameters, Terms::GLANCE).await?;
+                if !is_throttling(&reply) {
+                    return Ok(reply);
+                }
+                sleep(pause).await;
+            }
             self.request(&key, verb, &parameters, Terms::GLANCE).await
         };
-        let stored = ask(&put, None).await?;
+        let stored = self.request(&key, &put, &[], Terms::GLANCE).await?;
         let marked = ask(&Verb::Delete, None).await?;
         let [version, marker] = [&stored, &marked].map(|reply| version_of(reply).to_owned());
         interpret(&Verb::Delete, marked)?;
@@ -272,11 +289,12 @@ impl Backend for S3 {
 
 /// Whether the store granted an unusual request. Only its own refusal of that request is a no.
 fn is_granted(reply: Reply) -> Result<bool, Failure> {
-    let code = element(&reply.body, "Code");
-    let is_about_the_key = reply.status.as_u16() == 403 && code != "AccessDenied"
+    let code = code_of(&reply);
+    let is_beside_the_point = reply.status.as_u16() == 403 && code != "AccessDenied"
+        || is_throttling(&reply)
         || is_clock_trouble(code, &reply.body)
         || code == "ExpiredToken";
-    match is_about_the_key {
+    match is_beside_the_point {
         true => interpret(&Verb::Delete, reply).map(|_| true),
         false => web::is_granted(&reply),
     }
@@ -304,17 +322,36 @@ fn is_seaweed_failure(reply: &Reply) -> bool {
         && element(&reply.body, "Code") == "InternalError"
 }
 
-/// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too.
+/// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too. Its type
+/// says nothing: Google's is that of a page.
 fn is_receipt(reply: &Reply) -> bool {
     let tag = reply.headers.get("etag");
-    tag.is_some_and(|tag| !tag.as_bytes().starts_with(b"W/"))
-        && reply.body.is_empty()
-        && !is_page(&reply.headers)
+    tag.is_some_and(|tag| !tag.as_bytes().starts_with(b"W/")) && reply.body.is_empty()
+}
+
+/// The code of an error, or what its message says where the code misleads.
+fn code_of(reply: &Reply) -> &str {
+    let code = if reply.status.as_u16() < 300 { "" } else { element(&reply.body, "Code") };
+    let is_said =
+        |cap: &&str| code == "AccessDenied" && String::from_utf8_lossy(&reply.body).contains(cap);
+    [STORAGE_CAP, DAILY_CAP].into_iter().find(is_said).unwrap_or(code)
+}
+
+/// Whether the store turned the request away because there are too many.
+fn is_throttling(reply: &Reply) -> bool {
+    const CODES: [&str; 5] = [
+        "RequestLimitExceeded",
+        "RequestRateLimitExceeded",
+        "SlowDown",
+        "SlowDownRead",
+        "TooManyRequests",
+    ];
+    reply.status.as_u16() == 429 || CODES.contains(&code_of(reply))
 }
 
 fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
     let status = reply.status.as_u16();
-    let code = if status < 300 { "" } else { element(&reply.body, "Code") };
+    let code = code_of(&reply);
     let fail = |kind, words: &str| Err(Failure::of(kind, format!("{words} ({code})")));
     match (verb, status, code) {
         (Verb::Get { .. }, 200, _) => web::object(reply),
@@ -334,12 +371,16 @@ fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
             fail(StoreErrorKind::Refused, "it does not let the credential read some objects")
         }
         (Verb::Get { .. }, 403, "AccessDenied") => Ok(Answer::FORBIDDEN),
-        (_, _, "SlowDown" | "SlowDownRead" | "RequestLimitExceeded" | "TooManyRequests") => {
-            Err(web::throttled(&reply, true))
-        }
-        (_, _, "QuotaExceeded" | "XMinioStorageFull" | "XMinioAdminBucketQuotaExceeded") => {
-            fail(StoreErrorKind::Full, "it is full")
-        }
+        _ if is_throttling(&reply) => Err(web::throttled(&reply, true)),
+        (_, _, DAILY_CAP) => fail(
+            StoreErrorKind::Unreachable,
+            "the account has used up today's requests or downloads: raise its cap",
+        ),
+        (
+            _,
+            _,
+            STORAGE_CAP | "QuotaExceeded" | "XMinioStorageFull" | "XMinioAdminBucketQuotaExceeded",
+        ) => fail(StoreErrorKind::Full, "it is full"),
         (_, _, "EntityTooLarge") => Err(Failure::last(no_large_objects())),
         (_, _, "NoSuchBucket") => fail(StoreErrorKind::Unreachable, "the bucket does not exist"),
         (

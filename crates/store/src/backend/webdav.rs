@@ -5,6 +5,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use cranny_engine::{StoreError, Traffic};
 use data_encoding::BASE64;
+use hyper::header::HeaderValue;
 use url::Url;
 
 use super::{
@@ -17,6 +18,9 @@ use crate::{
     trouble::unreachable,
     witness,
 };
+
+/// Makes Nextcloud delete for good. Other servers ignore it.
+const SKIP_TRASH: &str = "x-nc-skip-trashbin";
 
 pub(super) struct WebDav {
     endpoint: Endpoint,
@@ -38,7 +42,11 @@ impl WebDav {
 impl Backend for WebDav {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
         let endpoint = &self.endpoint;
-        let reply = endpoint.client.send(endpoint.request_for(key, verb)?, verb.terms()).await?;
+        let mut request = endpoint.request_for(key, verb)?;
+        if matches!(verb, Verb::Delete) {
+            request.headers_mut().insert(SKIP_TRASH, HeaderValue::from_static("true"));
+        }
+        let reply = endpoint.client.send(request, verb.terms()).await?;
         if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
             self.software.note(&reply);
         }
@@ -78,7 +86,7 @@ impl Backend for WebDav {
         match power {
             Power::ListOpenly if !self.endpoint.has_credential() => Vec::new(),
             Power::List | Power::ListOpenly => ["PROPFIND", "GET"].map(lists).into(),
-            // Their trash is open to the same login.
+            // Their trash and earlier versions are open to the same login.
             Power::Undelete => foregone(self.endpoint.path.contains(NEXTCLOUD_PATH)),
         }
     }

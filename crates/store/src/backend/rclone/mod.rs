@@ -3,8 +3,10 @@
 //! `rclone serve restic --stdio` offers put, get and delete by name as HTTP/2 on its standard
 //! streams. It opens no port, ends when this process does, and keeps the drive's login to itself.
 
-mod places;
+mod complaints;
+mod layers;
 mod route;
+mod settings;
 
 use std::{
     collections::BTreeMap, io, path::Path, pin::pin, process::Stdio, sync::Arc, time::Duration,
@@ -12,7 +14,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{StoreError, Traffic};
+use cranny_engine::{StoreError, StoreErrorKind, Traffic};
 use http_body_util::Full;
 use hyper::{
     Method,
@@ -26,13 +28,14 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+use self::complaints::Complaints;
 use super::{Answer, Backend, Failure, Flaw, Power, Retry, Trial, Verb, foregone, web};
 use crate::{
     http::{self},
     trouble::{explain, time_allowed, timed_out, unreachable},
 };
 
-const ARGUMENTS: [&str; 7] = [
+const ARGUMENTS: [&str; 5] = [
     "serve",
     "restic",
     "--stdio",
@@ -40,13 +43,7 @@ const ARGUMENTS: [&str; 7] = [
     "--cache-objects=false",
     // A put must not be sent again once it may have landed.
     "--low-level-retries=1",
-    "--drive-use-trash=false",
-    "--b2-hard-delete",
 ];
-
-/// These make rclone skip a put that it acknowledges, or use its standard streams for something else.
-/// No option overrides them: rclone ignores one that only repeats its default.
-const UNWANTED_VARIABLES: [&str; 3] = ["RCLONE_DRY_RUN", "RCLONE_INTERACTIVE", "RCLONE_PROGRESS"];
 
 /// rclone answers 500 to whatever a drive says, and that is mostly that it wants fewer requests.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(500);
@@ -66,6 +63,7 @@ struct Process {
     sender: http2::SendRequest<Full<Bytes>>,
     /// When the first request since its latest answer was sent.
     asked_at: parking_lot::Mutex<Option<Instant>>,
+    complaints: Complaints,
 }
 
 impl Process {
@@ -100,8 +98,14 @@ impl Rclone {
         let (name, path) = self.remote.split_once(':').unwrap_or_default();
         let remotes = list_remotes().await?;
         let kind = kind_of(name, &remotes).ok_or_else(|| self.stopped())?;
+        let findings = layers::examine(&self.remote, &remotes).await?;
+        if let Some(setting) = findings.hasty_setting {
+            return Err(unreachable(format!(
+                "rclone would acknowledge what is not stored: take {setting} out of `rclone config`"
+            )));
+        }
         // rclone would make it here, and it would pass for the store after a wipe.
-        let folders = places::relative_folders(&self.remote, &remotes).await?;
+        let folders = findings.relative_folders;
         if let Some(folder) = folders.iter().find(|it| !Path::new(".").join(it).is_dir()) {
             return Err(unreachable(format!(
                 "its folder {folder:?} is relative, and not in this directory: run Cranny where it is"
@@ -116,8 +120,9 @@ impl Rclone {
         let mut command = rclone();
         command.args(ARGUMENTS).args(route.option).envs(route.variables);
         command.arg(format!("{name}{}:{path}", route.overrides));
-        let mut child =
-            command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().map_err(unstarted)?;
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let mut child = command.spawn().map_err(unstarted)?;
+        let complaints = Complaints::listen(child.stderr.take().expect("it is piped"));
         let (output, input) = child.stdout.take().zip(child.stdin.take()).expect("both are piped");
         let pipes = TokioIo::new(tokio::io::join(output, input));
         let (sender, connection) =
@@ -126,7 +131,7 @@ impl Rclone {
             let _ = connection.await;
             drop(child);
         });
-        Ok(Process { sender, asked_at: Default::default() })
+        Ok(Process { sender, asked_at: Default::default(), complaints })
     }
 
     fn stopped(&self) -> StoreError {
@@ -157,6 +162,7 @@ impl Rclone {
             http::read(response.map_err(|_| self.stopped())?, &terms).await
         };
         let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
+        let is_throttled = asked.as_ref().is_some_and(|it| it.complaints.is_throttled());
         if let Some(process) = asked.filter(|_| reply.is_err()) {
             // Some of its connections may answer, and others never.
             self.running.lock().await.take_if(|running| Arc::ptr_eq(running, &process));
@@ -169,10 +175,12 @@ impl Rclone {
             (Verb::Get { .. }, 200) => Ok(Answer::found(reply.body)),
             (_, 200) => Ok(Answer::DONE),
             // It dates an object that it has found, and then says this if the download fails.
-            (Verb::Get { .. }, 404) if reply.headers.contains_key(LAST_MODIFIED) => Err(failed()),
+            (Verb::Get { .. }, 404) if reply.headers.contains_key(LAST_MODIFIED) => {
+                Err(failed(is_throttled))
+            }
             // rclone says this to a delete whose lookup failed, and to all while its folder is gone.
             (Verb::Get { .. } | Verb::Delete, 404) => Ok(Answer::DOUBTFUL),
-            (_, 500) => Err(failed()),
+            (_, 500) => Err(failed(is_throttled)),
             _ => Err(web::failure(&reply)),
         }
     }
@@ -194,7 +202,7 @@ impl Backend for Rclone {
 
     async fn unfitness(&self) -> Option<&'static str> {
         let remotes = list_remotes().await.ok()?;
-        let folders = places::relative_folders(&self.remote, &remotes).await.ok()?;
+        let folders = layers::examine(&self.remote, &remotes).await.ok()?.relative_folders;
         (!folders.is_empty()).then_some(
             "a relative folder on a local remote is another one in each directory that Cranny runs \
              from. Give its full path",
@@ -210,9 +218,10 @@ impl Backend for Rclone {
         match self.kind.lock().as_str() {
             "local" | "sftp" => vec![Flaw::WritesInPlace, Flaw::AcknowledgesEarly],
             "ftp" | "smb" | "hdfs" => vec![Flaw::WritesInPlace],
-            "drive" | "mega" => vec![Flaw::KeepsNamesakes],
+            "b2" | "drive" | "mega" => vec![Flaw::KeepsNamesakes],
             // What these wrap could be any of the above.
-            "alias" | "chunker" | "combine" | "compress" | "crypt" | "hasher" | "union" => {
+            "alias" | "cache" | "chunker" | "combine" | "compress" | "crypt" | "hasher"
+            | "union" => {
                 vec![Flaw::WritesInPlace, Flaw::KeepsNamesakes]
             }
             _ => Vec::new(),
@@ -223,9 +232,7 @@ impl Backend for Rclone {
 fn rclone() -> Command {
     let mut command = Command::new("rclone");
     command.env("AWS_EC2_METADATA_DISABLED", "true").kill_on_drop(true);
-    for name in UNWANTED_VARIABLES {
-        command.env_remove(name);
-    }
+    settings::pin(&mut command);
     command.stdin(Stdio::null()).stderr(Stdio::null());
     command
 }
@@ -252,12 +259,16 @@ async fn setting_of(name: &str, kind: &str, keys: &[&str]) -> Result<Option<Stri
     Ok(settings.find(|(key, _)| keys.contains(key)).map(|(_, value)| value.to_owned()))
 }
 
-fn failed() -> Failure {
+fn failed(is_throttled: bool) -> Failure {
+    let failure = match is_throttled {
+        true => Failure::of(StoreErrorKind::Throttled, "it asks for fewer requests, says rclone"),
+        false => Failure::last(unreachable("rclone says that it failed, or wants fewer requests")),
+    };
     Failure {
         retry: Retry::IfHarmless,
         pause: Some(PAUSE_AFTER_FAILURE),
-        is_admitted: true,
-        ..Failure::last(unreachable("rclone says that it failed, or wants fewer requests"))
+        is_admitted: !is_throttled,
+        ..failure
     }
 }
 

@@ -1,21 +1,27 @@
-//! Finds the local folders that rclone would look for in the working directory.
+//! Looks through a remote and those that it wraps.
 
 use std::collections::BTreeMap;
 
 use cranny_engine::StoreError;
 
-use super::{kind_of, setting_of};
+use super::{kind_of, setting_of, settings};
 
 /// Remotes may wrap each other in a circle.
 const REMOTES_MAX: usize = 32;
 
-/// The relative folders that `remote` is or wraps, given what `rclone listremotes --long` prints.
+/// What is amiss in a remote, or in one that it wraps.
+pub(super) struct Findings {
+    /// The local folders that rclone would look for in the working directory.
+    pub relative_folders: Vec<String>,
+    /// A setting under which rclone acknowledges what is not stored, and that cannot be overridden.
+    pub hasty_setting: Option<String>,
+}
+
+/// Examines `remote`, given what `rclone listremotes --long` prints.
 #[boxed]
-pub(super) async fn relative_folders(
-    remote: &str,
-    remotes: &str,
-) -> Result<Vec<String>, StoreError> {
+pub(super) async fn examine(remote: &str, remotes: &str) -> Result<Findings, StoreError> {
     let (mut unseen, mut folders) = (vec![remote.to_owned()], Vec::new());
+    let mut hasty_setting = None;
     for _ in 0..REMOTES_MAX {
         let Some(remote) = unseen.pop() else { break };
         let Some(Connection { name, options, path }) = Connection::parse(&remote) else {
@@ -28,9 +34,15 @@ pub(super) async fn relative_folders(
             Some(value) => Ok(Some(value.clone())),
             None => setting_of(name, kind, &[key]).await,
         };
+        if let Some(option) = settings::hasty_option(kind, &options) {
+            hasty_setting = Some(option.to_owned());
+        } else if setting_of(name, kind, &settings::SKIPPING).await?.is_some() {
+            hasty_setting = Some(settings::SKIPPING.join(" or "));
+        }
         match kind {
             "local" => folders.push(path.to_owned()),
-            "alias" | "chunker" | "compress" | "crypt" | "hasher" => {
+            "memory" => hasty_setting = Some("type = memory".to_owned()),
+            "alias" | "cache" | "chunker" | "compress" | "crypt" | "hasher" => {
                 let Some(mut inner) = setting("remote").await? else { continue };
                 // An alias of a whole remote leaves it to the path to be relative or not.
                 if kind == "alias" && Connection::parse(&inner).is_some_and(|it| it.path.is_empty())
@@ -47,7 +59,7 @@ pub(super) async fn relative_folders(
         }
     }
     folders.retain(|folder| !folder.starts_with('/'));
-    Ok(folders)
+    Ok(Findings { relative_folders: folders, hasty_setting })
 }
 
 /// `NAME,OPTION=VALUE:PATH`, with any number of options. `:TYPE` may stand for the name.

@@ -1,0 +1,69 @@
+//! Keeps a user's rclone settings from weakening a put or a delete.
+
+use std::collections::BTreeMap;
+
+use tokio::process::Command;
+
+/// With any other value, a remote of this kind acknowledges a put that the drive does not have yet.
+const FOR_PUTS: [(&str, &str, &str); 3] = [
+    ("cache", "tmp_upload_path", ""),
+    ("dropbox", "batch_mode", "sync"),
+    ("gphotos", "batch_mode", "sync"),
+];
+
+/// These pass a drive's trash by.
+const FOR_DELETES: [(&str, &str, &str); 10] = [
+    ("b2", "hard_delete", "true"),
+    ("drime", "hard_delete", "true"),
+    ("drive", "use_trash", "false"),
+    ("jottacloud", "hard_delete", "true"),
+    ("mega", "hard_delete", "true"),
+    ("onedrive", "hard_delete", "true"),
+    ("pikpak", "use_trash", "false"),
+    ("quatrix", "hard_delete", "true"),
+    ("sugarsync", "hard_delete", "true"),
+    ("yandex", "hard_delete", "true"),
+];
+
+/// A remote's own ways to turn on what makes rclone skip a put that it acknowledges.
+pub(super) const SKIPPING: [&str; 2] = ["global.dry_run", "global.interactive"];
+
+/// These make rclone skip a put that it acknowledges, or divert one of its standard streams.
+const UNWANTED_VARIABLES: [&str; 8] = [
+    "JOURNAL_STREAM",
+    "RCLONE_DRY_RUN",
+    "RCLONE_INTERACTIVE",
+    "RCLONE_LOG_FILE",
+    "RCLONE_LOG_LEVEL",
+    "RCLONE_LOG_SYSTEMD",
+    "RCLONE_PROGRESS",
+    "RCLONE_SYSLOG",
+];
+
+/// Overrides the settings of every remote, wrapped ones included.
+///
+/// Options would not do: rclone ignores one that repeats its default, and an older one stops at any
+/// that it does not know. Only a variable that names a remote goes before these, so those are removed.
+pub(super) fn pin(command: &mut Command) {
+    for name in UNWANTED_VARIABLES {
+        command.env_remove(name);
+    }
+    let variables = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    let of_remotes = Vec::from_iter(variables.filter(|name| name.starts_with("RCLONE_CONFIG_")));
+    for (kind, key, value) in FOR_PUTS.into_iter().chain(FOR_DELETES) {
+        let ending = format!("_{key}").to_uppercase();
+        for name in of_remotes.iter().filter(|name| name.ends_with(&ending)) {
+            command.env_remove(name);
+        }
+        command.env(format!("RCLONE_{}{ending}", kind.to_uppercase()), value);
+    }
+}
+
+/// The option of a connection string that has puts acknowledged early, if any. Nothing overrides those.
+pub(super) fn hasty_option<'a>(kind: &str, options: &BTreeMap<&'a str, String>) -> Option<&'a str> {
+    let is_hasty = |key: &str, value: &str| {
+        SKIPPING.contains(&key)
+            || FOR_PUTS.iter().any(|pin| (pin.0, pin.1) == (kind, key) && pin.2 != value)
+    };
+    options.iter().find(|(key, value)| is_hasty(key, value)).map(|(key, _)| *key)
+}
