@@ -73,9 +73,12 @@ impl Space {
     /// Destroys links' copies, and says so. One that fails does not stop the others.
     #[boxed]
     pub(super) async fn end_links(&self, links: &[Kept]) -> Result<()> {
-        if !links.is_empty() {
-            self.look_at_vacated_stores().await;
+        let mut sites = Vec::new();
+        for ticket in links.iter().filter_map(|kept| self.link_ticket(kept)) {
+            let signs = signs(&ticket.link_key());
+            sites.extend(ticket.homes.iter().flat_map(|home| signs.map(|name| (*home, name))));
         }
+        let _restored = self.need_vacated_that_serve(sites).await;
         let removals = links.iter().map(|kept| async move {
             // Nothing was ever put under a ticket that does not open.
             if let Some(ticket) = self.link_ticket(kept)

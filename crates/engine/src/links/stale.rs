@@ -36,6 +36,9 @@ impl Space {
     /// Deletes a link's copy from those of its stores that get no more editions, if they answer.
     #[boxed]
     pub(super) async fn clear_removed_stores(&self, ticket: &Ticket) -> Result<()> {
+        let head = ticket.link_key().head().name;
+        let heads = Vec::from_iter(ticket.homes.iter().map(|home| (*home, head)));
+        let _restored = self.need_vacated_that_serve(heads).await;
         let mut stores = self.reach.existing(&ticket.homes);
         stores.retain(|store| !self.is_used_for_links(*store));
         for store in stores.chunks(1) {

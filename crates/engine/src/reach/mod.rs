@@ -176,6 +176,7 @@ impl Reach {
     }
 
     /// Those of `stores` that have not been declared destroyed, and are not both [vacated] and out.
+    /// See there for what it takes to conclude that something is gone.
     pub fn existing(&self, stores: &[StoreId]) -> Vec<StoreId> {
         let (known, vacancies) = (self.stores.lock(), self.vacancies.lock());
         let exists = |id: &&StoreId| {
@@ -468,6 +469,7 @@ impl Reach {
         });
         if fails {
             self.with_health(store, |health| health.note_out(self.now()));
+            self.excuse(store, true);
         } else if before.as_ref().is_some_and(|error| error.kind == StoreErrorKind::Unreachable) {
             self.returned.lock().insert(store);
         }

@@ -107,9 +107,11 @@ impl Space {
     async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
         let (count, opened) = self.tickets(device)?;
         let _needed = self.need_stores_of_late_joiner(device, &opened);
-        if everywhere {
-            self.look_at_vacated_stores().await;
-        }
+        let shares = opened.iter().filter(|_| everywhere).flat_map(|ticket| {
+            ticket.homes.iter().enumerate().map(|(index, home)| (*home, ticket.share_name(index)))
+        });
+        let shares = Vec::from_iter(shares);
+        let _restored = self.need_vacated_that_serve(shares).await;
         let tickets = match everywhere {
             true => opened.clone(),
             false => self.standing_tickets(device, &opened),

@@ -75,9 +75,8 @@ impl Space {
     #[boxed]
     pub(super) async fn check_lost_helpers(&self) -> Result<()> {
         let doubted = self.with(State::pieces_in_doubt);
-        if !doubted.is_empty() {
-            self.look_at_vacated_stores().await;
-        }
+        let stores = self.stores_of(doubted.iter().map(|(epoch, ..)| *epoch));
+        let _answering = self.need_vacated_that_answer(&stores).await;
         let looks = doubted.into_iter().map(|(epoch, helper, pieces)| async move {
             self.sweep_pieces(epoch, &pieces, &[]).await?;
             self.update(|state, update| {
@@ -149,9 +148,8 @@ impl Space {
     pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
         let (doubted, follows_an_admin) =
             self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
-        if !doubted.is_empty() {
-            self.look_at_vacated_stores().await;
-        }
+        let stores = self.stores_of(doubted.iter().map(|(epoch, _)| *epoch));
+        let _answering = self.need_vacated_that_answer(&stores).await;
         if follows_an_admin && !doubted.is_empty() {
             self.ask_destroyed_stores().await?;
         }

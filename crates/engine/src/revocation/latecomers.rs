@@ -5,7 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{StoreId, epoch::EpochId, manifest::Job};
+use cranny_format::{
+    StoreId,
+    epoch::{EpochId, StoreState},
+    manifest::Job,
+};
 use serde::{Deserialize, Serialize};
 
 use super::Search;
@@ -48,9 +52,12 @@ impl State {
 }
 
 impl Space {
-    /// The stores on which [`Self::look_for_latecomers`] has something to do.
+    /// The stores on which [`Self::look_for_latecomers`] has something to do. Those on a vacated one
+    /// that is out stay due.
     pub(crate) fn stores_with_looks_due(&self) -> Result<BTreeSet<StoreId>> {
-        Ok(self.watches_due()?.iter().map(|watch| watch.store).collect())
+        let mut stores = BTreeSet::from_iter(self.watches_due()?.iter().map(|watch| watch.store));
+        stores.retain(|it| !self.is_vacated(*it) || !self.reach.existing(&[*it]).is_empty());
+        Ok(stores)
     }
 
     /// Makes the looks that are due on a store. While it sweeps what they find, `done` is withdrawn.
@@ -58,8 +65,12 @@ impl Space {
     pub(crate) async fn look_for_latecomers(&self, store: StoreId) -> Result<()> {
         let mut watches = self.watches_due()?;
         watches.retain(|watch| watch.store == store);
-        let exists = !self.reach.existing(&[store]).is_empty();
-        if watches.is_empty() || exists && !self.answers(store).await {
+        if watches.is_empty() {
+            return Ok(());
+        }
+        let exists = self.reach.spec(store).is_some_and(|it| it.state != StoreState::Destroyed);
+        let needed = self.need_if_it_answers(store).await;
+        if exists && needed.is_none() {
             return Ok(());
         }
         for watch in watches {

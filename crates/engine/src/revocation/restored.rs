@@ -51,6 +51,7 @@ impl Space {
     /// [`Self::sweep_if_restored`] for each of `stores`. One that is out is left for later.
     #[boxed]
     pub(crate) async fn sweep_reachable(&self, stores: &[StoreId], search: Search) -> Result<()> {
+        let _answering = self.need_vacated_that_answer(stores).await;
         for store in self.reach.existing(stores) {
             match self.sweep_if_restored(store, search).await {
                 Err(error) if !error.is_transient() => return Err(error),
@@ -113,9 +114,10 @@ impl Space {
                 state.standing.emptied.iter().filter_map(|id| state.epochs.strata.get(id));
             emptied.any(|stratum| stratum.stores.contains(&store))
         };
-        if !self.with(was_used) || !self.answers(store).await {
+        if !self.with(was_used) {
             return Ok(());
         }
+        let Some(_needed) = self.need_if_it_answers(store).await else { return Ok(()) };
         self.sweep_emptied_beside(store, Search::Markers, leaving).await
     }
 
@@ -172,9 +174,9 @@ impl Space {
     #[boxed]
     pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
-        let earlier = self.reach.existing(&all).into_iter().map(|store| async move {
+        let earlier = all.into_iter().map(|store| async move {
             // One that was removed and emptied before this job may be switched off.
-            match job.from.iter().any(|epoch| self.stratum(*epoch).stores.contains(&store)) {
+            match self.reach.existing(&self.stores_of(job.from.clone())).contains(&store) {
                 true => self.sweep_emptied_beside(store, Search::Markers, &job.from).await,
                 false => self.sweep_if_it_answers(store, &job.from).await,
             }
@@ -217,6 +219,7 @@ impl Space {
         let (key, _needed) = ((stratum.id, store), self.reach.need(store));
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
+        self.withdraw_cuts_undone_by(store).await?;
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
         // To a device that slept since the backup, this epoch may have seemed the newest.

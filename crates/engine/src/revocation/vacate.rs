@@ -9,6 +9,7 @@ use cranny_format::{DeviceId, Name, StoreId, epoch::StoreState, pickup::Ticket};
 
 use crate::{
     Error, Power, Result, Space, Traffic,
+    blobs::Site,
     reach::Needed,
     state::{
         State,
@@ -20,6 +21,7 @@ use crate::{
 };
 
 const PICKUPS_AT_ONCE: usize = 32;
+const LOOKS_AT_ONCE: usize = 64;
 
 impl State {
     /// The removed stores that this admin has yet to clear, and whose epochs are empty. Only lenders
@@ -60,11 +62,42 @@ impl Space {
         Box::pin(self.clear_late_shares()).await.or_else(Error::unless_transient)
     }
 
-    /// Finds out which vacated stores are silent, so that no request waits out its time there.
+    /// Asks the vacated stores that routine work does without, and returns those that answer.
     #[boxed]
-    pub(crate) async fn look_at_vacated_stores(&self) {
-        let stores = self.reach.existing(&Vec::from_iter(self.with(State::vacated_stores)));
-        concurrently(stores.len().max(1), stores.iter().map(|store| self.answers(*store))).await;
+    pub(crate) async fn vacated_stores_that_are_back(&self) -> Vec<StoreId> {
+        let mut stores = self.with(State::vacated_stores);
+        stores.retain(|store| self.reach.existing(&[*store]).is_empty());
+        let looks =
+            stores.into_iter().map(|it| async move { self.answers(it).await.then_some(it) });
+        concurrently(LOOKS_AT_ONCE, looks).await.into_iter().flatten().collect()
+    }
+
+    /// Has a store count if it answers now, and is not destroyed. That is for looking at what it holds.
+    #[boxed]
+    pub(crate) async fn need_if_it_answers(&self, store: StoreId) -> Option<Needed<'_>> {
+        self.reach.spec(store).filter(|spec| spec.state != StoreState::Destroyed)?;
+        self.reach.ask_removed(store, self.top().stratum.key.marker().name).await?;
+        Some(self.reach.need(store))
+    }
+
+    /// The same for each of `stores` that is vacated.
+    #[boxed]
+    pub(crate) async fn need_vacated_that_answer(&self, stores: &[StoreId]) -> Vec<Needed<'_>> {
+        let vacated = self.with(State::vacated_stores).into_iter().filter(|it| stores.contains(it));
+        let looks = Vec::from_iter(vacated.map(|store| self.need_if_it_answers(store)));
+        concurrently(LOOKS_AT_ONCE, looks).await.into_iter().flatten().collect()
+    }
+
+    /// Has the vacated stores count that serve one of `signs`. That is for deleting: one that holds nothing
+    /// may refuse to, as a read-only one does.
+    #[boxed]
+    pub(crate) async fn need_vacated_that_serve(&self, mut signs: Vec<Site>) -> Vec<Needed<'_>> {
+        let vacated = self.with(State::vacated_stores);
+        signs.retain(|(store, _)| vacated.contains(store));
+        let looks = signs.into_iter().map(|(store, name)| async move {
+            self.reach.ask_removed(store, name).await?.then(|| self.reach.need(store))
+        });
+        concurrently(LOOKS_AT_ONCE, looks).await.into_iter().flatten().collect()
     }
 
     /// Has the removed stores count on which a device made its first pickup. With an invite from

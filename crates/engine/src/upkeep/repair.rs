@@ -26,6 +26,8 @@ const WATCH_PAUSE: Duration = Duration::from_secs(3600);
 /// In between, a space's admins together ask after about one emptied epoch in this time.
 const PAUSE_PER_EPOCH: Duration = Duration::from_secs(60);
 const RETURN_PAUSE: Duration = Duration::from_secs(10);
+/// How often a vacated store that is out is asked whether it is back. Nothing else sends it a request.
+const VACATED_PAUSE: Duration = Duration::from_secs(60);
 const STORES_AT_ONCE: usize = 4;
 
 impl State {
@@ -52,9 +54,7 @@ impl Space {
         }
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let sweeps = all.into_iter().map(|store| async move {
-            if !self.answers(store).await {
-                return Ok(());
-            }
+            let Some(_needed) = self.need_if_it_answers(store).await else { return Ok(()) };
             self.sweep_reachable(&[store], Search::Markers).await?;
             self.look_for_latecomers(store).await.or_else(Error::unless_transient)?;
             self.look_for_losses(store).await.or_else(Error::unless_transient)
@@ -120,6 +120,7 @@ impl Space {
     pub(crate) async fn watch_stores(&self) -> Result<Next> {
         let (mut due, mut swept_at) = (self.now(), self.now());
         let (mut vacate_at, mut vacate_pause) = (self.now(), RETURN_PAUSE);
+        let mut ask_at = self.now();
         loop {
             self.clock().sleep(RETURN_PAUSE + self.staleness()).await;
             let mut stores = std::mem::take(&mut *self.reach.returned.lock());
@@ -134,20 +135,27 @@ impl Space {
                 (due, swept_at) = (self.now() + WATCH_PAUSE, self.now());
             }
             // Whoever reported a revocation answers for it, admin or not.
-            if !is_admin && self.with(|state| state.local.intents.is_empty()) {
+            let answers_for_one = is_admin || !self.with(|state| state.local.intents.is_empty());
+            if answers_for_one && self.now() >= ask_at {
+                ask_at = self.now() + VACATED_PAUSE;
+                stores.extend(self.vacated_stores_that_are_back().await);
+            }
+            if !answers_for_one {
                 stores.clear();
             }
             stores.extend(self.with(State::half_swept_stores));
-            let looks =
-                self.reach.existing(&Vec::from_iter(stores)).into_iter().map(|store| async move {
-                    let looked = async {
-                        self.inspect_vaults_on(store).await?;
-                        self.sweep_if_restored(store, Search::Markers).await?;
-                        self.look_for_losses(store).await
-                    };
-                    looked.await.err().map(|_| store)
-                });
+            let stores = Vec::from_iter(stores);
+            let answering = self.need_vacated_that_answer(&stores).await;
+            let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
+                let looked = async {
+                    self.inspect_vaults_on(store).await?;
+                    self.sweep_if_restored(store, Search::Markers).await?;
+                    self.look_for_losses(store).await
+                };
+                looked.await.err().map(|_| store)
+            });
             let failed = concurrently(STORES_AT_ONCE, looks).await;
+            drop(answering);
             let in_use = self.top().stratum.stores.clone();
             self.reach
                 .returned

@@ -210,8 +210,9 @@ impl Space {
             return false;
         }
         let answer = self.clock().timeout(self.reach.lease_length(), look).await;
-        self.reach.note_silence(store, answer.is_none());
-        matches!(answer, Some(Ok(_)))
+        let answers = matches!(answer, Some(Ok(_)));
+        self.reach.excuse(store, !answers);
+        answers
     }
 
     /// Whether a get failed for that object's sake, as on a bad sector: it fails `again` and again,

@@ -36,6 +36,7 @@ mod races;
 mod rates;
 mod recovery;
 mod regressions;
+mod removed_stores;
 mod restores;
 mod rogue;
 mod rotations;

@@ -78,16 +78,6 @@ fn still_fails(seed: u64, threat: Threat, lenders: bool, with: &str) {
 }
 
 #[test]
-fn limit_done_leaves_a_commit_on_a_removed_store_that_is_restored() {
-    still_fails(530_000_096, Threat::Faults, false, "done, but its keys open a Commit");
-}
-
-#[test]
 fn limit_done_leaves_a_commit_after_a_stolen_admins_fork() {
     still_fails(520_001_682, Threat::Thief, false, "done, but its keys open a Commit");
-}
-
-#[test]
-fn limit_a_link_in_doubt_does_not_show_the_newest_version_that_was_shared() {
-    still_fails(530_005_061, Threat::Faults, true, "is_in_doubt: true");
 }
