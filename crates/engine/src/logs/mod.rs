@@ -7,6 +7,7 @@ mod bridge;
 mod ends;
 mod forgotten;
 mod forward;
+mod gaps;
 mod grants;
 mod leads;
 

@@ -190,6 +190,7 @@ impl Space {
         if slow.is_some() {
             return Ok(slow);
         }
+        self.fill_gaps().await?;
         // What was read may have told of more devices.
         self.scan_all(|state| &old_logs(state) - &first, Need::All).await?;
         if self.with(|state| state.roster.devices.len()) > known {

@@ -1,11 +1,11 @@
-//! A writer that nobody has revoked says that a link has ended.
+//! A thief says that a link has ended, or hides its record.
 
 use cranny_engine::LinkStage;
 use cranny_format::{enrolment::Role::Writer, link::Link, manifest::Fact};
 use cranny_sim::{Action, Cluster, Node, Verb};
 
-use super::{Forger, theft};
-use crate::script::{is_stored, named, on, secs, team, until};
+use super::{Forger, revoke_stolen, theft};
+use crate::script::{epoch_key, is_stored, lose, named, on, secs, team, until};
 
 async fn share_and_lie(cluster: &Cluster, sharer: &Node, liar: &Node) -> Link {
     sharer.write("plan", "a source").await.unwrap();
@@ -73,5 +73,31 @@ fn an_admin_looks_for_itself_when_the_sharer_says_so() {
         admin.sync().await.unwrap();
         until(cluster, "the link ends", || stage(&admin) == LinkStage::Ended).await;
         assert!(is_gone(cluster, &link));
+    });
+}
+
+#[test]
+fn a_link_ends_whose_record_lies_behind_an_entry_that_replaced_a_forged_one() {
+    theft(async |cluster| {
+        let (admin, [sharer]) = team(cluster, [Writer]).await;
+        sharer.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &sharer).await;
+        let forged = epoch_key(&admin).log(sharer.id(), forger.next.position).name;
+        forger.next.sequence -= 1;
+        forger.append(Vec::new(), Vec::new()).await;
+        admin.sync().await.unwrap();
+
+        // The sharer misses the forged entry, and puts its own where the admin has read already.
+        admin.machine().pause();
+        lose(cluster, &[forged]).await;
+        sharer.revive();
+        sharer.opened().await.unwrap();
+        sharer.write("notes", "saved").await.unwrap();
+        let link = sharer.share("plan").await.unwrap();
+        sharer.go_away();
+        admin.machine().resume();
+        revoke_stolen(&admin, &sharer).await;
+        assert!(is_gone(cluster, &link));
+        assert_eq!(admin.read("notes").await.unwrap(), b"saved");
     });
 }
