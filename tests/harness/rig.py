@@ -176,8 +176,8 @@ class Store:
             return {name: value for name, states in self.states.items() if (value := states[-1][1]) is not None}
 
 
-def converse(argv: Sequence[Word], env: dict[str, str], answer: str, limit: float = 120) -> tuple[int, str, str]:
-    """Runs any program as `Device.in_terminal` does."""
+def converse(argv: Sequence[Word], env: dict[str, str], answer: str | Callable[[str], str], limit: float = 120) -> tuple[int, str, str]:
+    """Runs any program as `Device.in_terminal` does. `answer` may depend on what was said since the last one."""
     ours, theirs = os.openpty()
     command = subprocess.Popen(["setsid", "--ctty", *map(str, argv)], env=env, stdin=theirs, stdout=theirs, stderr=theirs)
     os.close(theirs)
@@ -189,8 +189,9 @@ def converse(argv: Sequence[Word], env: dict[str, str], answer: str, limit: floa
                 if select.select([ours], [], [], 0.5)[0]:
                     said += os.read(ours, 65536).decode(errors="replace")
                 elif re.search(r"(\?[^\n]*|[]:>] *)\Z", said[answered:]):
+                    reply = answer if isinstance(answer, str) else answer(said[answered:])
                     asked, answered = asked or said, len(said)
-                    os.write(ours, answer.encode() + b"\n")
+                    os.write(ours, reply.encode() + b"\n")
         return command.wait(30), asked, said
     finally:
         command.kill()

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Env, NewSpace, Space};
+use cranny_engine::{Env, NewSpace, Recovery, Space};
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, SpaceId,
@@ -35,7 +35,7 @@ impl Device {
     /// Enters a space with its recovery kit, adopting whatever the folder already holds.
     #[boxed]
     pub async fn recover(&self, kit: Kit, folder: &Path) -> Result<Session> {
-        self.recover_only(kit, folder, Selection::all(), &[]).await
+        self.recover_only(kit, folder, Selection::all(), &Recovery::default()).await
     }
 
     /// The newest epoch that a kit leads to. Nothing changes, here or in the stores.
@@ -59,25 +59,31 @@ impl Device {
         Ok(Space::try_kit(env, kit).await?)
     }
 
+    /// The URL of a home store that does not answer, and that a recovery could do without.
+    #[boxed]
+    pub async fn kits_unheard_home(&self, kit: &Kit) -> Result<Option<String>> {
+        Ok(Space::kits_unheard_home(self.env_of_no_space(), kit).await?)
+    }
+
     fn env_of_no_space(&self) -> Env {
         self.env(&Slot::new(PathBuf::new(), Selection::names_only(), &mut self.rng())).0
     }
 
-    /// [`Self::recover`], keeping only part of the space on this device, and declaring the stores with
-    /// these URLs destroyed.
+    /// [`Self::recover`], keeping only part of the space on this device, and with its user's word on
+    /// the stores.
     #[boxed]
     pub async fn recover_only(
         &self,
         kit: Kit,
         folder: &Path,
         selection: Selection,
-        destroyed: &[String],
+        recovery: &Recovery,
     ) -> Result<Session> {
         let slot = self.make_room(folder, Some(kit.signpost.space), selection).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {
-            let space = Space::recover_without(env, self.profile()?, kit, destroyed).await?;
+            let space = Space::recover_with(env, self.profile()?, kit, recovery.clone()).await?;
             self.attach(slot.clone(), space, disk).await
         });
         attempt.settle(recovered.await)

@@ -23,6 +23,7 @@ mod old_copies;
 pub mod pairing;
 mod paths;
 mod predecessors;
+mod recovered;
 mod requests;
 mod revoke;
 mod run;

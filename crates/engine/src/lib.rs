@@ -63,7 +63,9 @@ mod warning;
 pub use api::*;
 pub use cranny_protocol::revocation::{Blocker, Remedy, Stage};
 pub use credentials::Outstanding;
-pub use entry::{Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, RevokedEntry};
+pub use entry::{
+    Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
+};
 pub use env::*;
 pub use errands::Errand;
 pub use error::{Error, Result};

@@ -2,7 +2,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Session, resolve};
-use cranny_engine::{DeviceInfo, Error, Stage, StoreErrorKind};
+use cranny_engine::{Error, Recovery, StoreErrorKind};
 use cranny_folder::Selection;
 use cranny_format::code::Kit;
 use parking_lot::Mutex;
@@ -25,6 +25,12 @@ const IF_REFUSED: &str = "If it only needs another login, run `cranny store logi
 const IF_GONE: &str = "If that store is gone for good, run `cranny recover` in a terminal, with no \
                        --timeout, and say so when it asks.";
 
+const OTHER_ADMINS: &str = "The space has other admins. If its stores went back to a backup, they \
+                            may have forgotten that one was revoked.";
+
+const CARRYING_ON: &str = "A revocation was waiting, and this carries it on. You need not wait \
+                           for that: `cranny revoke` works meanwhile, and `cranny sync` finishes it.";
+
 /// Restore a space from its recovery kit, with this device as an admin
 ///
 /// On a borrowed computer, add --names-only. That is enough to revoke a lost device.
@@ -39,6 +45,9 @@ pub struct Args {
     /// Only test that the kit works. It keeps nothing, and fetches no file and no name
     #[arg(long, conflicts_with_all = ["folder", "only", "names_only"])]
     check: bool,
+    /// The kit has been used before, so wait for every home store: one may be alone in knowing that
+    #[arg(long, conflicts_with = "check")]
+    used_before: bool,
     #[command(flatten)]
     keep: Keep,
 }
@@ -63,16 +72,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         None if cx.will_ask() && !cx.is_told_yes(FETCH_ALL).await? => Selection::names_only(),
         None => Selection::all(),
     };
-    let session = enter(&kit, &folder, &selection, cx).await?;
+    let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, cx).await?;
+    let recovery = Recovery { hears_every_home, ..Recovery::default() };
+    let session = enter(&kit, &folder, &selection, recovery, cx).await?;
     super::store::check_logins(&session, cx).await?;
+    review_admins(&session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
-    let mut synced = cx.showing(|| super::sync::progress(&session), fetched).await;
-    // The kit may be what a revocation was waiting for. Other upkeep can wait for the next sync.
-    if synced.is_ok()
-        && session.space.devices().iter().any(|device| is_being_revoked(&session, device))
-    {
-        synced = super::sync::pass(cx, &session).await;
-    }
+    let synced = cx.showing(|| super::sync::progress(&session), fetched).await;
     let synced = synced
         .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
         .map(|files| check_in_step(&session, &files));
@@ -85,8 +91,56 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         "The old devices are still in it: see `cranny devices`, and revoke those that are lost.",
     );
     let in_step = synced?;
+    if session.has_unfinished_revocation() {
+        cx.explain(CARRYING_ON);
+        let carried = cx.retry(|| cx.device().carry_on_revocations(&session));
+        let carried = cx.showing(|| super::sync::progress(&session), carried).await;
+        carried.map_err(|failure| failure.hint("Run `cranny sync` to finish the revocation."))?;
+    }
     super::store::shed_shared(cx).await?;
     Ok(in_step?)
+}
+
+/// Asks whether the kit has been used, if a recovery could go on without a home that may know of that.
+async fn may_miss_an_earlier_use(kit: &Kit, cx: &Context) -> Result<bool> {
+    if !cx.will_ask() {
+        return Ok(false);
+    }
+    let looked = cx.within(cx.device().kits_unheard_home(kit));
+    // Whatever fails here fails the recovery too, which says why.
+    let Some(Ok(Some(url))) = cx.showing(|| "Trying its stores".to_owned(), looked).await else {
+        return Ok(false);
+    };
+    let question = format!(
+        "{} does not answer, and may be the only store that remembers an earlier recovery. \
+         Is this the first time that this kit is used? If not, this waits for that store.",
+        words::safe(&url)
+    );
+    Ok(!cx.is_told_yes(&question).await?)
+}
+
+/// Asks which of the other admins stay, and cuts the rest off before anything is saved.
+async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
+    let mut going = Vec::new();
+    for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
+        cx.explain_once(OTHER_ADMINS);
+        let question = format!(
+            "Does {} ({:.8}, last seen {}) stay? Say no if it is lost, or was ever revoked.",
+            words::device(admin),
+            admin.id,
+            words::ago(admin.active_at.unwrap_or(admin.enrolled_at))
+        );
+        if !cx.is_told_yes(&question).await? {
+            going.push(admin.id);
+        }
+    }
+    if !going.is_empty()
+        && let Err(error) = super::revoke::cut_off(&going, session.root(), cx).await
+    {
+        let why = words::safe(&error);
+        cx.warn(format!("They are NOT CUT OFF: {why}. Run `cranny revoke` on each."));
+    }
+    Ok(())
 }
 
 /// The latest of [`Kit::read_all`], unless its stores have no trace of it and an earlier one leads somewhere,
@@ -113,13 +167,18 @@ async fn choose<'a>(kits: &'a [Kit], cx: &Context) -> &'a Kit {
 
 /// Recovers, and asks of each store that holds that up whether it is gone for good. No option answers
 /// that: it cannot be undone, and the command line names no store.
-async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) -> Result<Session> {
-    let mut destroyed = Vec::new();
+async fn enter(
+    kit: &Kit,
+    folder: &Path,
+    selection: &Selection,
+    mut recovery: Recovery,
+    cx: &Context,
+) -> Result<Session> {
     loop {
         let out = Mutex::new(None);
         let attempt = || async {
             let entered =
-                cx.device().recover_only(kit.clone(), folder, selection.clone(), &destroyed).await;
+                cx.device().recover_only(kit.clone(), folder, selection.clone(), &recovery).await;
             entered.inspect_err(|error| *out.lock() = unreachable_store(error))
         };
         let failure =
@@ -128,7 +187,10 @@ async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) ->
                 Err(failure) => if_outdated(failure),
             };
         let leaves_a_home = |(url, _): &(String, _)| {
-            kit.signpost.homes.iter().any(|home| home.url != *url && !destroyed.contains(&home.url))
+            kit.signpost
+                .homes
+                .iter()
+                .any(|home| home.url != *url && !recovery.destroyed.contains(&home.url))
         };
         let Some((url, kind)) = out.into_inner().filter(leaves_a_home) else {
             return Err(failure.into());
@@ -146,7 +208,7 @@ async fn enter(kit: &Kit, folder: &Path, selection: &Selection, cx: &Context) ->
         if cx.timeout().is_some() || !cx.is_told_yes(&question).await? {
             return Err(failure.and_hint(IF_GONE.into()).into());
         }
-        destroyed.push(url);
+        recovery.destroyed.push(url);
     }
 }
 
@@ -216,8 +278,4 @@ fn if_outdated(failure: Failure) -> Failure {
         "If the stores or their credentials have changed, put the latest signpost after the kit."
             .into(),
     )
-}
-
-fn is_being_revoked(session: &Session, device: &DeviceInfo) -> bool {
-    device.revoked && session.space.revocation(device.id).is_some_and(|it| it.stage < Stage::Done)
 }

@@ -18,4 +18,5 @@ mod sponsor;
 pub use departure::Departure;
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
+pub use recover::Recovery;
 pub(crate) use sponsor::Sponsor;

@@ -3,8 +3,10 @@
 //! The kit is an admin with no pickup. It reads the space as a device that has slept since the
 //! founding would, then issues an epoch that lets a new device in.
 
+use std::time::Duration;
+
 use cranny_format::{
-    Name,
+    Name, StoreId,
     code::{Kit, Signpost},
     enrolment::{Enrolment, Profile, Role},
     epoch::{Epoch, EpochId, StoreSpec, StoreState},
@@ -22,6 +24,7 @@ use crate::{
     logs::{Lead, walk},
     reach::{Need, Reach},
     state::{State, authority::Branch, local::Local, standing::FORKED},
+    tasks::concurrently,
     upgrade,
 };
 
@@ -30,6 +33,18 @@ const READINGS_MAX: usize = 3;
 
 /// The most rotations that follow up the kit's first. A stolen admin could branch off after each.
 const FOLLOW_UPS_MAX: usize = 3;
+
+/// How long a home store has to answer before a recovery counts it as unheard.
+const HOME_PATIENCE: Duration = Duration::from_secs(4);
+
+/// What a recovery's user has said of the stores.
+#[derive(Clone, Debug, Default)]
+pub struct Recovery {
+    /// The URLs of those that are gone for good.
+    pub destroyed: Vec<String>,
+    /// Whether to wait for every other home, since one may be alone in knowing of an earlier recovery.
+    pub hears_every_home: bool,
+}
 
 impl Space {
     /// Where the recovery kit can start from now, whatever has become of older grants and stores.
@@ -65,14 +80,16 @@ impl Space {
     #[boxed]
     pub async fn try_kits_homes(env: Env, kit: &Kit) -> Result<()> {
         let reach = Reach::new(env, &kit.signpost.homes, None);
-        let newest = match follow_grants(&reach, kit).await?.0 {
-            Reached::Chains(chains) => chains.last().and_then(|it| it.epoch.as_deref().cloned()),
-            Reached::Former(epochs) => epochs.last().map(|it| it.terms().clone()),
-        };
-        let Some(newest) = newest else { return Ok(()) };
-        reach.introduce(&newest.stores);
-        weigh_homes(&reach, &newest).await?;
-        reach.try_put(&newest.stratum.homes).await
+        let Some(homes) = weighed_homes(&reach, kit).await? else { return Ok(()) };
+        reach.try_put(&homes).await
+    }
+
+    /// The URL of a home store that does not answer, and that a recovery could do without.
+    #[boxed]
+    pub async fn kits_unheard_home(env: Env, kit: &Kit) -> Result<Option<String>> {
+        let reach = Reach::new(env, &kit.signpost.homes, None);
+        let homes = weighed_homes(&reach, kit).await?.unwrap_or_default();
+        Ok(unheard(&reach, &homes).await.first().map(|home| reach.url(*home)))
     }
 
     /// Makes this device an admin of the kit's space. Other devices stay in, except admins that
@@ -80,17 +97,18 @@ impl Space {
     /// trying again.
     #[boxed]
     pub async fn recover(env: Env, profile: Profile, kit: Kit) -> Result<Self> {
-        Self::recover_without(env, profile, kit, &[]).await
+        Self::recover_with(env, profile, kit, Recovery::default()).await
     }
 
-    /// [`Self::recover`], for a user who declares the stores with these URLs destroyed.
+    /// [`Self::recover`], with its user's word on the stores.
     #[boxed]
-    pub async fn recover_without(
+    pub async fn recover_with(
         env: Env,
         profile: Profile,
         kit: Kit,
-        destroyed: &[String],
+        recovery: Recovery,
     ) -> Result<Self> {
+        let Recovery { destroyed, hears_every_home } = recovery;
         let written_off = |stores: &[StoreSpec]| {
             let gone = stores.iter().filter(|store| destroyed.contains(&store.url)).cloned();
             Vec::from_iter(gone.map(|store| StoreSpec { state: StoreState::Destroyed, ..store }))
@@ -98,6 +116,9 @@ impl Space {
         let (space, reach) =
             (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
         reach.describe(&written_off(&kit.signpost.homes));
+        if hears_every_home {
+            reach.hear_every_home();
+        }
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
         let (reached, warden) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
@@ -208,6 +229,29 @@ impl Space {
         }
         Ok(())
     }
+}
+
+/// The homes of the newest epoch that a kit leads to. Fails as [`weigh_homes`] does.
+async fn weighed_homes(reach: &Reach, kit: &Kit) -> Result<Option<Vec<StoreId>>> {
+    let newest = match follow_grants(reach, kit).await?.0 {
+        Reached::Chains(chains) => chains.last().and_then(|it| it.epoch.as_deref().cloned()),
+        Reached::Former(epochs) => epochs.last().map(|it| it.terms().clone()),
+    };
+    let Some(newest) = newest else { return Ok(None) };
+    reach.introduce(&newest.stores);
+    weigh_homes(reach, &newest).await?;
+    Ok(Some(newest.stratum.homes))
+}
+
+/// Those of these homes that do not answer now, and are not destroyed.
+async fn unheard(reach: &Reach, homes: &[StoreId]) -> Vec<StoreId> {
+    let nothing = Name::random(&mut reach.runtime().rng());
+    let looks = reach.existing(homes).into_iter().map(|home| async move {
+        let look = reach.holds(home, nothing, Traffic::Control);
+        let answer = reach.runtime().timeout(HOME_PATIENCE, look).await;
+        answer.is_none_or(|it| it.is_err()).then_some(home)
+    });
+    concurrently(homes.len().max(1), looks).await.into_iter().flatten().collect()
 }
 
 /// Discounts each home store that has lost records, and fails unless the others are enough to read and write.

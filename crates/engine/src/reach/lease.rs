@@ -47,6 +47,8 @@ pub(super) struct Lease {
     turn: usize,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
     discounted: BTreeSet<StoreId>,
+    /// Whether the recovery kit takes no quorum's word for what the homes hold.
+    hears_every_home: bool,
     /// The parity that each repaired home store last served, sealed and opened.
     parities: BTreeMap<StoreId, (Bytes, Piece)>,
     /// How long the latest renewals took.
@@ -72,6 +74,7 @@ impl Lease {
             until: Duration::ZERO,
             turn,
             discounted,
+            hears_every_home: false,
             parities,
             round_trips,
             tight_renewals: 0,
@@ -127,6 +130,15 @@ impl Reach {
     /// Discounts these stores, for the recovery kit, which has no shares to tell by.
     pub fn discount(&self, stores: impl IntoIterator<Item = StoreId>) {
         self.lease.lock().discounted.extend(stores);
+    }
+
+    /// Has each of the recovery kit's [wary](Need::Wary) reads wait for every store.
+    pub fn hear_every_home(&self) {
+        self.lease.lock().hears_every_home = true;
+    }
+
+    pub fn hears_every_home(&self) -> bool {
+        self.lease.lock().hears_every_home
     }
 
     pub fn turn(&self) -> usize {

@@ -64,6 +64,7 @@ impl Reach {
             self.give_way(*home, traffic).await;
         }
         self.hold_lease().await?;
+        let need = if need == Need::Wary && self.hears_every_home() { Need::All } else { need };
         let room = Room::default();
         let ask = |store| self.get_record(store, name, traffic, &room);
         let Survey { found, lacking, error } =

@@ -6,11 +6,12 @@ mod moved;
 mod plan;
 mod watch;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use cranny_device::{Request, Target};
 use cranny_engine::Stage;
+use cranny_format::DeviceId;
 
 use crate::{
     context::Context,
@@ -96,6 +97,15 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         }
     }
     outcome
+}
+
+/// Revokes devices in one space as the command does, until they are cut off.
+pub async fn cut_off(devices: &[DeviceId], folder: &Path, cx: &Context) -> Result<()> {
+    let ids = devices.iter().map(DeviceId::to_string);
+    let line = ["revoke", "--until", "cut-off"].map(String::from).into_iter().chain(ids);
+    let command = <Args as clap::Args>::augment_args(clap::Command::new("revoke"));
+    let args: Args = clap::FromArgMatches::from_arg_matches(&command.try_get_matches_from(line)?)?;
+    run(Args { spaces: vec![folder.to_owned()], ..args }, cx).await
 }
 
 /// Makes the plan, and has its requests on the disk. Where the user has said yes already, they are
