@@ -2,13 +2,14 @@
 
 use std::{
     fs::File,
-    io::{self, BufRead, BufWriter, IsTerminal, Read, Stdout, Write},
+    io::{self, BufRead, BufReader, BufWriter, IsTerminal, Read, Stdout, Write},
+    os::fd::AsFd,
     path::Path,
     time::{Duration, Instant},
 };
 
 use cranny_format::limits::CODE_BYTES_MAX;
-use cranny_platform::terminal::SavedModes;
+use cranny_platform::terminal::{SavedModes, controlling, discard_typed};
 use tokio::task::spawn_blocking;
 
 /// How often progress is printed where it cannot be redrawn, as in a log.
@@ -27,22 +28,31 @@ pub fn print(text: &str) {
     let _ = writeln!(io::stdout(), "{text}");
 }
 
+/// Shows a question, and returns what is typed from then on. Nothing that came earlier answers it:
+/// the terminal's queue is emptied, and no buffer outlives one answer.
+fn ask(question: &str) -> io::Result<BufReader<File>> {
+    let keyboard = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+    discard_typed(&keyboard, io::stderr())?;
+    io::stderr().write_all(question.as_bytes())?;
+    Ok(BufReader::new(keyboard))
+}
+
 /// Asks for a line of text.
 pub fn read_line(prompt: &str) -> io::Result<Vec<u8>> {
     let mut line = Vec::new();
-    write!(io::stderr(), "{prompt}")?;
-    io::stdin().lock().read_until(b'\n', &mut line)?;
+    ask(prompt)?.read_until(b'\n', &mut line)?;
     Ok(line)
 }
 
 /// The bytes of a file that holds a code. `-` is standard input.
 pub fn read_code_file(path: &Path) -> io::Result<Vec<u8>> {
-    let is_input = path == Path::new("-");
-    if is_input && io::stdin().is_terminal() {
-        tell("Paste the code, then press Enter and Ctrl-D.");
-    }
-    let file: Box<dyn Read> =
-        if is_input { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let file: Box<dyn Read> = match path == Path::new("-") {
+        true if io::stdin().is_terminal() => {
+            Box::new(ask("Paste the code, then press Enter and Ctrl-D.\n")?)
+        }
+        true => Box::new(io::stdin()),
+        false => Box::new(File::open(path)?),
+    };
     let mut bytes = Vec::new();
     // One byte past the limit lets the parser say that the file is too long.
     file.take(CODE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
@@ -105,7 +115,12 @@ impl Terminal {
     /// Reads a line that is not shown. Echo comes back even if the command ends meanwhile.
     pub async fn read_secret(&mut self, prompt: String) -> io::Result<Vec<u8>> {
         self.modes = Some(SavedModes::save()?);
-        let typed = spawn_blocking(|| rpassword::prompt_password(prompt)).await;
+        let typed = spawn_blocking(|| {
+            let terminal = controlling()?;
+            discard_typed(&terminal, &terminal)?;
+            rpassword::prompt_password(prompt)
+        });
+        let typed = typed.await;
         self.modes = None;
         Ok(typed??.into_bytes())
     }

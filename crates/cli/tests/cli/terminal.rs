@@ -27,11 +27,17 @@ pub struct Seat {
 
 impl Seat {
     pub fn new(device: &Device, line: &str) -> Self {
+        Self::typed_into("", device, line)
+    }
+
+    /// A terminal in which `early` waits to be read when the command starts.
+    fn typed_into(early: &str, device: &Device, line: &str) -> Self {
         let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
         let keyboard = openpt(flags).unwrap();
         unlockpt(&keyboard).unwrap();
         let terminal = File::from(ioctl_tiocgptpeer(&keyboard, flags).unwrap());
         fcntl_setfl(&keyboard, OFlags::NONBLOCK).unwrap();
+        rustix::io::write(&keyboard, early.as_bytes()).unwrap();
         let (cranny, side) = (device.bare(line), || terminal.try_clone().unwrap());
         let mut command = Command::new("setsid");
         command.arg("--ctty").arg(cranny.get_program()).args(cranny.get_args());
@@ -128,6 +134,38 @@ fn the_same_wrong_answer_twice_is_asked_for_again() {
     seat.answers("is not a time", "monday");
     seat.answers("is not a time", "now");
     seat.exits(0);
+}
+
+#[test]
+fn a_yes_that_was_typed_before_its_question_does_not_count() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    for is_running in [false, true] {
+        let _daemon = is_running.then(|| desk.daemon());
+        for early in ["y\n", "y\ny\ny\n", "y"] {
+            let mut seat = Seat::typed_into(early, &desk, "revoke laptop");
+            seat.answers("[y/N]", "");
+            seat.exits(1);
+        }
+    }
+    assert_eq!(desk.state_of("news", "laptop"), ["active"]);
+}
+
+#[test]
+fn early_lines_become_neither_a_passphrase_nor_a_code() {
+    let world = World::new();
+    let desk = world.device("ana/desk");
+    let kit = world.create(&desk, "news");
+    let mut seat = Seat::typed_into("ls\n\x04", &desk, "recover --check --kit-file -");
+    seat.answers("Paste the code", &format!("{kit}\n\x04"));
+    seat.exits(0);
+
+    let mut seat = Seat::typed_into("y\ny\n", &desk, "passphrase");
+    seat.answers("New passphrase", "one\none");
+    seat.answers("The same again", "another");
+    seat.exits(1);
+    desk.ok("sync");
 }
 
 #[test]
