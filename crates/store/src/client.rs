@@ -21,6 +21,7 @@ use crate::{
     address::{Address, Location},
     allowance::{Allowance, BRIEF_PAUSE_MAX},
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
+    descriptors::Budget,
     fullness::Fullness,
     logins::Logins,
     pacing::{Pacer, Slot, jitter},
@@ -82,11 +83,16 @@ pub(crate) struct Client {
 struct Estimate(Option<(Duration, Duration)>);
 
 impl Client {
-    pub fn new(backend: Box<dyn Backend>, address: &Address, allowance: Arc<Allowance>) -> Self {
+    pub fn new(
+        backend: Box<dyn Backend>,
+        address: &Address,
+        allowance: Arc<Allowance>,
+        descriptors: &Budget,
+    ) -> Self {
         address.rate.inspect(|rate| allowance.limit(*rate));
         Self {
             backend,
-            pacer: Pacer::new(allowance),
+            pacer: Pacer::new(allowance, descriptors),
             logins: Logins::new(matches!(address.location, Location::WebDav(_))),
             witness: Witness::default(),
             fullness: Fullness::default(),

@@ -18,6 +18,7 @@ use crate::{
     allowance::Allowance,
     backend,
     client::Client,
+    descriptors::Budget,
     http::Dialer,
     trouble::unreachable,
 };
@@ -35,6 +36,8 @@ pub struct Connector {
     clients: Mutex<HashMap<Key, Arc<Client>>>,
     /// Stores on one account share its limits.
     accounts: Mutex<HashMap<(String, String), Arc<Allowance>>>,
+    /// What the requests to all stores may use at once.
+    descriptors: Budget,
 }
 
 /// A URL, a credential, and for a directory the bound that its mount must keep.
@@ -93,6 +96,7 @@ impl Connector {
             label: None,
             clients: Mutex::default(),
             accounts: Mutex::default(),
+            descriptors: Budget::default(),
         }
     }
 
@@ -120,7 +124,7 @@ impl Connector {
         };
         let allowance =
             self.accounts.lock().entry((location.server(), user.to_owned())).or_default().clone();
-        Ok(Arc::new(Client::new(backend, &address, allowance)))
+        Ok(Arc::new(Client::new(backend, &address, allowance, &self.descriptors)))
     }
 }
 

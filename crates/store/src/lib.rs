@@ -36,6 +36,7 @@ mod allowance;
 mod backend;
 mod client;
 mod connector;
+mod descriptors;
 mod directory;
 mod fullness;
 mod http;

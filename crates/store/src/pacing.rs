@@ -9,7 +9,11 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{allowance::Allowance, trouble::timed_out};
+use crate::{
+    allowance::Allowance,
+    descriptors::{Budget, Descriptor},
+    trouble::timed_out,
+};
 
 /// A window's first size. It doubles with each round trip until the store shows strain.
 const WINDOW_START: usize = 64;
@@ -52,6 +56,10 @@ struct Window {
     /// The size to which it recovers even when it is not full.
     start: usize,
     slots: Semaphore,
+    /// One descriptor that is this window's alone. So no other store or kind of traffic can stop it.
+    own: Budget,
+    /// Those that all of the device's windows share.
+    shared: Budget,
     state: Mutex<WindowState>,
 }
 
@@ -71,16 +79,17 @@ pub(crate) struct Slot<'a> {
     window: &'a Window,
     taken_at: Instant,
     was_crowded: bool,
+    descriptor: Mutex<Option<Descriptor>>,
 }
 
 /// A slot that a window has beyond its size.
 pub(crate) struct Loan<'a>(&'a Window);
 
 impl Pacer {
-    pub fn new(allowance: Arc<Allowance>) -> Self {
+    pub fn new(allowance: Arc<Allowance>, descriptors: &Budget) -> Self {
         Self {
-            windows: std::array::from_fn(|_| Window::new(WINDOW_START)),
-            large_windows: std::array::from_fn(|_| Window::new(LARGE_WINDOW_START)),
+            windows: std::array::from_fn(|_| Window::new(WINDOW_START, descriptors)),
+            large_windows: std::array::from_fn(|_| Window::new(LARGE_WINDOW_START, descriptors)),
             allowance,
         }
     }
@@ -111,23 +120,33 @@ impl Pacer {
 }
 
 impl Window {
-    fn new(start: usize) -> Self {
+    fn new(start: usize, shared: &Budget) -> Self {
         let state =
             WindowState { size: start, excess: 0, successes: 0, shrunk_at: None, is_stuck: false };
-        Self { start, slots: Semaphore::new(start), state: Mutex::new(state) }
+        let (own, shared) = (Budget::of(1), shared.clone());
+        Self { start, slots: Semaphore::new(start), own, shared, state: Mutex::new(state) }
     }
 
     async fn enter(&self) -> Result<Slot<'_>, StoreError> {
-        let mut acquire = pin!(self.slots.acquire());
-        loop {
+        let mut acquire = pin!(async {
+            let permit = self.slots.acquire().await.expect("the semaphore is never closed");
+            let descriptor = tokio::select! {
+                biased;
+                own = self.own.take() => own,
+                shared = self.shared.take() => shared,
+            };
+            permit.forget();
+            descriptor
+        });
+        let descriptor = loop {
             match timeout(QUEUE_TIME_MAX, &mut acquire).await {
-                Ok(permit) => break permit.expect("the semaphore is never closed").forget(),
+                Ok(descriptor) => break Mutex::new(Some(descriptor)),
                 Err(_) if self.state.lock().is_stuck => return Err(timed_out()),
                 Err(_) => {}
             }
-        }
+        };
         let was_crowded = self.slots.available_permits() < LARGE_WINDOW_START;
-        Ok(Slot { window: self, taken_at: Instant::now(), was_crowded })
+        Ok(Slot { window: self, taken_at: Instant::now(), was_crowded, descriptor })
     }
 
     fn release(&self, state: &mut WindowState) {
@@ -146,6 +165,7 @@ impl Slot<'_> {
 
     /// Lets one more request in, until the result is dropped.
     pub fn lend(&self) -> Loan<'_> {
+        drop(self.descriptor.lock().take());
         self.window.release(&mut self.window.state.lock());
         Loan(self.window)
     }
@@ -217,6 +237,10 @@ mod tests {
 
     const PATIENCE: Duration = Duration::from_secs(5);
 
+    fn pacer(descriptors: &Budget) -> Pacer {
+        Pacer::new(Arc::default(), descriptors)
+    }
+
     fn fill(pacer: &Pacer, traffic: Traffic) -> Vec<Slot<'_>> {
         fill_with(pacer, traffic, 0)
     }
@@ -229,28 +253,43 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn control_passes_full_windows() {
-        let pacer = Pacer::new(Arc::default());
+        let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
         let _bulk = (fill(&pacer, Traffic::Content), fill(&pacer, Traffic::Move));
         assert!(!fill(&pacer, Traffic::Control).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
+    async fn stores_share_descriptors_and_a_silent_one_stops_no_other() {
+        let descriptors = Budget::of(10);
+        let (silent, other) = (pacer(&descriptors), pacer(&descriptors));
+        let stuck = fill(&silent, Traffic::Control);
+        assert_eq!(stuck.len(), 11);
+        assert_eq!(fill(&silent, Traffic::Lease).len(), 1);
+        let put = fill(&other, Traffic::Control);
+        assert_eq!(put.len(), 1);
+        let _loan = put[0].lend();
+        assert_eq!(fill(&other, Traffic::Control).len(), 1);
+        drop(stuck);
+        assert_eq!(fill(&other, Traffic::Control).len(), 11);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_small_files_blob_passes_those_of_a_large_file() {
-        let pacer = Pacer::new(Arc::default());
+        let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
         let _bulk = fill_with(&pacer, Traffic::Content, 4 << 20);
         assert!(!fill_with(&pacer, Traffic::Content, (1 << 20) + (128 << 10)).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_lease_passes_suspended_control_requests() {
-        let pacer = Pacer::new(Arc::default());
+        let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
         let _suspended = fill(&pacer, Traffic::Control);
         assert!(!fill(&pacer, Traffic::Lease).is_empty());
     }
 
     #[tokio::test(start_paused = true)]
     async fn one_overload_halves_the_window_once_and_successes_widen_it() {
-        let pacer = Pacer::new(Arc::default());
+        let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
         fill(&pacer, Traffic::Content).into_iter().for_each(Slot::strain);
         assert_eq!(fill(&pacer, Traffic::Content).len(), WINDOW_START / 2);
         for _ in 0..40 {
@@ -261,7 +300,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_queue_outwaits_slow_requests_but_not_stuck_ones() {
-        let pacer = Pacer::new(Arc::default());
+        let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
         let mut slots = fill(&pacer, Traffic::Content);
         let mut queued = pin!(pacer.admit(Traffic::Content, 0, PATIENCE));
         assert!(timeout(QUEUE_TIME_MAX * 10, &mut queued).await.is_err());
@@ -272,7 +311,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn large_transfers_multiply_only_on_a_link_that_carries_them() {
         for (time, expected) in [(Duration::from_millis(100), 132), (Duration::from_secs(60), 2)] {
-            let pacer = Pacer::new(Arc::default());
+            let pacer = pacer(&Budget::of(4 * WINDOW_MAX));
             let first = fill_with(&pacer, Traffic::Content, 4 << 20);
             assert_eq!(first.len(), LARGE_WINDOW_START);
             tokio::time::advance(time).await;

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
 use super::connection::Connection;
+use crate::descriptors::{Budget, Descriptor};
 
 /// How long a connection is kept. Common servers close theirs after 60 to 75 seconds.
 const IDLE_MAX: Duration = Duration::from_secs(50);
@@ -43,9 +44,9 @@ const ORPHANS_MAX: usize = 8;
 
 type Dial = BoxFuture<'static, Result<Box<Connection>, StoreError>>;
 
-/// Counts the idle connections of all of one device's pools.
+/// Counts the idle connections of all of one device's pools, and bounds those that serve no request.
 #[derive(Clone, Default)]
-pub(super) struct Tally(Arc<AtomicUsize>);
+pub(super) struct Tally(Arc<AtomicUsize>, Budget);
 
 #[derive(Default)]
 pub(super) struct Pool {
@@ -66,7 +67,11 @@ struct State {
 }
 
 /// Since when a connection is idle. It is in the tally for as long as this lives.
-struct Idling(Instant, Tally);
+struct Idling {
+    since: Instant,
+    all: Tally,
+    _descriptor: Descriptor,
+}
 
 impl Pool {
     pub fn new(tally: Tally) -> Arc<Self> {
@@ -98,18 +103,21 @@ impl Pool {
 
     /// Opens a connection that no request waits for.
     pub fn open_spare(self: &Arc<Self>, dial: Dial) {
+        let Some(descriptor) = self.tally.1.try_take() else { return };
         let pool = self.clone();
-        tokio::spawn(async move { dial.await.map(|connection| pool.give(connection)) });
+        tokio::spawn(dial.map_ok(move |connection| pool.keep(connection, descriptor)));
     }
 
     /// Sees through the work on a connection that its request has left, or else closes it.
     pub fn adopt(self: &Arc<Self>, work: impl Future + Send + 'static) {
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let Some(descriptor) = self.tally.1.try_take() else { return };
         let adopt = |orphans| (orphans < ORPHANS_MAX).then_some(orphans + 1);
         if self.orphans.fetch_update(Relaxed, Relaxed, adopt).is_ok() {
             let pool = self.clone();
             runtime.spawn(async move {
                 work.await;
+                drop(descriptor);
                 pool.orphans.fetch_sub(1, Relaxed);
             });
         }
@@ -125,10 +133,18 @@ impl Pool {
         }
     }
 
+    /// Keeps a connection for the next request, unless the device has too many such.
     pub fn give(self: &Arc<Self>, connection: Box<Connection>) {
+        if let Some(descriptor) = self.tally.1.try_take() {
+            self.keep(connection, descriptor);
+        }
+    }
+
+    fn keep(self: &Arc<Self>, connection: Box<Connection>, _descriptor: Descriptor) {
         let mut state = self.state.lock();
         self.tally.0.fetch_add(1, Relaxed);
-        state.idle.push_back((Idling(Instant::now(), self.tally.clone()), connection));
+        let idling = Idling { since: Instant::now(), all: self.tally.clone(), _descriptor };
+        state.idle.push_back((idling, connection));
         self.freed.notify_one();
         if !std::mem::replace(&mut state.is_watched, true) {
             tokio::spawn(close_idle(Arc::downgrade(self)));
@@ -138,7 +154,7 @@ impl Pool {
 
 impl Drop for Idling {
     fn drop(&mut self) {
-        self.1.0.fetch_sub(1, Relaxed);
+        self.all.0.fetch_sub(1, Relaxed);
     }
 }
 
@@ -156,7 +172,7 @@ async fn close_idle(pool: Weak<Pool>) {
         tokio::time::sleep(SURPLUS_IDLE_MAX).await;
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
-        while let Some((Idling(since, all), connection)) = state.idle.front()
+        while let Some((Idling { since, all, .. }, connection)) = state.idle.front()
             && since.elapsed()
                 > idle_limit(state.idle.len(), all.0.load(Relaxed), connection.dial_time)
         {
