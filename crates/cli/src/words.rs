@@ -87,6 +87,17 @@ pub fn ago(moment: u64) -> String {
     }
 }
 
+/// When a device was let in. One that was off hears of that late, and then has only others' word.
+pub fn enrolled(device: &DeviceInfo) -> String {
+    const NEWS_SECONDS: u64 = 10;
+    let seen = ago(device.enrolled_at);
+    match device.claimed_enrolled_at {
+        Some(claimed) if claimed.saturating_add(NEWS_SECONDS) >= device.enrolled_at => seen,
+        Some(claimed) => format!("{} by its own account (first seen here {seen})", ago(claimed)),
+        None => format!("at an unknown time (first seen here {seen})"),
+    }
+}
+
 /// A moment, given in seconds from 1970, in local time and as `--at` takes it.
 pub fn moment(moment: u64) -> String {
     let time =

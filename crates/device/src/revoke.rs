@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::DeviceInfo;
+use cranny_engine::{DeviceInfo, Stage};
 use cranny_format::DeviceId;
 
 use crate::{
@@ -39,17 +39,25 @@ impl Session {
         self.are_last_admins(&[lost, &self.revoked_along(lost, since)].concat()).await
     }
 
-    /// Sorts enrolments into those that this device may revoke, and the others with the reason. One
-    /// that is out already stands in nobody's way.
+    /// Whether a device is cut off, with all that would go along, so that there is nothing to ask for.
+    fn is_out(&self, device: &DeviceInfo, since: Option<u64>) -> bool {
+        let along = || self.revoked_along(std::slice::from_ref(device), since);
+        self.space.revocation(device.id).is_some_and(|it| it.stage >= Stage::CutOff)
+            && along().iter().all(|it| it.revoked)
+    }
+
+    /// Sorts enrolments into those that this device may revoke or need only follow, and the others
+    /// with the reason. One that is being revoked already stands in nobody's way.
     pub fn revocable(
         &self,
         entries: Vec<DeviceInfo>,
+        since: Option<u64>,
     ) -> (Vec<DeviceInfo>, Vec<(DeviceInfo, cranny_engine::Error)>) {
         let (mut allowed, mut refused) = (Vec::new(), Vec::new());
         for entry in entries {
             match self.space.check_revocable(entry.id) {
-                Ok(()) => allowed.push(entry),
-                Err(why) => refused.push((entry, why)),
+                Err(why) if !self.is_out(&entry, since) => refused.push((entry, why)),
+                _ => allowed.push(entry),
             }
         }
         refused.retain(|(entry, _)| !entry.revoked || allowed.is_empty());
@@ -63,7 +71,7 @@ impl Session {
         if entries.iter().any(|entry| entry.id == self.space.device()) {
             self.space.check_revocable(self.space.device())?;
         }
-        let (mut allowed, mut refused) = self.revocable(entries);
+        let (mut allowed, mut refused) = self.revocable(entries, request.since);
         allowed.retain(|entry| !taken.contains(&entry.id));
         refused.retain(|(entry, _)| !taken.contains(&entry.id));
         if !allowed.is_empty() {
@@ -71,8 +79,9 @@ impl Session {
                 let why = "that would leave the space with no admin (see --last-admin)";
                 return Err(Error::Invalid(why.to_owned()));
             }
-            let ids = Vec::from_iter(allowed.iter().map(|entry| entry.id));
-            self.space.revoke(&ids, request.since)?;
+            let ids = allowed.iter().map(|entry| entry.id);
+            let own = ids.clone().filter(|id| self.space.check_revocable(*id).is_ok());
+            self.space.revoke(&Vec::from_iter(own), request.since)?;
             taken.extend(ids);
         }
         for tag in request.target.tags() {

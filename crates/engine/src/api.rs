@@ -279,6 +279,8 @@ pub struct DeviceInfo {
     pub sponsor: Option<DeviceId>,
     /// When its enrolment was first seen, in seconds from 1970.
     pub enrolled_at: u64,
+    /// When that was by the clock of whoever enrolled it, if known. A thief can choose this.
+    pub claimed_enrolled_at: Option<u64>,
     /// When its latest manifest was first seen, in seconds from 1970.
     pub active_at: Option<u64>,
     /// Its highest sequence number.

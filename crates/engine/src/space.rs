@@ -228,6 +228,12 @@ impl Space {
         self.reach.check_running()
     }
 
+    /// Fails unless the home stores still let this device in, as of one lease ago at most.
+    #[boxed]
+    pub async fn check_reach(&self) -> Result<()> {
+        self.reach.hold_lease().await
+    }
+
     /// Lets the last copies of acknowledged puts finish, then stops everything.
     #[boxed]
     pub async fn close(&self) {

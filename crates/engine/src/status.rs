@@ -91,6 +91,7 @@ impl Space {
                 role: state.role(*id),
                 sponsor: device.sponsor,
                 enrolled_at: state.roster.enrolled_at(*id, wall),
+                claimed_enrolled_at: state.roster.own_date(*id),
                 active_at: (chain.head.sequence > 0).then_some(chain.seen_at),
                 sequence: chain.head.sequence,
                 revoked: state.standing.revoked.contains(id)

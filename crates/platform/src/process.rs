@@ -65,6 +65,11 @@ pub fn file_limit() -> u64 {
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
 }
 
+/// Whether an error's words say that [`file_limit`] was reached. Only they pass through every layer.
+pub fn is_out_of_files(error: &impl ToString) -> bool {
+    error.to_string().contains(&io::Error::from(rustix::io::Errno::MFILE).to_string())
+}
+
 /// Whether a process is stopped, as by Ctrl-Z. Where the system does not say, it is not.
 pub fn is_suspended(process: i32) -> bool {
     let stat = std::fs::read_to_string(format!("/proc/{process}/stat")).unwrap_or_default();

@@ -62,7 +62,7 @@ fn list(cx: &Context, session: &Session) {
         let activity = match device.active_at {
             _ if this_device => "this device".to_owned(),
             Some(moment) => format!("last seen {}", words::ago(moment)),
-            None => format!("joined {}", words::ago(device.enrolled_at)),
+            None => format!("joined {}", words::enrolled(device)),
         };
         let (member, has_namesake) = (device.member, namesakes.contains(&device.member));
         let remark = if has_namesake { format!("; person {member:.4}") } else { String::new() };
@@ -80,6 +80,7 @@ fn list(cx: &Context, session: &Session) {
                 "this_device": this_device,
                 "invited_by": device.sponsor.map(|sponsor| sponsor.to_string()),
                 "enrolled_at": device.enrolled_at,
+                "claimed_enrolled_at": device.claimed_enrolled_at,
                 "last_active": device.active_at,
             }),
             format!(

@@ -111,7 +111,8 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     }
     cx.explain(
         "Deleted files can often be read back from a disk that is not encrypted.\n\
-         To come back, run `cranny pair` on another of your devices, or ask an admin for an invite.",
+         To come back, run `cranny pair` on another of your devices, or ask an admin for an invite. \
+         With an invite you count as a new person, so have that admin revoke your old entry.",
     );
     if unclear.is_empty() {
         return match can_return {

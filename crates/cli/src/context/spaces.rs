@@ -19,6 +19,9 @@ use crate::{
 /// How long a look at the news takes at most, even if the stores of an open space have fallen silent.
 const LOOK_PATIENCE: Duration = Duration::from_secs(8);
 
+/// A running device that can read its stores hears of every save within this long.
+const NEWS_AGE_MAX: Duration = Duration::from_secs(30);
+
 impl Context {
     /// The space that holds `folder`, or else every space.
     pub fn slots(&self, folder: Option<&Path>) -> Result<Vec<Slot>> {
@@ -94,10 +97,29 @@ impl Context {
 
     /// Makes one brief attempt to open a space, for a command that must also answer offline.
     pub async fn glance(&self, slot: &Slot, more: Duration) -> Result<Session, Failure> {
+        self.briefly(slot, more, self.device().session(slot.id)).await
+    }
+
+    /// As [`Self::glance`], and it fails alike if the space is open already and could not be opened now.
+    pub async fn reach(&self, slot: &Slot, more: Duration) -> Result<Session, Failure> {
+        let reached = async {
+            let session = self.device().session(slot.id).await?;
+            session.space.check_reach().await?;
+            Ok(session)
+        };
+        self.briefly(slot, more, reached).await
+    }
+
+    async fn briefly(
+        &self,
+        slot: &Slot,
+        more: Duration,
+        open: impl Future<Output = cranny_device::Result<Session>>,
+    ) -> Result<Session, Failure> {
         let lease = slot.anchor().map(|anchor| anchor.ticket.lease).unwrap_or_default();
         // A lease covers a round trip on the slowest link that the device expects.
         let patience = 2 * lease.max(Duration::from_secs(1)) + more;
-        match self.within(tokio::time::timeout(patience, self.device().session(slot.id))).await {
+        match self.within(tokio::time::timeout(patience, open)).await {
             Some(Ok(opened)) => Ok(opened?),
             _ => Err(Failure::unfinished("the space's stores did not answer in time")),
         }
@@ -128,10 +150,16 @@ impl Context {
         }
     }
 
+    /// Whether `cranny run` is keeping a space up to date. That it runs does not show that.
+    pub fn is_kept_current(&self, session: &Session) -> bool {
+        let is_fresh = |age| age <= NEWS_AGE_MAX + session.staleness();
+        self.is_running() && session.space.status().news_age.is_some_and(is_fresh)
+    }
+
     /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so. Either way it
     /// may lack the last few seconds' changes.
     pub async fn catch_up(&self, session: &Session) -> Result<()> {
-        if !self.is_running() || !session.space.is_caught_up() {
+        if !self.is_kept_current(session) {
             let slot = self.device().slot_of(session.root()).ok();
             let refreshed = self.retry_in(slot.as_ref(), || session.space.read_news());
             self.showing(|| "Catching up".to_owned(), refreshed).await?;

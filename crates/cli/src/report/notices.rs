@@ -86,7 +86,7 @@ pub fn cause_name(cause: &Cause) -> &'static str {
 /// One notice as a sentence.
 pub fn notice_in_words(Notice { device, cause }: &Notice, roster: &[DeviceInfo]) -> String {
     let (name, role) = (words::device(device), words::role(device.role));
-    let when = words::ago(device.enrolled_at);
+    let when = words::enrolled(device);
     match cause {
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {}, and is STILL IN this space.", words::path(folder))

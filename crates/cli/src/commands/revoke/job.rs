@@ -30,6 +30,7 @@ pub type Lost = (Session, Vec<DeviceInfo>);
 /// One space's part of the work.
 pub struct Job<'a> {
     slot: &'a Slot,
+    cx: &'a Context,
     known: Mutex<Known>,
 }
 
@@ -78,8 +79,8 @@ pub struct Standing {
 }
 
 impl<'a> Job<'a> {
-    pub fn new(slot: &'a Slot) -> Self {
-        Self { slot, known: Mutex::default() }
+    pub fn new(slot: &'a Slot, cx: &'a Context) -> Self {
+        Self { slot, cx, known: Mutex::default() }
     }
 
     /// Why the latest attempt failed.
@@ -124,11 +125,14 @@ impl<'a> Job<'a> {
                 *self.known.lock() = Known { complete: true, ..Known::default() };
                 return;
             }
+            // The other spaces give their descriptors back as they finish.
+            let is_crowded_out = cranny_platform::process::is_out_of_files(&error);
             self.known.lock().trouble = Some(match error.is_revoked() {
                 true => Failure::new(Kind::Revoked, OUT_OF_IT),
+                false if is_crowded_out => Failure::unfinished(&error),
                 false => (&error).into(),
             });
-            if !error.is_transient() {
+            if !error.is_transient() && !is_crowded_out {
                 return;
             }
             sleep(RETRY_EVERY).await;
@@ -202,7 +206,7 @@ impl<'a> Job<'a> {
         if let Some(session) = &known.session
             && !known.targets.is_empty()
         {
-            standing.read(session, &known);
+            standing.read(session, &known, self.cx);
         }
         if let Some(trouble) = &known.trouble {
             let lead = if stuck { "" } else { "the stores: " };
@@ -223,7 +227,7 @@ fn advice_on_unheard(session: &Session, unheard: &[DeviceId]) -> Option<String> 
 }
 
 impl Standing {
-    fn read(&mut self, session: &Session, known: &Known) {
+    fn read(&mut self, session: &Session, known: &Known, cx: &Context) {
         let revocations = known.targets.iter().map(|id| session.space.revocation(*id));
         let Some(revocations) = revocations.collect::<Option<Vec<_>>>() else { return };
         let status = session.space.status();
@@ -249,7 +253,7 @@ impl Standing {
         for id in &known.targets {
             for outstanding in session.space.outstanding_credentials(*id) {
                 let device = words::device_in(&session.space.devices(), *id);
-                self.steps.push(instructions(&outstanding, session, &device));
+                self.steps.push(instructions(&outstanding, session, &device, cx));
             }
         }
         for lost in known.targets.iter().filter(|_| self.stage == Stage::Done) {
@@ -266,9 +270,11 @@ impl Standing {
             || status.stores.iter().any(|store| store.trouble.is_some());
         for id in revocations.iter().flat_map(|revocation| &revocation.undecided) {
             let device = session.space.devices().into_iter().find(|device| device.id == *id);
-            self.undecided.extend(device.map(|device| {
-                format!("{}, {}", words::device(&device), words::ago(device.enrolled_at))
-            }));
+            self.undecided.extend(
+                device.map(|device| {
+                    format!("{}, {}", words::device(&device), words::enrolled(&device))
+                }),
+            );
         }
     }
 }

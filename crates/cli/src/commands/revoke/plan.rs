@@ -65,7 +65,7 @@ impl Leaver {
     pub fn in_words(&self) -> String {
         let Self { device, folder, let_in_by } = self;
         let why = match let_in_by {
-            Some(sponsor) => format!("let in by {sponsor} {}", words::ago(device.enrolled_at)),
+            Some(sponsor) => format!("let in by {sponsor} {}", words::enrolled(device)),
             None => {
                 format!("last seen {}", words::ago(device.active_at.unwrap_or(device.enrolled_at)))
             }
@@ -190,7 +190,7 @@ async fn check(args: &Args, requests: &[Request], sessions: &[Session]) -> Resul
                 "Revoke it from another device. `cranny travel` removes spaces from this one.";
             return Err(Failure::error("a device cannot revoke itself").hint(hint).into());
         }
-        let (allowed, refused) = session.revocable(named);
+        let (allowed, refused) = session.revocable(named, args.since());
         if !args.last_admin {
             check_an_admin_stays(session, &allowed, args.since()).await?;
         }

@@ -39,7 +39,7 @@ const HICCUP: Duration = Duration::from_secs(3);
 
 /// Returns those whose revocation has reached the goal.
 pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<Vec<Lost>> {
-    let jobs: Vec<_> = plan.slots.iter().map(Job::new).collect();
+    let jobs: Vec<_> = plan.slots.iter().map(|slot| Job::new(slot, cx)).collect();
     let work = async {
         // A paired device must lose its offers of later spaces too. `sync` and `run` try again.
         let untie = async {

@@ -88,12 +88,44 @@ pub async fn replace(args: Replace, cx: &Context) -> Result<()> {
     }
     session.space.note_strong_logins(old.id)?;
     restate(&session, new, cx).await?;
-    let step = cancellation_step(&old.url, &old.credential);
+    open_spaces(cx).await?;
+    let users = users_of(&old.credential, &old, &session, cx);
+    let step = cancellation(&old.url, &old.credential, &users);
+    let user =
+        |(folder, store): &User| json!({"folder": folder.to_string_lossy(), "url": store.url});
+    let users = Vec::from_iter(users.iter().map(user));
     cx.say(
-        json!({"url": old.url, "replaced": true, "next": step}),
+        json!({"url": old.url, "replaced": true, "next": step, "still_used_by": users}),
         format!("Devices stop using the old credential for {url} as they sync. Then {step}."),
     );
     Ok(())
+}
+
+/// A space's folder, and one of its stores.
+type User = (PathBuf, StoreSpec);
+
+/// What else would stop if a credential for one of a space's stores were cancelled.
+fn users_of(credential: &str, store: &StoreSpec, session: &Session, cx: &Context) -> Vec<User> {
+    let mut users = super::place::neighbours(store, cx);
+    users.retain(|(folder, it)| {
+        let is_same = !credential.is_empty() && it.credential == credential;
+        is_same && (folder != session.root() || it.id != store.id)
+    });
+    users
+}
+
+/// How to cancel a credential, and what must change for that to stop nothing else.
+fn cancellation(url: &str, credential: &str, users: &[User]) -> String {
+    let step = cancellation_step(url, credential);
+    if users.is_empty() {
+        return step;
+    }
+    let command = |(folder, store): &User| {
+        let (folder, url) = (quoted(&folder.to_string_lossy()), quoted(&store.url));
+        words::safe(format!("`cranny store credential {folder} {url}`"))
+    };
+    let commands = Vec::from_iter(users.iter().map(command)).join(" and ");
+    format!("replace it where it is STILL IN USE, with {commands}, and only then {step}")
 }
 
 pub async fn login(args: Login, cx: &Context) -> Result<()> {
@@ -303,10 +335,16 @@ pub async fn cancelled(args: Cancelled, cx: &Context) -> Result<()> {
 }
 
 /// Tells the user exactly what to do about a credential that holds back `device`'s revocation.
-pub fn instructions(outstanding: &Outstanding, session: &Session, device: &str) -> String {
+pub fn instructions(
+    outstanding: &Outstanding,
+    session: &Session,
+    device: &str,
+    cx: &Context,
+) -> String {
     let Outstanding { store, credential, delays } = outstanding;
     let place = place(session, store);
-    let cancel = cancellation_step(&store.url, &credential.secret);
+    let users = users_of(&credential.secret, store, session, cx);
+    let cancel = cancellation(&store.url, &credential.secret, &users);
     let steps = match outstanding.remedy() {
         Remedy::Replace => format!(
             "Make {} and put it in the environment, have an admin run `cranny store credential \

@@ -145,6 +145,11 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
             last_step(&session, &store)
         ));
     }
+    super::place::open_spaces(cx).await?;
+    let neighbours = super::place::neighbours(&store, cx);
+    for (folder, it) in neighbours.iter().filter(|(folder, _)| folder != session.root()) {
+        cx.warn(format!("{} STILL USES {}.", words::path(folder), words::safe(&it.url)));
+    }
     Ok(())
 }
 

@@ -1,7 +1,7 @@
 //! Keeps another place from passing for a store. It would acknowledge every deletion of a
 //! revocation, while the real one kept all that the lost device can read.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::Session;
@@ -19,10 +19,38 @@ pub async fn open_spaces(cx: &Context) -> Result<Vec<Session>> {
 
 /// The stores that this device's spaces are known to use. No probe may make their folders again.
 pub async fn stores_in_use(cx: &Context) -> Result<Vec<StoreSpec>> {
-    let slots = cx.slots(None)?;
+    let slots = match cx.device().slots() {
+        Err(cranny_device::Error::Unnamed) => return Ok(Vec::new()),
+        slots => slots?,
+    };
     let others = open_spaces(cx).await?.into_iter().flat_map(|it| it.space.stores());
     let homes = slots.iter().filter_map(|slot| slot.anchor()).flat_map(|it| it.homes.clone());
     Ok(homes.chain(others).filter(|it| it.state != StoreState::Destroyed).collect())
+}
+
+/// The stores that this device's spaces use on the same server as `store`, each with its space's
+/// folder and the credential that this device gives it. Of a space that is not open, only the home
+/// stores are known.
+pub fn neighbours(store: &StoreSpec, cx: &Context) -> Vec<(PathBuf, StoreSpec)> {
+    // A home that cannot be read fails the command in another way.
+    let (device, mut found) = (cx.device(), Vec::new());
+    let own = device.own_credentials().unwrap_or_default();
+    for slot in device.slots().unwrap_or_default() {
+        let stores = match device.open_session(slot.id) {
+            Some(session) => session.space.stores(),
+            None => slot.anchor().map(|anchor| anchor.homes.clone()).unwrap_or_default(),
+        };
+        let is_there = |it: &&StoreSpec| {
+            let is_near = match cranny_store::directory_of(&it.url) {
+                Some(_) => it.id == store.id,
+                None => device.options().connector.share_logins(it, store),
+            };
+            it.state == StoreState::Active && is_near
+        };
+        let there = stores.iter().filter(is_there);
+        found.extend(there.map(|it| (slot.folder().to_owned(), it.with_own(&own))));
+    }
+    found
 }
 
 /// Fails unless a new credential for one of the space's stores shows the space.

@@ -111,6 +111,7 @@ impl State {
                     role,
                     sponsor,
                     enrolled_at,
+                    claimed_enrolled_at: self.roster.own_date(id),
                     active_at: None,
                     sequence: 0,
                     revoked,
