@@ -20,6 +20,7 @@
 //! | `spare_logins` | the same for the logins that it holds for other places on a store's server |
 //! | `links` | read-only links to one document |
 //! | `vault` | old content that only lenders can name: vaulting, loans and their recall |
+//! | `remarks`, `upgrade` | facts that older programs can keep unread; raising a space's format |
 //! | `upkeep` | compaction, repair and the loop that runs every duty |
 //! | `status`, `warning`, `trace` | what a device tells its user, and its diagnostic log |
 
@@ -44,6 +45,7 @@ mod news;
 mod own_logins;
 mod permit;
 mod reach;
+mod remarks;
 mod revocation;
 mod save;
 mod space;
@@ -73,7 +75,7 @@ pub use links::open_link;
 pub use permit::Lease;
 pub use reach::Urgency;
 pub use space::Space;
-pub use state::tree::without_conflict_mark;
+pub use state::{remarks::Said, tree::without_conflict_mark};
 pub use superseded::Superseded;
 pub use vault::{Lent, VaultStatus, vault_keys};
 pub use warning::{Obstacle, Warning};

@@ -145,6 +145,10 @@ pub enum Table {
     LinkHearsay,
     /// Document, version: both, for one whose drop was read before what its compactor had seen.
     EarlyDrop,
+    /// Kind, hash of the subject, author, and the remark's hash unless only the latest is kept: the remark.
+    Remark = 0x48,
+    /// No key: how many records the chain had when this device's user asked for an upgrade.
+    Upgrade = 0x49,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
     Superseded = 0x5e,

@@ -10,8 +10,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash, Signable, SpaceId, StoreId, encode,
+    DeviceId, Format, Hash, Signable, SpaceId, StoreId, encode,
     enrolment::{Enrolment, Role},
+    gate::{StoredEpoch, StoredGrant},
     keys::{ContentKey, Identity, Secret, WrapKey},
     limits::{HOMES_MAX, LEASE_MAX, WAIT_MAX},
     names::EpochKey,
@@ -32,7 +33,8 @@ pub struct EpochId {
 }
 
 /// The terms of an epoch. The record that begins it names them by their hash.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[serde(from = "StoredEpoch")]
 pub struct Epoch {
     /// The epoch itself.
     pub stratum: Stratum,
@@ -54,6 +56,8 @@ pub struct Epoch {
     pub warden: Option<Warden>,
     /// Who lends.
     pub lending: Lending,
+    /// What may be stored in it. Terms that were converted from format 1 say format 2.
+    pub format: Format,
 }
 
 /// What is needed to find and open the objects of one epoch.
@@ -147,6 +151,7 @@ pub enum StoreState {
 
 /// An epoch key for one device. It is signed, then wrapped to that device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredGrant", into = "StoredGrant")]
 pub struct Grant {
     /// The device.
     pub to: DeviceId,
@@ -154,6 +159,8 @@ pub struct Grant {
     pub number: u32,
     /// That epoch, or a later one of the issuer's.
     pub offer: Offer,
+    /// The offered epoch's format. A program that does not know it gets no further.
+    pub format: Format,
 }
 
 /// What a grant holds. It lets a device walk on even after the epoch's commit has been deleted.
@@ -213,7 +220,7 @@ impl Epoch {
     }
 
     /// The hashes of what no later epoch may change or leave out: where each store is, where each
-    /// epoch's objects are, the roots' papers and the vaults' deeds.
+    /// epoch's objects are, the roots' papers, the vaults' deeds and an upgrade.
     pub fn lasting(&self) -> BTreeSet<Hash> {
         let stores = self.stores.iter().map(|store| encode(&("store", store.id, &store.url)));
         let strata = self.strata().map(|stratum| {
@@ -221,7 +228,9 @@ impl Epoch {
             encode(&("epoch", fixed))
         });
         let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
-        let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
+        let upgrade = (self.format >= Format::Three).then(|| encode(&("format", Format::Three)));
+        let described =
+            stores.chain(strata).chain(deeds).chain(upgrade).map(|bytes| Hash::of(&bytes));
         described.chain(self.roots.iter().map(Enrolment::hash)).collect()
     }
 

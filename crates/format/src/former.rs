@@ -1,26 +1,21 @@
 //! The records of format 1 that format 2 has replaced. They are read to upgrade a space, and the only
 //! one that is written is the sign that stops older programs.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, Hash, Name, Signable, Signed, SpaceId, StoreId, encode,
+    DeviceId, Format, Hash, Name, Signable, Signed, SpaceId, encode,
     enrolment::Enrolment,
     envelope::Place,
-    epoch::{self, Offer, Revocations, Settings, StoreSpec, StoreState, Stratum, StrongCredential},
+    epoch::{self, Offer, Revocations, Settings, StoreSpec, Stratum, StrongCredential},
+    gate::nowhere,
     keys::{Identity, MemberKey, PairSecret, Secret},
     manifest::Vector,
     names::EpochKey,
     pickup::Ticket,
 };
-
-/// An older program quotes this as the address of a store that it cannot reach.
-const STOP_URL: &str = "upgrade-cranny:this-space-needs-a-newer-version";
 
 /// The record that committed an epoch, signed by its issuer.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +81,7 @@ impl Epoch {
             settings,
             warden: None,
             lending: Default::default(),
+            format: Format::Two,
         }
     }
 
@@ -109,23 +105,15 @@ impl Grant {
     /// A grant whose commit lies on a store that does not exist. An older program cannot tell whether
     /// the keys have changed, so it keeps its writes queued. It would skip one that it could not parse.
     pub fn stop(to: DeviceId, number: u32, key: EpochKey) -> Self {
-        let nowhere = StoreSpec {
-            id: StoreId(*b"stop"),
-            url: STOP_URL.into(),
-            credential: String::new(),
-            staleness: Duration::ZERO,
-            can_list: false,
-            can_undelete: false,
-            state: StoreState::Active,
-        };
         let (admins, rotations) = Default::default();
-        let offer = Offer { key, admins, rotations, homes: vec![nowhere], warden: None };
+        let offer =
+            Offer { key, admins, rotations, homes: vec![nowhere(String::new())], warden: None };
         Self { to, number, offer: Some(offer) }
     }
 
     /// Whether it is a [`Self::stop`].
     pub fn is_stop(&self) -> bool {
-        self.offer.iter().flat_map(|offer| &offer.homes).any(|home| home.url == STOP_URL)
+        self.offer.as_ref().is_some_and(Offer::is_stop)
     }
 }
 

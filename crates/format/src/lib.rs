@@ -11,6 +11,7 @@ pub mod enrolment;
 pub mod envelope;
 pub mod epoch;
 pub mod former;
+pub mod gate;
 pub mod keys;
 pub mod layout;
 pub mod limits;
@@ -20,6 +21,7 @@ pub mod names;
 pub mod news;
 pub mod parity;
 pub mod pickup;
+pub mod remark;
 pub mod vault;
 pub mod warden;
 
@@ -33,11 +35,12 @@ mod signed;
 pub use arena::secrets_are_locked;
 pub use encoding::{decode, encode};
 pub use error::FormatError;
+pub use gate::Format;
 pub use ids::{
     DeviceId, DeviceTag, DocId, Hash, MemberId, Name, SpaceId, StoreId, VaultId, VersionId,
 };
 pub use path::DocPath;
 pub use signed::{Signable, Signed};
 
-/// The first byte of every stored object and of every code that a user types.
+/// The first byte of every stored object and of every code that a user types, in every [`Format`].
 pub const FORMAT_VERSION: u8 = 1;

@@ -19,6 +19,7 @@ use crate::{
     limits::{LEASE_MAX, MANIFEST_FACTS_MAX, UPLOAD_BLOBS_MAX},
     link::{LinkId, Shared},
     pickup::SealedTicket,
+    remark::{Keep, RawRemark},
     vault::Statement,
 };
 
@@ -162,6 +163,8 @@ pub enum Fact {
     Swept(EpochId, Vec<u16>),
     /// On whose word these epochs are called empty, and for which pieces.
     Vouched(Vec<EpochId>, BTreeMap<DeviceId, BTreeSet<u16>>),
+    /// Anything else. Programs of format 2 cannot parse it, and later ones keep it whatever it means.
+    Remark(RawRemark),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -214,14 +217,15 @@ impl Manifest {
 impl Fact {
     /// Whether this bears on who holds keys. An archive must keep its author's signature.
     pub fn is_membership(&self) -> bool {
-        matches!(
-            self,
+        match self {
             Self::Enrol(_)
-                | Self::Pickup { .. }
-                | Self::Revoke(_)
-                | Self::Share(_)
-                | Self::Vault(..)
-        )
+            | Self::Pickup { .. }
+            | Self::Revoke(_)
+            | Self::Share(_)
+            | Self::Vault(..) => true,
+            Self::Remark(remark) => remark.kind.keep == Keep::Signed,
+            _ => false,
+        }
     }
 
     /// The least role that may state this. Enrolments and revocations are also checked against the
@@ -252,6 +256,7 @@ impl Fact {
             | Self::Holds(_)
             | Self::Vault(..)
             | Self::View { .. } => Role::ReadOnly,
+            Self::Remark(remark) => remark.kind.role,
         }
     }
 
@@ -268,6 +273,7 @@ impl Fact {
             Self::Pickup { lease, .. } => *lease <= LEASE_MAX,
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
             Self::Vault(_, statement) => statement.is_valid(),
+            Self::Remark(remark) => remark.is_valid(),
             _ => true,
         }
     }

@@ -234,7 +234,8 @@ impl Space {
         let grants =
             Vec::from_iter(devices.flat_map(|to| numbers.clone().map(move |number| (to, number))));
         let puts = grants.into_iter().map(|(to, number)| async move {
-            self.put_grant(Grant { to, number, offer: offer.clone() }, places, everywhere).await
+            let grant = Grant { to, number, offer: offer.clone(), format: epoch.format };
+            self.put_grant(grant, places, everywhere).await
         });
         Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
     }

@@ -216,11 +216,12 @@ impl Space {
     /// A grant to take a lost one's place. Like one for a number that was left unfinished, it offers
     /// this admin's latest epoch, or the newest once that is closed.
     async fn grant_anew(&self, site: &GrantSite) -> Result<Option<Bytes>> {
-        let offer = self.with(|state| {
+        let (offer, format) = self.with(|state| {
             let own = state.last_own_epoch().map(|(epoch, _)| epoch);
-            state.offer(own.as_ref().unwrap_or(&state.standing.top))
+            let epoch = own.as_ref().unwrap_or(&state.standing.top);
+            (state.offer(epoch), epoch.format)
         });
-        let grant = Grant { to: site.to.id(), number: site.number, offer };
+        let grant = Grant { to: site.to.id(), number: site.number, offer, format };
         Ok(self.wrap_grant(grant).await?.map(|(_, bytes)| bytes))
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Hash, Signed,
+    DeviceId, Format, Hash, Signed,
     chain::{Founding, History, Rotation, Start},
     code::{Kit, Signpost},
     encode,
@@ -28,6 +28,19 @@ impl Space {
     /// Creates a space with this device as its admin. The kit is not kept anywhere.
     #[boxed]
     pub async fn create(env: Env, profile: Profile, new: NewSpace) -> Result<(Self, Kit)> {
+        Self::create_in(Format::LATEST, env, profile, new).await
+    }
+
+    /// The same in format 2 or later, so that a simulator can try an upgrade.
+    #[doc(hidden)]
+    #[boxed]
+    pub async fn create_in(
+        format: Format,
+        env: Env,
+        profile: Profile,
+        new: NewSpace,
+    ) -> Result<(Self, Kit)> {
+        assert!(format > Format::One, "a founding begins a chain");
         let ids: Vec<_> = new.stores.iter().map(|store| store.id).collect();
         if ids.is_empty() || ids.iter().collect::<BTreeSet<_>>().len() < ids.len() {
             return Err(Error::Invalid("a space needs at least one store, each named once".into()));
@@ -70,6 +83,7 @@ impl Space {
             stores: new.stores,
             settings,
             warden: None,
+            format,
         };
         if !epoch.is_valid() || new.lease.is_zero() {
             return Err(Error::Invalid(

@@ -16,7 +16,7 @@ use cranny_format::{
     document::UploadId,
     encode,
     enrolment::Role,
-    manifest::Fact,
+    manifest::{Fact, Manifest},
 };
 
 use super::Draft;
@@ -38,26 +38,28 @@ const RESTATED_BYTES_MAX: usize = 4 << 20;
 enum Item {
     Version(VersionRef),
     Upload(UploadId),
+    Remark(DeviceId, Hash),
     /// A manifest that bears on membership.
     Proof(Hash),
 }
 
 impl Item {
     /// What a fact states, or accounts for.
-    fn of(fact: &Fact) -> Vec<Self> {
+    fn of(author: DeviceId, fact: &Fact) -> Vec<Self> {
         match fact {
             Fact::Version(it) => vec![Self::Version(VersionRef { doc: it.doc, id: it.id })],
             Fact::Drop { versions, .. } => {
                 versions.iter().map(|&(doc, id)| Self::Version(VersionRef { doc, id })).collect()
             }
             Fact::Upload(upload) => vec![Self::Upload(upload.id)],
+            Fact::Remark(remark) => vec![Self::Remark(author, Hash::of(&encode(remark)))],
             _ => Vec::new(),
         }
     }
 
     fn all_in(record: &Record) -> impl Iterator<Item = Self> {
         let proof = record.proof.iter().map(|(_, signed)| Self::Proof(signed.hash()));
-        record.facts.iter().flat_map(Self::of).chain(proof)
+        record.facts.iter().flat_map(|fact| Self::of(record.author, fact)).chain(proof)
     }
 }
 
@@ -205,12 +207,8 @@ impl Space {
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
             let signed = row?.signed;
             unseen.remove(&Item::Proof(signed.hash()));
-            signed
-                .unverified()?
-                .facts
-                .iter()
-                .flat_map(Item::of)
-                .for_each(|it| _ = unseen.remove(&it));
+            let Manifest { author, facts, .. } = signed.unverified()?;
+            facts.iter().flat_map(|it| Item::of(author, it)).for_each(|it| _ = unseen.remove(&it));
         }
         let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
         for layer in closings.iter().flat_map(|closing| &closing.layers) {
@@ -231,7 +229,8 @@ impl Space {
         for record in kept().take_while(|_| !unseen.is_empty()) {
             let mut record = record?;
             if Item::all_in(&record).any(|it| unseen.contains(&it)) {
-                record.facts.retain(|fact| Item::of(fact).iter().all(|it| unseen.contains(it)));
+                let items = |fact: &Fact| Item::of(record.author, fact);
+                record.facts.retain(|fact| items(fact).iter().all(|it| unseen.contains(it)));
                 omitted.push(record);
             }
         }

@@ -112,6 +112,10 @@ impl State {
                 self.store_notes.apply(update, author, paths);
                 return Ok(());
             }
+            Fact::Remark(remark) => {
+                self.remarks.apply(update, origin, remark);
+                return Ok(());
+            }
             Fact::Volunteer(epoch) => {
                 self.jobs.volunteers.entry(*epoch).or_default().insert(author);
                 return Ok(());

@@ -16,6 +16,7 @@ pub(crate) mod forks;
 pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
+pub(crate) mod remarks;
 pub(crate) mod repacks;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
@@ -41,9 +42,9 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
-    epochs::Epochs, jobs::Jobs, links::Links, local::Local, roster::Roster, standing::Standing,
-    statements::Statements, store_notes::StoreNotes, uploads::Totals, vaults::Vaults,
-    wishes::Bases,
+    epochs::Epochs, jobs::Jobs, links::Links, local::Local, remarks::Remarks, roster::Roster,
+    standing::Standing, statements::Statements, store_notes::StoreNotes, uploads::Totals,
+    vaults::Vaults, wishes::Bases,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -57,6 +58,8 @@ pub(crate) struct State {
     pub local: Local,
     bases: Bases,
     statements: Statements,
+    /// How many records the chain had when this device's user asked for an upgrade.
+    pub upgrade_asked_at: Option<usize>,
     pub authority: Authority,
     pub epochs: Epochs,
     pub roster: Roster,
@@ -65,6 +68,7 @@ pub(crate) struct State {
     pub jobs: Jobs,
     pub doubts: Doubts,
     pub store_notes: StoreNotes,
+    pub remarks: Remarks,
     pub links: Links,
     pub totals: Totals,
     pub vaults: Vaults,
@@ -115,7 +119,9 @@ impl State {
             local,
             bases: Bases::load(&**db)?,
             statements: Statements::load(&**db)?,
+            upgrade_asked_at: tables::get(&**db, &Table::Upgrade.key(()))?,
             chains: Chains::load(db)?,
+            remarks: Remarks::load(db)?,
             store_notes: StoreNotes::load(db, &roster)?,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,

@@ -19,6 +19,7 @@ use super::{
     State,
     catalogue::{VersionRow, version_of},
     facts::{Origin, ViewRow},
+    remarks,
     uploads::UploadRow,
 };
 use crate::{
@@ -60,7 +61,7 @@ pub(crate) fn versions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>>
     }))
 }
 
-/// What no archive may leave out: the kept versions, their uploads, and all that bears on membership.
+/// What no archive may leave out: the kept versions, their uploads, the remarks, and all that bears on membership.
 pub(crate) fn lasting(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
     let restate = |row: UploadRow| {
         let is_kept = row.complete.is_some() && row.blobs().any(|blob| row.is_wanted(blob.index));
@@ -69,7 +70,10 @@ pub(crate) fn lasting(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> 
     };
     let uploads = tables::values(db, Table::Upload.key(()));
     let uploads = uploads.filter_map(move |row| row.map(restate).transpose());
-    tables::values(db, Table::Proof.key(())).chain(uploads).chain(versions(db))
+    tables::values(db, Table::Proof.key(()))
+        .chain(uploads)
+        .chain(versions(db))
+        .chain(remarks::records(db))
 }
 
 /// Says that each kept version is superseded whose successors are all dropped, as a stolen admin
@@ -180,6 +184,7 @@ impl State {
         let proofs = tables::values(db, Table::Proof.key(()));
         Ok(proofs
             .chain(small.into_iter().map(Ok))
+            .chain(remarks::records(db))
             .chain(supersessions(db))
             .chain(gather(drops.chain(uploads))))
     }

@@ -29,6 +29,7 @@ impl State {
     pub fn wants_rotation(&self) -> bool {
         let local = &self.local;
         !local.store_changes.is_empty()
+            || self.wants_upgrade()
             || !self.role_changes_ready().is_empty()
             || local.rotate_from == Some(self.standing.top.id())
             || self.vaults.custody.wants_more_than(&self.standing.top)
@@ -271,6 +272,7 @@ impl State {
             lending,
             stratum,
             warden: None,
+            format: self.next_format(earlier),
         })
     }
 

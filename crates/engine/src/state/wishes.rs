@@ -179,7 +179,7 @@ impl State {
     }
 
     /// Whether this device is an admin, and has been one since the chain had this many records.
-    fn is_admin_since(&self, records: usize) -> bool {
+    pub fn is_admin_since(&self, records: usize) -> bool {
         let demotes = |it: &Rotation| it.roles.get(&self.me).is_some_and(|it| *it < Role::Admin);
         self.authority.roster().may_sign(self.me)
             && !self.rotations_since(records).any(|(_, rotation)| demotes(rotation))

@@ -1,4 +1,9 @@
-//! Upgrading a space from format 1, where each epoch was its issuer's word and nothing ordered them.
+//! Upgrading a space.
+//!
+//! From format 2 that is an ordinary rotation, which an admin's user asks for. Its grants stop older
+//! programs, and its drain finds all that they have saved.
+//!
+//! In format 1 each epoch was its issuer's word and nothing ordered them, so more is needed:
 //!
 //! 1. A device converts its own database when it first opens it. It then reads and saves beside older
 //!    programs until it finds a chain, and lets nobody in.
@@ -7,6 +12,7 @@
 //! 3. It proposes the chain's first record, which lists every device and begins an epoch above all the
 //!    old ones. From there on it is a rotation like any other, and moves only what was owed a move.
 
+mod format;
 mod former;
 mod home;
 mod rivals;

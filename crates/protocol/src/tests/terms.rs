@@ -71,6 +71,7 @@ pub(super) fn first_epoch() -> Epoch {
         settings,
         warden: None,
         lending: Default::default(),
+        format: cranny_format::Format::Three,
     }
 }
 

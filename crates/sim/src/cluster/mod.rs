@@ -15,7 +15,7 @@ use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
 use cranny_engine::{Env, InviteTerms, NewSpace, Result, Space};
 use cranny_format::{
-    DeviceTag,
+    DeviceTag, Format,
     code::{Invite, Kit},
     enrolment::Role,
 };
@@ -47,6 +47,8 @@ pub struct Setup {
     pub lease: Duration,
     /// The space's history period.
     pub history: Duration,
+    /// The format that the space begins in.
+    pub format: Format,
     /// Whether a disk can tell that it was copied or restored. An image of a whole machine cannot.
     pub notices_copies: bool,
     /// Limits the excuses to those of one threat. A script may meet any stated limit.
@@ -64,6 +66,7 @@ impl Default for Setup {
             profile: StoreProfile::default(),
             lease: Duration::from_secs(2),
             history: Duration::from_secs(30 * 86_400),
+            format: Format::LATEST,
             notices_copies: false,
             threat: None,
             narrate: false,
@@ -100,11 +103,11 @@ impl Cluster {
         };
         let ((history, nodes), excuses) = (Default::default(), Excuses::new(setup.threat).into());
         let cluster = Self { world: world.clone(), setup, history, nodes, excuses };
-        let founder = cluster.add_node();
+        let (founder, format) = (cluster.add_node(), cluster.setup.format);
         founder.launch(true, move |node, env| {
             let new = new.clone();
             async move {
-                let (space, kit) = Space::create(env, node.profile(), new).await?;
+                let (space, kit) = Space::create_in(format, env, node.profile(), new).await?;
                 node.history().kit = Some(kit);
                 Ok(space)
             }

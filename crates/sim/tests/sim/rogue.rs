@@ -162,7 +162,7 @@ impl Rogue {
         stores.retain(|store| stratum.homes.contains(&store.id));
         let rotations = self.roster.rotations().clone();
         let offer = Offer { key: stratum.key, admins, rotations, homes: stores, warden: None };
-        Grant { to, number, offer }
+        Grant { to, number, offer, format: self.epoch.format }
     }
 
     pub fn commit(&self, cluster: &Cluster, rng: &mut impl CryptoRng) {

@@ -77,7 +77,7 @@ pub fn message() -> Message {
 }
 
 pub fn grant() -> Grant {
-    Grant { to: laptop().id(), number: 2, offer: offer() }
+    Grant { to: laptop().id(), number: 2, offer: offer(), format: cranny_format::Format::Two }
 }
 
 pub fn welcome() -> Welcome {

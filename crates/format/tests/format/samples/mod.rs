@@ -151,6 +151,7 @@ pub fn epoch() -> Epoch {
         settings,
         warden: None,
         lending: Default::default(),
+        format: cranny_format::Format::Two,
     }
 }
 

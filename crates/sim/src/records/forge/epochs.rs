@@ -69,7 +69,7 @@ impl Forger {
         let staying = self.enrolments.iter().filter(|(id, _)| before.is_in(**id));
         let recipients = staying.map(|(_, it)| (it.identity, it.wrap_key.clone()));
         for (to, wrap_key) in recipients.chain([parent.settings.kit.clone()]) {
-            let grant = Grant { to: to.id(), number, offer: offer.clone() };
+            let grant = Grant { to: to.id(), number, offer: offer.clone(), format: parent.format };
             let name = self.signer.pair(&to).grant(issuer, to.id(), number);
             let grant = Signed::new(&grant, self.space, &self.signer);
             objects.extend(wrap(&wrap_key, name, &grant, &mut self.rng).map(|bytes| (name, bytes)));

@@ -209,6 +209,8 @@ fn shape<T: DeserializeOwned>() -> Shape {
     }
     let enums = [
         trace::<Role>,
+        trace::<cranny_format::remark::Keep>,
+        trace::<cranny_format::gate::ByFormat>,
         trace::<Body>,
         trace::<Chore>,
         trace::<StoreState>,

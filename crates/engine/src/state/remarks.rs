@@ -1,0 +1,113 @@
+//! The remarks that devices have made, whether or not this program knows their kinds.
+//!
+//! Nothing acts on a remark as it arrives. Whatever follows from one is read from here, so one that an
+//! older program has kept counts as soon as that program is upgraded.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{
+    DeviceId, Hash,
+    checkpoint::Record,
+    encode,
+    manifest::Fact,
+    remark::{Keep, Kind, RawRemark, Remark},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Update, facts::Origin, snapshot::restated};
+use crate::{
+    Db, Result,
+    tables::{self, Key, KeyPart, Table},
+};
+
+/// A remark, and the manifest that made it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Said<T> {
+    /// Who signed that manifest. It may have been revoked or demoted since.
+    pub author: DeviceId,
+    /// Its sequence number.
+    pub sequence: u64,
+    /// The author's wall time in seconds.
+    pub time: u64,
+    /// The remark.
+    pub value: T,
+}
+
+/// The rows of [`Table::Remark`].
+pub(crate) struct Remarks(BTreeMap<Key, RemarkRow>);
+
+#[derive(Serialize, Deserialize)]
+struct RemarkRow {
+    origin: Origin,
+    remark: RawRemark,
+}
+
+impl Remarks {
+    pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
+        let rows = tables::values::<RemarkRow>(db, Table::Remark.key(()));
+        rows.map(|row| row.map(|row| (row.key(), row))).collect::<Result<_>>().map(Self)
+    }
+
+    /// Every kept remark of one kind, in an order that all devices share.
+    pub fn all<T: Remark>(&self) -> impl Iterator<Item = Said<T>> + use<'_, T> {
+        self.below(Table::Remark.key(T::KIND))
+    }
+
+    /// Those on one subject.
+    pub fn about<T: Remark>(
+        &self,
+        subject: &T::Subject,
+    ) -> impl Iterator<Item = Said<T>> + use<'_, T> {
+        self.below(Table::Remark.key((T::KIND, Hash::of(&encode(subject)))))
+    }
+
+    pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, remark: &RawRemark) {
+        let new = RemarkRow { origin, remark: remark.clone() };
+        let key = new.key();
+        let gives_way = |old: &RemarkRow| match remark.kind.keep {
+            Keep::Latest => {
+                (old.origin.sequence, &old.remark.body) < (origin.sequence, &remark.body)
+            }
+            Keep::All | Keep::Signed => origin.sequence < old.origin.sequence,
+        };
+        if self.0.get(&key).is_none_or(gives_way) {
+            update.tx.put(key.clone(), &new);
+            update.standing_changed = true;
+            self.0.insert(key, new);
+        }
+    }
+
+    fn below<T: Remark>(&self, prefix: Key) -> impl Iterator<Item = Said<T>> + use<'_, T> {
+        let end = Key(prefix.end());
+        self.0.range(prefix..end).filter_map(|(_, row)| {
+            let Origin { author, sequence, time, .. } = row.origin;
+            Some(Said { author, sequence, time, value: row.remark.open()? })
+        })
+    }
+}
+
+/// Every kept remark as an archive holds it. A signed one is there in its manifest instead.
+pub(super) fn records(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
+    let restate = |RemarkRow { origin, remark }| {
+        let fact = Fact::Remark(remark);
+        (!fact.is_membership()).then(|| restated(origin, vec![fact]))
+    };
+    tables::values(db, Table::Remark.key(())).filter_map(move |row| row.map(restate).transpose())
+}
+
+impl RemarkRow {
+    fn key(&self) -> Key {
+        let RawRemark { kind, subject, body } = &self.remark;
+        let place = (*kind, Hash::of(subject), self.origin.author);
+        match kind.keep {
+            Keep::Latest => Table::Remark.key(place),
+            Keep::All | Keep::Signed => Table::Remark.key((place, Hash::of(body))),
+        }
+    }
+}
+
+impl KeyPart for Kind {
+    fn append(&self, key: &mut Vec<u8>) {
+        key.extend(encode(self));
+    }
+}
