@@ -14,7 +14,9 @@ from rig import CONTROL, Rig, bar, expect, program, release
 @bar
 def check() -> str:
     with Rig() as rig, dav(rig, "first", "second") as server:
+        rig.cranny = release(2)
         desk, laptop = pair(rig, [server.url()], login("first"))
+        rig.cranny = program("cranny")
         invite = desk.field("invite", "invite", desk.folder, "--admin")
         desk.start()
         rig.cranny = release(2)

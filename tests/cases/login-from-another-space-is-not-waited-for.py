@@ -27,9 +27,9 @@ def check() -> str:
             laptop.env = login("wide")
             laptop.do("store", "login", url)
 
-        office, phone = rig.device("office"), rig.device("phone")
+        phone = rig.device("phone")
         rig.cranny = release(2)
-        old = rig.device("old")
+        office, old = rig.device("office"), rig.device("old")
         rig.cranny = program("cranny")
         office.env, phone.env, old.env = login("narrow"), ENV, ENV
 
@@ -38,7 +38,7 @@ def check() -> str:
             device.do(*args)
             rig.cranny = program("cranny")
 
-        office.do("create", office.folder, "--store", url, "--staleness", "0s")
+        as_last_release(office, "create", str(office.folder), "--store", url, "--staleness", "0s")
         invites = [office.field("invite", "invite", office.folder) for _ in range(3)]
         laptop.folder = laptop.folder.with_name("second")
         office.start()

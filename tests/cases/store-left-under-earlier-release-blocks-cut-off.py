@@ -5,16 +5,24 @@ Every device syncs with this program, and then the admin, as docs/stores.md asks
 Right: nothing waits for the store after that. CONTROL=1 has the laptop upgrade before the removal.
 """
 
-from folders import found, join, settle, use_program
+from folders import settle, stop, use_program
 from rig import CONTROL, bar, expect, program, release
-from world import World
+from world import Device, World
 
 
 @bar
 def check() -> str:
     with World(2) as world:
-        ana, leaves = found(world, "ana", world.stores), world.stores[0]
-        laptop = join(world, ana, "laptop")
+        ana, laptop, leaves = Device(world, "ana"), Device(world, "laptop"), world.stores[0]
+        for device in ana, laptop:
+            use_program(device, release(2))
+            device.do("init", device.name, "--member", f"owner-of-{device.name}")
+        ana.do("create", ana.folder, *(f"--store={store.url}" for store in world.stores), "--staleness", "0s")
+        invite = ana.do("invite", ana.folder)[0]["invite"]
+        ana.start()
+        laptop.do("join", invite, laptop.folder)
+        stop(ana)
+        use_program(ana, program("cranny"))
         use_program(laptop, program("cranny") if CONTROL else release(2))
         ana.do("store", "remove", ana.folder, leaves.url, timeout=120)
         settle(laptop, ana)
