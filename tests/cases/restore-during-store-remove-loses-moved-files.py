@@ -9,7 +9,7 @@ Right: a restore of one store of two leaves each saved file in some store. CONTR
 import time
 
 from copies import blobs, save_photos
-from folders import found
+from folders import found, tree
 from rig import CONTROL, bar, expect, wait_until
 from world import World, thread
 
@@ -38,4 +38,6 @@ def check() -> str:
         copies = len(blobs(leaves)) + len(blobs(stays))
         figure = f"`store remove` exits {status}, and both stores together hold {copies} copies of {len(photos)} photos"
         expect(copies >= len(photos), figure)
+        ana.attempt("follow", ana.folder)
+        expect(status == 0 and tree(ana) == photos, f"{figure}, of which {len(tree(ana))} can be fetched")
         return figure

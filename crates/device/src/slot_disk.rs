@@ -1,9 +1,15 @@
 //! What the engine is handed of a home directory.
 
-use std::sync::Arc;
+use std::{
+    fs,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use cranny_engine::{Db, Disk, DiskError};
-use cranny_format::{keys::Secret, pickup::Anchor};
+use cranny_format::{Name, keys::Secret, pickup::Anchor};
+use cranny_platform::files;
 use parking_lot::Mutex;
 
 use crate::{Database, Home, Result, Slot, SlotState, database_path};
@@ -37,6 +43,10 @@ impl SlotDisk {
         &self.home
     }
 
+    fn deposits_dir(&self) -> PathBuf {
+        Database::deposits_beside(&database_path(self.home.dir(), self.slot.id))
+    }
+
     fn set_state(&self, state: SlotState) -> Result<()> {
         self.home.update(|file| {
             file.slots.entry(self.slot.id).or_insert_with(|| self.slot.clone()).state = state;
@@ -65,4 +75,45 @@ impl Disk for SlotDisk {
         }
         Ok(self.home.remove_database(self.slot.id)?)
     }
+
+    fn write_deposit(&self, name: Name, bytes: Option<&[u8]>) -> Result<(), DiskError> {
+        let dir = self.deposits_dir();
+        let path = dir.join(name.to_string());
+        let Some(bytes) = bytes else {
+            return unless_absent(&dir, fs::remove_file(path)).map(drop);
+        };
+        let write = || {
+            files::create_private_dir_if_absent(&dir)?;
+            let mut file = files::private_file().open(path)?;
+            file.write_all(bytes)?;
+            file.sync_all()?;
+            dir.ancestors().take(2).try_for_each(files::sync_dir)
+        };
+        write().map_err(|error| deposit_error(&dir, &error))
+    }
+
+    fn read_deposit(&self, name: Name) -> Result<Option<Vec<u8>>, DiskError> {
+        let dir = self.deposits_dir();
+        unless_absent(&dir, fs::read(dir.join(name.to_string())))
+    }
+
+    fn deposits(&self) -> Result<Vec<Name>, DiskError> {
+        let dir = self.deposits_dir();
+        let entries = dir.read_dir().and_then(Iterator::collect::<io::Result<Vec<_>>>);
+        let entries = unless_absent(&dir, entries)?.unwrap_or_default();
+        Ok(entries.iter().filter_map(|it| it.file_name().to_str()?.parse().ok()).collect())
+    }
+}
+
+fn unless_absent<T>(dir: &Path, result: io::Result<T>) -> Result<Option<T>, DiskError> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(|error| deposit_error(dir, &error)),
+    }
+}
+
+fn deposit_error(dir: &Path, error: &io::Error) -> DiskError {
+    DiskError(format!(
+        "a move on a single store keeps safety copies in {dir:?}, and cannot: {error}"
+    ))
 }

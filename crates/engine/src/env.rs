@@ -274,6 +274,16 @@ pub trait Disk: Send + Sync {
     /// Removes the anchor and the database, and remembers that this device is revoked. The user's
     /// files stay.
     fn mark_revoked(&self) -> Result<(), DiskError>;
+
+    /// Durably writes a new file with a blob that a move must not lose, or with `None` removes one. It is
+    /// encrypted already, and goes when the database does.
+    fn write_deposit(&self, name: Name, bytes: Option<&[u8]>) -> Result<(), DiskError>;
+
+    /// Reads such a file. One whose writing was interrupted may be cut short.
+    fn read_deposit(&self, name: Name) -> Result<Option<Vec<u8>>, DiskError>;
+
+    /// The names of those files.
+    fn deposits(&self) -> Result<Vec<Name>, DiskError>;
 }
 
 /// An ordered map of bytes with atomic writes.

@@ -117,6 +117,16 @@ impl DeviceKeys {
     pub fn seat(&self) -> Place {
         Place::derive(self.root(), "seat", &())
     }
+
+    /// Seals a file in which a mover keeps a blob on its own disk. Nothing is stored there.
+    pub fn deposit(&self, file: Name) -> Place {
+        Place::derive(self.root(), "deposit", &file)
+    }
+
+    /// A count that an admin raises on each store, and that shows one which has gone back.
+    pub fn store_count(&self) -> Place {
+        Place::derive(self.root(), "store count", &())
+    }
 }
 
 impl Ticket {

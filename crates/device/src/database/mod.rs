@@ -10,7 +10,11 @@ mod gaps;
 mod overlay;
 mod tables;
 
-use std::{fs, io, ops::Bound, path::Path};
+use std::{
+    fs, io,
+    ops::Bound,
+    path::{Path, PathBuf},
+};
 
 use cranny_engine::{Batch, Db, DiskError, Row};
 use cranny_format::keys::Secret;
@@ -68,8 +72,16 @@ impl Database {
         Ok(Self { open: Mutex::new(Ok(open)) })
     }
 
-    /// Removes a closed database's files.
+    /// The directory in which a mover keeps blobs of a database's space.
+    pub(crate) fn deposits_beside(path: &Path) -> PathBuf {
+        path.with_extension("moving")
+    }
+
+    /// Removes a closed database's files, and that directory.
     pub fn remove(path: &Path) -> io::Result<()> {
+        if Self::deposits_beside(path).is_dir() {
+            fs::remove_dir_all(Self::deposits_beside(path))?;
+        }
         [path.with_extension("db-wal"), path.to_owned()].iter().try_for_each(|file| {
             match fs::remove_file(file) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

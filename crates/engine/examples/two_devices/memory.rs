@@ -90,7 +90,7 @@ impl Store for MemoryStore {
 
 /// A disk that lasts as long as the program, and so has nothing to encrypt and no anchor to keep.
 #[derive(Clone, Default)]
-struct MemoryDisk(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>);
+struct MemoryDisk(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>, Arc<Mutex<BTreeMap<Name, Vec<u8>>>>);
 
 impl Disk for MemoryDisk {
     fn save_anchor(&self, _: &Anchor) -> Result<(), DiskError> {
@@ -103,7 +103,24 @@ impl Disk for MemoryDisk {
 
     fn mark_revoked(&self) -> Result<(), DiskError> {
         self.0.lock().clear();
+        self.1.lock().clear();
         Ok(())
+    }
+
+    fn write_deposit(&self, name: Name, bytes: Option<&[u8]>) -> Result<(), DiskError> {
+        match bytes {
+            Some(bytes) => self.1.lock().insert(name, bytes.to_vec()),
+            None => self.1.lock().remove(&name),
+        };
+        Ok(())
+    }
+
+    fn read_deposit(&self, name: Name) -> Result<Option<Vec<u8>>, DiskError> {
+        Ok(self.1.lock().get(&name).cloned())
+    }
+
+    fn deposits(&self) -> Result<Vec<Name>, DiskError> {
+        Ok(self.1.lock().keys().copied().collect())
     }
 }
 

@@ -4,6 +4,7 @@ mod absence;
 mod check;
 mod claims;
 mod clearance;
+mod escrow;
 mod get;
 mod local;
 mod losses;
@@ -29,6 +30,7 @@ pub(crate) use self::{
     absence::{LOOKS, Site},
     claims::Claims,
     clearance::Clearance,
+    escrow::Deposit,
     local::Recipes,
     losses::blobs_of,
     put::Sealed,
@@ -55,12 +57,21 @@ pub(crate) struct Freight {
     uplink: uplink::Uplink,
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
+    escrow: escrow::Escrow,
 }
 
 impl Default for Freight {
     fn default() -> Self {
-        let (budget, lender, throttle, uplink, receipts) = Default::default();
-        Self { budget, lender, throttle, uplink, hedges: Semaphore::new(HEDGES_MAX), receipts }
+        let (budget, lender, throttle, uplink, receipts, escrow) = Default::default();
+        Self {
+            budget,
+            lender,
+            throttle,
+            uplink,
+            hedges: Semaphore::new(HEDGES_MAX),
+            receipts,
+            escrow,
+        }
     }
 }
 

@@ -123,6 +123,7 @@ impl Space {
         // If the closing is this device's own, the logs must not go before the stores have it.
         trace::step(self.me, "pieces begun");
         self.flush().await?;
+        self.release_deposits().await?;
         self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
@@ -317,22 +318,23 @@ impl Round {
             let (space, mut from) = (&self.space, self.job.from.clone());
             space.with(|state| from.retain(|epoch| state.may_hold(row, *epoch)));
             let is_due = row.is_wanted(blob.index) && !from.is_empty();
-            if let Some(stays) = self.last_store.filter(|_| is_due && self.pass == Pass::Last)
-                && let Some(deleted) = self.leave_if_moved(row, *blob, stays).boxed().await?
-            {
-                return Ok(Some(deleted));
+            if let Some(stays) = self.last_store.filter(|_| is_due && self.pass == Pass::Last) {
+                space.spend_on_move(task.size()).await;
+                if let Some(deleted) = self.replace_moved(stays, row, *blob).await? {
+                    return Ok(Some(deleted));
+                }
             }
             let stays = !is_due
                 || match self.move_blob(piece, row, *blob, &from).await? {
                     Moved::Replaced(deleted) => return Ok(Some(deleted)),
                     Moved::Copied => true,
                     Moved::Unread if row.complete.is_none() => false,
-                    Moved::Unread => match self.receipt().filter(|_| !self.is_finished(piece)) {
-                        Some(it) => {
-                            return self.replace_moved(it, (row, *blob), &from).boxed().await;
+                    Moved::Unread => {
+                        match space.sole_store().filter(|_| !self.is_finished(piece)) {
+                            Some(store) => return self.replace_moved(store, row, *blob).await,
+                            None => space.stays_common(row, *blob, &self.job.from).await?,
                         }
-                        None => space.stays_common(row, *blob, &self.job.from).await?,
-                    },
+                    }
                 };
             if self.is_finished(piece) {
                 return Ok(Some(Deleted::new()));
@@ -348,12 +350,8 @@ impl Round {
         if let Some(stays) = self.last_store.filter(|_| self.pass == Pass::First) {
             sites.iter_mut().for_each(|sites| sites.retain(|(store, _)| *store == stays));
         }
-        self.erase_at(sites).await
-    }
-
-    async fn erase_at(&self, by_epoch: Vec<Vec<Site>>) -> Result<Deleted> {
         let (reach, mut deleted) = (&self.space.reach, Deleted::new());
-        for sites in by_epoch {
+        for sites in sites {
             let deletions = sites.iter().map(|(at, name)| reach.erase(*at, *name, Traffic::Move));
             futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
             deleted.extend(sites);
@@ -452,7 +450,7 @@ impl Round {
         let down = if self.recipes.knows(blob) { 0 } else { size };
         // The limit is waited for first, so that a slow move holds no memory that saves could use.
         space.spend_on_move(up + down).await;
-        let _room = self.window.admit_blob(blob).await;
+        let room = self.window.admit_blob(blob).await;
         if self.is_finished(piece) {
             space.refund_move(up + down);
             return Ok(Moved::Copied);
@@ -479,18 +477,20 @@ impl Round {
             }
         };
         let moved = plain.len() as u64;
-        let receipt = self.receipt();
+        let sole = space.sole_store();
         let (name, sealed) = self.put_above(from, blob, plain).await?;
         if is_local {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
         space.note_found(blob)?;
-        let Some(receipt) = receipt.filter(|_| !self.is_finished(piece)) else {
+        let Some(store) = sole.or(space.sole_store()).filter(|_| !self.is_finished(piece)) else {
             return Ok(Moved::Copied);
         };
-        let plain = async { offload(&space.runtime(), move || sealed.reopen()).await };
-        self.replace(receipt, (row, blob), from, name, plain).await.map(Moved::Replaced)
+        let plain = offload(&space.runtime(), move || sealed.reopen()).await?;
+        let _deposit = space.deposit(blob, (store, name), plain).await?;
+        drop(room);
+        self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced)
     }
 
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
@@ -527,8 +527,16 @@ impl Round {
             if !deleted.is_empty() {
                 space.wait_out_staleness(job).await;
                 // What is back on a sole store may be from a backup, and so the only copy.
+                let release = async {
+                    match self.pass {
+                        Pass::First => space.release_ripe_deposits().await,
+                        Pass::Last => Ok(()),
+                    }
+                };
                 let move_again = self.try_all(piece, cleared).map(|tried| tried.map(drop));
-                space.confirm_moved(deleted, &self.leeway, move_again.boxed()).await?;
+                let gone = space.confirm_moved(deleted, &self.leeway, move_again.boxed());
+                let (released, gone) = tokio::join!(biased; release, gone);
+                released.and(gone)?;
             }
             Ok::<_, Error>(())
         };

@@ -12,7 +12,7 @@ use futures::FutureExt;
 
 use super::pieces::piece_of;
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     state::{State, uploads},
     tasks::try_concurrently,
 };
@@ -41,9 +41,10 @@ impl State {
 }
 
 impl Space {
-    /// Finishes the sweeps that were interrupted, as far as their stores answer.
+    /// Finishes the sweeps and the deletions that were interrupted, as far as their stores answer.
     #[boxed]
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
+        self.release_left_deposits().await.or_else(Error::unless_transient)?;
         let stores = Vec::from_iter(self.with(State::half_swept_stores));
         self.sweep_reachable(&stores, Search::Markers).await
     }

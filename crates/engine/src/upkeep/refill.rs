@@ -4,23 +4,25 @@
 //! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew, and for
 //! the [objects](super::witness) that would show a loss.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{StoreId, document::BlobId};
+use cranny_format::{DocPath, StoreId, document::BlobId, layout::Layout};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 
 use super::{check::Scope, replenish::Shortfall};
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic, VersionRef,
     state::{State, uploads},
     tables::{self, Table, UploadRow},
+    tasks::try_concurrently,
 };
 
 /// How many blobs one look asks a store for.
 const SAMPLE: usize = 16;
 /// It stops at this size, since some stores send a whole blob to a client that has gone.
 const SAMPLE_BYTES: u64 = 3 << 20;
+const LOOKS_AT_ONCE: usize = 128;
 const BLOBS_AT_ONCE: usize = 16;
 /// Keeps the running admins from all refilling at once.
 const STAGGER: Duration = Duration::from_secs(10);
@@ -107,6 +109,49 @@ impl Space {
             self.doubt_former_issuers()?;
         }
         Ok(true)
+    }
+
+    /// Asks the stores for every blob, as after a move that has deleted its other copies. It makes anew what
+    /// it can of those that are gone, and returns the versions that need the rest.
+    #[boxed]
+    pub async fn find_losses(&self) -> Result<Vec<(DocPath, VersionRef)>> {
+        self.release_deposits().await?;
+        let look = |blob: Result<BlobId>| async move {
+            let blob = blob?;
+            Ok((!self.shows_enough_of(blob).await?).then_some(blob))
+        };
+        let looks = stream::iter(self.expected_blobs()).map(look).buffer_unordered(LOOKS_AT_ONCE);
+        let gone = looks.try_filter_map(|gone| future::ready(Ok::<_, Error>(gone)));
+        let look_again = |blobs: Vec<BlobId>| async move {
+            // Another device may have moved or freed them.
+            self.refresh().await?;
+            let gone = try_concurrently(LOOKS_AT_ONCE, blobs.into_iter().map(Ok).map(look)).await?;
+            Ok(gone.into_iter().flatten().collect())
+        };
+        let (gone, stores) = (gone.boxed().try_collect().await?, &self.top().stratum.stores);
+        let mut lost = BTreeSet::from_iter(self.insist(gone, stores, look_again).await?);
+        self.restore_blobs(&mut lost).await?;
+        let mut damaged = self.note_damage(&lost)?;
+        // Only their lender's move has asked for the vaulted ones.
+        damaged.extend(self.lost_files()?);
+        damaged.sort();
+        damaged.dedup();
+        Ok(damaged)
+    }
+
+    /// Whether some epoch shows enough pieces to read a blob, if that is still wanted.
+    async fn shows_enough_of(&self, blob: BlobId) -> Result<bool> {
+        let row = self.upload_row(blob.upload)?;
+        for epoch in self.with(|state| state.holders(&row)) {
+            let (layout, mut pieces) = (Layout::new(&self.stratum(epoch), blob), 0);
+            for store in self.reach.existing(&layout.stores) {
+                pieces += usize::from(self.reach.holds(store, layout.name(), Traffic::Move).await?);
+                if pieces == layout.scheme.needed {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(!row.is_wanted(blob.index) || self.may_be_vaulted(&row, blob).await)
     }
 
     fn may_refill(&self, store: StoreId) -> bool {

@@ -127,6 +127,8 @@ impl Space {
             if !self.is_resident() || !self.is_caught_up() {
                 continue;
             }
+            // What fails stays due.
+            let _ = self.release_left_deposits().await;
             let is_admin = self.with(State::is_acting_admin);
             if is_admin && self.now() >= due {
                 stores.extend(

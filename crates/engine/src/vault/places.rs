@@ -16,6 +16,7 @@ use cranny_format::{
 use super::custody::{Kept, Part};
 use crate::{
     Batch, Error, Result, Safeguard, Space, Traffic,
+    blobs::Deposit,
     blobs::Recipes,
     content::offload,
     logs::{Draft, EpochLease},
@@ -50,6 +51,9 @@ pub(super) fn take_batch<T>(
     }
     batch
 }
+
+/// The blobs of one batch that are kept on the disk until their old places are gone.
+pub(super) type Deposits = Arc<parking_lot::Mutex<Vec<Deposit>>>;
 
 pub(super) fn is_batch_full(blobs: usize, bytes: u64) -> bool {
     blobs >= BATCH_BLOBS_MAX || bytes >= BATCH_BYTES_MAX
@@ -233,6 +237,48 @@ impl Space {
         self.note_found(blob)
     }
 
+    /// The same for a blob whose old places are about to go.
+    #[boxed]
+    pub(super) async fn shelve_moved(
+        &self,
+        vault: &Kept,
+        epoch: EpochId,
+        (blob, plain): (BlobId, Bytes),
+        deposits: &Deposits,
+    ) -> Result<()> {
+        self.shelve_blob(vault, epoch, blob, plain.clone()).await?;
+        let name = self.vault_layout(vault, epoch, blob).name();
+        self.deposit_if_sole((blob, plain), name, deposits).await
+    }
+
+    /// Keeps a blob on the disk too, if its new copy at `name` lies on a sole store.
+    #[boxed]
+    pub(super) async fn deposit_if_sole(
+        &self,
+        (blob, plain): (BlobId, Bytes),
+        name: Name,
+        deposits: &Deposits,
+    ) -> Result<()> {
+        if let Some(store) = self.sole_store() {
+            let deposit = self.deposit(blob, (store, name), plain).await?;
+            deposits.lock().push(deposit);
+        }
+        Ok(())
+    }
+
+    /// Puts a vaulted blob in the newest epoch. Returns false unless this device keeps its vault, and that is open.
+    #[boxed]
+    pub(crate) async fn shelve_anew(&self, blob: BlobId, plain: Bytes) -> Result<bool> {
+        let item = (self.upload_row(blob.upload)?, blob);
+        let vault = self.with(|state| {
+            let id = state.vault_of(&item.0, blob).filter(|id| state.is_vault_open(*id))?;
+            state.kept_vaults().into_iter().find(|vault| vault.id == id)
+        });
+        let Some(vault) = vault else { return Ok(false) };
+        let epoch = self.announce_shelving(&vault, &[item]).await?;
+        self.shelve_blob(&vault, epoch, blob, plain).await.map(|()| true)
+    }
+
     /// Puts the pieces of these ranks, and fails unless the epoch was still the newest by the end.
     #[boxed]
     pub(super) async fn put_pieces(
@@ -278,17 +324,32 @@ impl Space {
         vault: &Kept,
         sites: BTreeSet<(StoreId, Name)>,
     ) -> Result<()> {
+        self.destroy_moved(vault, sites, &Deposits::default()).await
+    }
+
+    /// The same for the old places of blobs that have moved.
+    #[boxed]
+    pub(super) async fn destroy_moved(
+        &self,
+        vault: &Kept,
+        sites: BTreeSet<(StoreId, Name)>,
+        deposits: &Deposits,
+    ) -> Result<()> {
         if sites.is_empty() {
             return Ok(());
         }
         let deletions =
             sites.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
         try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
+        let has_deposits = !std::mem::take(&mut *deposits.lock()).is_empty();
         // A backup from before now shows in the read-back or, if it is restored later, by its marker.
         self.raise_markers(vault, sites.iter().map(|(store, _)| *store).collect()).await?;
         if self.keeps(Safeguard::StalenessWait) {
             let stores = BTreeSet::from_iter(sites.iter().map(|(store, _)| *store));
             self.clock().sleep_until(self.now() + self.staleness_on(&stores)).await;
+        }
+        if has_deposits {
+            self.release_ripe_deposits().await?;
         }
         self.confirm_gone(sites.into_iter().collect(), Traffic::Move).await
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use cranny_engine::{Batch, Db, Disk, DiskError, Row};
-use cranny_format::{keys::Secret, pickup::Anchor};
+use cranny_format::{Name, keys::Secret, pickup::Anchor};
 use rand::RngExt;
 
 use super::{Process, SimRng};
@@ -19,6 +19,8 @@ pub struct DiskImage {
     pub key: Option<Secret>,
     /// The database.
     pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// The files in which a mover keeps blobs.
+    pub deposits: BTreeMap<Name, Vec<u8>>,
     /// For each batch since the last durable one, the batch that undoes it.
     undo: Vec<Batch>,
 }
@@ -80,6 +82,22 @@ impl Disk for Process {
     fn mark_revoked(&self) -> Result<(), DiskError> {
         self.step();
         self.disk(|disk| *disk = DiskImage { revoked: true, ..DiskImage::default() })
+    }
+
+    fn write_deposit(&self, name: Name, bytes: Option<&[u8]>) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| match bytes {
+            Some(bytes) => _ = disk.deposits.insert(name, bytes.to_vec()),
+            None => _ = disk.deposits.remove(&name),
+        })
+    }
+
+    fn read_deposit(&self, name: Name) -> Result<Option<Vec<u8>>, DiskError> {
+        self.disk(|disk| disk.deposits.get(&name).cloned())
+    }
+
+    fn deposits(&self) -> Result<Vec<Name>, DiskError> {
+        self.disk(|disk| disk.deposits.keys().copied().collect())
     }
 }
 

@@ -1,10 +1,10 @@
 //! Which stores a space uses.
 
-use std::{path::PathBuf, time::Duration};
+use std::{collections::BTreeSet, path::PathBuf, time::Duration};
 
 use anyhow::Result;
 use cranny_device::Session;
-use cranny_engine::Error;
+use cranny_engine::{Check, Error};
 use cranny_format::epoch::{StoreSpec, StoreState};
 use serde_json::json;
 
@@ -120,6 +120,7 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
     let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
     if store.state == StoreState::Active {
         let url = words::safe(&store.url);
+        advise_backup(&session, &store, cx);
         cx.confirm(&format!("This space can never use {url} again. Move everything off it?"))
             .await?;
     }
@@ -132,6 +133,7 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
         let failure = Failure::unfinished("some data is still on that store");
         return Err(failure.hint("Keep it running, and run this again.").into());
     }
+    require_nothing_lost(&session, "that store is emptied", cx).await?;
     announce(&store, "removed", "holds none of the space's documents now.", cx);
     if was_home && session.space.is_vacated(store.id) {
         cx.explain(
@@ -151,6 +153,45 @@ pub async fn remove(args: Remove, cx: &Context) -> Result<()> {
         cx.warn(format!("{} STILL USES {}.", words::path(folder), words::safe(&it.url)));
     }
     Ok(())
+}
+
+/// Asks for a backup of the store that stays, if only one does. It has every file already.
+fn advise_backup(session: &Session, leaving: &StoreSpec, cx: &Context) {
+    let mut others = session.space.stores();
+    others.retain(|it| it.state == StoreState::Active && it.id != leaving.id);
+    if let [last] = &others[..] {
+        cx.warn(format!(
+            "{} will hold the only copy of every file. Back it up before you go on: if it goes back \
+             to an older backup, what was saved since is lost.",
+            words::safe(&last.url)
+        ));
+    }
+}
+
+/// Fails, naming the files, unless the stores have every version or this device can save it again.
+async fn require_nothing_lost(session: &Session, done: &str, cx: &Context) -> Result<()> {
+    let damaged = cx.retry(|| session.space.find_losses());
+    let damaged = cx.showing(|| "Looking for every file".to_owned(), damaged).await?;
+    if damaged.is_empty() {
+        return Ok(());
+    }
+    session.folder.note_losses()?;
+    let mut lost = BTreeSet::from_iter(damaged.iter().cloned());
+    let (live, found) = (session.space.lost_files()?, Check { damaged, ..Check::default() });
+    let saved = cx.retry(|| session.folder.mend(&found)).await?;
+    lost.retain(|it| !(live.contains(it) && saved.contains(&it.0)));
+    let lost = BTreeSet::from_iter(lost.into_iter().map(|(path, _)| path));
+    if lost.is_empty() {
+        return Ok(());
+    }
+    let lines = Vec::from_iter(lost.iter().map(|path| format!("Lost: {}", words::safe(path))));
+    cx.say(json!({"damaged": lost}), lines.join("\n"));
+    let files = words::count(lost.len(), "file");
+    let failure =
+        Failure::error(format!("{done}, but no store has some or all versions of {files}"));
+    let hint = "Run `cranny check --repair` on a device that holds those files, or copy a newer backup's \
+                objects onto a store that is in use and run it here.";
+    Err(failure.hint(hint).into())
 }
 
 fn is_in_use(session: &Session, url: &str) -> bool {

@@ -4,6 +4,7 @@ mod copies;
 mod deeds;
 mod loans;
 mod restores;
+mod sole_store;
 mod vaulting;
 
 use std::{collections::BTreeSet, time::Duration};
