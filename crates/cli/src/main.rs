@@ -1,16 +1,17 @@
 //! The `cranny` program.
 //!
-//! Each command is a file in [`commands`]. Most need the device's home directory, which one process
-//! holds at a time, so they run in that process and reach their user through the [`relay`].
+//! It is a client of the service, and has no logic of its own. [`commands`] turns the command line into
+//! a request, [`relay`] takes that to the service, and [`render`] puts the replies into words.
 
 mod codes;
 mod commands;
 mod context;
 mod failure;
-mod latch;
 #[cfg(test)]
 mod reference;
 mod relay;
+mod render;
+#[allow(unused_imports)] // It goes once `status` has a typed request.
 mod report;
 mod terminal;
 mod when;
@@ -19,12 +20,10 @@ mod words;
 use std::{env, path::PathBuf, process::ExitCode, time::Duration};
 
 use clap::Parser;
+use cranny_api::{Failure, Kind};
 use cranny_platform::{files, memory};
 
-use crate::{
-    commands::Command,
-    failure::{Failure, Kind},
-};
+use crate::{commands::Command, render::Printer};
 
 /// Encrypted folder sync over plain stores. A lost device is cut off in seconds.
 #[derive(Parser)]
@@ -82,8 +81,13 @@ fn main() -> ExitCode {
         }
     };
     let outcome = match command {
-        Command::Standalone(command) => command.run(&globals).map_err(Failure::from),
-        Command::Hosted(command) => relay::attend(&globals, &command),
+        Command::Standalone(command) => {
+            command.run(&globals).map_err(|it| failure::Failure::from(it).0)
+        }
+        Command::Hosted(command) => {
+            let printer = Printer::new(globals.json, command.shows_names());
+            relay::attend(&globals, command.request(), printer)
+        }
     };
-    outcome.map_or_else(|failure| failure.report().into(), |()| ExitCode::SUCCESS)
+    outcome.map_or_else(|failure| render::failure(&failure).into(), |()| ExitCode::SUCCESS)
 }

@@ -113,16 +113,16 @@ impl Terminal {
     }
 
     /// Reads a line that is not shown. Echo comes back even if the command ends meanwhile.
-    pub async fn read_secret(&mut self, prompt: String) -> io::Result<Vec<u8>> {
+    pub async fn read_secret(&mut self, prompt: &'static str) -> io::Result<String> {
         self.modes = Some(SavedModes::save()?);
-        let typed = spawn_blocking(|| {
+        let typed = spawn_blocking(move || {
             let terminal = controlling()?;
             discard_typed(&terminal, &terminal)?;
             rpassword::prompt_password(prompt)
         });
         let typed = typed.await;
         self.modes = None;
-        Ok(typed??.into_bytes())
+        typed?
     }
 
     /// Replaces the line of progress.

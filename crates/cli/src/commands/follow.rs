@@ -1,8 +1,8 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
-use cranny_device::Session;
 use cranny_format::DocPath;
+pub use cranny_service::untyped::warn_if_empty;
 use serde_json::json;
 
 use crate::{context::Context, report::check_placed, words};
@@ -26,15 +26,4 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         format!("{} is now kept on this device.", words::path(&args.path)),
     );
     path.map_or(Ok(()), |path| warn_if_empty(&session, &path, cx))
-}
-
-/// A mistyped path would otherwise look like a space with nothing to fetch.
-pub fn warn_if_empty(session: &Session, path: &DocPath, cx: &Context) -> Result<()> {
-    if !session.has_anything_at(path)? {
-        cx.warn(format!(
-            "The space has nothing at {} so far. `cranny ls` lists it all.",
-            words::safe(path)
-        ));
-    }
-    Ok(())
 }

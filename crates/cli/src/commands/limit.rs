@@ -1,10 +1,12 @@
 use std::{num::NonZeroU64, path::PathBuf};
 
-use anyhow::Result;
 use bytesize::ByteSize;
-use serde_json::json;
+use cranny_api::{
+    Request,
+    upkeep::{Limit, Rate},
+};
 
-use crate::{context::Context, words};
+use crate::words;
 
 /// Limit how fast this device moves a space's old data after a revocation
 ///
@@ -19,32 +21,19 @@ pub struct Args {
     rate: Option<Rate>,
 }
 
-#[derive(Clone, Copy)]
-struct Rate(Option<NonZeroU64>);
-
-/// Slower than this, one blob would take a quarter of an hour.
-const RATE_MIN: u64 = 10_000;
-
 fn rate(text: &str) -> Result<Rate, String> {
     if text == "off" {
-        return Ok(Rate(None));
+        return Ok(Rate::Unlimited);
     }
-    match text.trim_end_matches("/s").parse::<ByteSize>() {
-        Ok(ByteSize(bytes @ RATE_MIN..)) => Ok(Rate(NonZeroU64::new(bytes))),
-        _ => Err(format!("give at least {}, such as 10MB, or `off`", words::size(RATE_MIN))),
-    }
+    let bytes = text.trim_end_matches("/s").parse::<ByteSize>().ok();
+    let bytes =
+        bytes.filter(|bytes| bytes.0 >= Rate::MIN).and_then(|bytes| NonZeroU64::new(bytes.0));
+    let too_few = || format!("give at least {}, such as 10MB, or `off`", words::size(Rate::MIN));
+    bytes.map(Rate::BytesPerSecond).ok_or_else(too_few)
 }
 
-pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let session = cx.session(&args.folder).await?;
-    if let Some(Rate(limit)) = args.rate {
-        session.set_move_limit(limit)?;
+impl Args {
+    pub fn request(self) -> Request {
+        Request::Limit(Limit { folder: self.folder.into(), rate: self.rate })
     }
-    let limit = session.move_limit()?;
-    let text = match limit {
-        Some(limit) => format!("Old data moves at up to {} a second.", words::size(limit.get())),
-        None => "Old data moves as fast as the link allows.".to_owned(),
-    };
-    cx.say(json!({"bytes_per_second": limit}), text);
-    Ok(())
 }

@@ -1,36 +1,53 @@
 //! One file for each command, and the table that lists them.
 //!
-//! A command's file has `Args`, whose doc comment is its help, and `run`.
+//! A command's file has `Args`, whose doc comment is its help. One that needs the home directory turns
+//! them into a request, and any other has `run`.
+
+use std::ffi::OsString;
 
 use anyhow::Result;
+use clap::Parser;
+use cranny_api::{Manner, Request, untyped::CommandLine};
+use futures::future::BoxFuture;
 
-use crate::{Globals, context::Context};
-
-/// How a command that needs the home directory is run.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Manner {
-    /// It must not be repeated unasked, so a host that is leaving finishes it first.
-    Once,
-    /// It may be long and is safe to repeat, so it starts over under the next host.
-    Resumable,
-    /// As [`Self::Resumable`], and it runs without asking for the passphrase.
-    Keyless,
-    /// As [`Self::Keyless`], and a signal is its normal end.
-    Daemon,
-}
-
-impl Manner {
-    /// Whether the command starts over when its host leaves.
-    pub fn resumes(self) -> bool {
-        self != Self::Once
-    }
-}
+use crate::{Cli, Globals, context::Context};
 
 impl Hosted {
-    /// Whether every moment that it waits is a thief's gain.
-    pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Revoke(_) | Self::Lock(_) | Self::Unshare(_))
+    /// Whether events may name files even in a log.
+    pub fn shows_names(&self) -> bool {
+        matches!(self, Self::Run(args) if args.show_names)
     }
+}
+
+/// Runs a command that has no typed request yet.
+pub fn run_untyped(args: Vec<OsString>, cx: &Context) -> BoxFuture<'_, Result<()>> {
+    Box::pin(crate::when::in_zone(cx.zone(), async move {
+        match Cli::try_parse_from(args)?.command {
+            Command::Hosted(command) => command.run(cx).await,
+            Command::Standalone(_) => anyhow::bail!("that command needs no service"),
+        }
+    }))
+}
+
+macro_rules! request {
+    ($args:ident, $is_urgent:ident) => {
+        $args.request()
+    };
+    ($args:ident, $is_urgent:ident, $manner:ident) => {{
+        let (_, args) = ($args, std::env::args_os().collect());
+        let (manner, columns) = (Manner::$manner, crate::terminal::columns());
+        Request::CommandLine(CommandLine { args, manner, is_urgent: $is_urgent, columns })
+    }};
+}
+
+macro_rules! run {
+    ($args:ident, $cx:ident, $module:ident) => {{
+        let _ = $args;
+        anyhow::bail!("that command has a request of its own")
+    }};
+    ($args:ident, $cx:ident, $module:ident, $manner:ident) => {
+        Box::pin($module::run($args, $cx)).await
+    };
 }
 
 /// Every command.
@@ -44,7 +61,7 @@ pub enum Command {
 
 macro_rules! commands {
     (
-        hosted { $($hosted:ident => $module:ident, $manner:ident;)* }
+        hosted { $($hosted:ident => $module:ident $(, $manner:ident)?;)* }
         standalone { $($standalone:ident => $own_module:ident;)* }
     ) => {
         /// The commands that run in the process that holds the home directory.
@@ -56,14 +73,14 @@ macro_rules! commands {
         pub enum Standalone { $($standalone($own_module::Args),)* }
 
         impl Hosted {
-            /// How it is run.
-            pub fn manner(&self) -> Manner {
-                match self { $(Self::$hosted(_) => Manner::$manner,)* }
+            /// What it asks of the service.
+            pub fn request(self) -> Request {
+                let is_urgent = matches!(self, Self::Revoke(_) | Self::Unshare(_));
+                match self { $(Self::$hosted(args) => request!(args, is_urgent $(, $manner)?),)* }
             }
 
-            /// Runs it.
-            pub async fn run(self, cx: &Context) -> Result<()> {
-                match self { $(Self::$hosted(args) => Box::pin($module::run(args, cx)).await,)* }
+            async fn run(self, cx: &Context) -> Result<()> {
+                match self { $(Self::$hosted(args) => run!(args, cx, $module $(, $manner)?),)* }
             }
         }
 
@@ -118,23 +135,23 @@ mod undo;
 mod unlock;
 mod unshare;
 
-// The order here is the order in `--help`.
+// The order here is the order in `--help`. A command with a manner has no typed request yet.
 commands! {
     hosted {
-        Init => init, Once;
+        Init => init;
         Create => create, Once;
         Invite => invite, Once;
         Join => join, Resumable;
         Pair => pair, Once;
         Sync => sync, Resumable;
-        Run => run, Daemon;
+        Run => run;
         Status => status, Once;
-        Ls => ls, Once;
+        Ls => ls;
         Get => get, Resumable;
         Follow => follow, Resumable;
-        Evict => evict, Resumable;
+        Evict => evict;
         Deletions => deletions, Once;
-        History => history, Resumable;
+        History => history;
         Restore => restore, Once;
         Share => share, Resumable;
         Unshare => unshare, Resumable;
@@ -142,20 +159,20 @@ commands! {
         Revoke => revoke, Resumable;
         Exposure => exposure, Resumable;
         Undo => undo, Once;
-        Role => role, Resumable;
+        Role => role;
         Travel => travel, Once;
         Forget => forget, Once;
         Attach => attach, Once;
         Passphrase => passphrase, Once;
-        Lock => lock, Keyless;
-        Unlock => unlock, Keyless;
+        Lock => lock;
+        Unlock => unlock;
         Store => store, Resumable;
         Lender => lender, Resumable;
-        Limit => limit, Once;
-        Compact => compact, Resumable;
-        Check => check, Resumable;
+        Limit => limit;
+        Compact => compact;
+        Check => check;
         Recover => recover, Once;
-        Signpost => signpost, Resumable;
+        Signpost => signpost;
     }
     standalone {
         Demo => demo;

@@ -1,4 +1,5 @@
 use anyhow::{Result, ensure};
+use cranny_api::Secret;
 use cranny_device::Slot;
 use cranny_engine::EarlierPickups;
 use futures::future::join_all;
@@ -28,7 +29,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let home = cx.device().home();
     // Whatever has unlocked the home must not let a passer-by replace the passphrase.
     if home.has_passphrase()? {
-        let present = cx.passphrase("Present passphrase:").await?;
+        let present = cx.passphrase(Secret::Present).await?;
         let present = present.unwrap_or_default();
         cranny_device::DeviceFile::read(home.dir(), Some(present))?;
     }
@@ -37,11 +38,11 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         cx.say(json!({"passphrase": false}), "This device has no passphrase now.");
         return Ok(());
     }
-    let new = cx.secret(NEW, "New passphrase (five or more random words):").await?;
+    let new = cx.secret(NEW, Secret::New).await?;
     let new = new.filter(|new| !new.is_empty()).ok_or_else(|| {
         Failure::error("no new passphrase was given").hint(format!("Type one, or set {NEW}."))
     })?;
-    let again = cx.secret(NEW, "The same again:").await?;
+    let again = cx.secret(NEW, Secret::NewAgain).await?;
     ensure!(again.as_ref() == Some(&new), "the two differ, so nothing was changed");
     home.set_passphrase(Some(&new))?;
     cx.say(

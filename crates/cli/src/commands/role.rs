@@ -1,16 +1,6 @@
 use std::path::PathBuf;
 
-use anyhow::Result;
-use cranny_device::Target;
-use cranny_engine::LinkStage;
-use cranny_format::enrolment::Role;
-use serde_json::json;
-
-use crate::{context::Context, failure::Failure, words};
-
-const REMEMBERED: &str = "The change is remembered, and `cranny sync` or `cranny run` will finish it \
-                          unless another admin sets that role first. To take it back, ask for the \
-                          former role.";
+use cranny_api::{Request, Role, people::SetRole};
 
 /// Change what a device, or all of a member's devices, may do in a space
 #[derive(clap::Args)]
@@ -43,62 +33,15 @@ impl From<RoleName> for Role {
     }
 }
 
-pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let role = Role::from(args.role);
-    let session = cx.whole_session(&args.folder).await?;
-    cx.retry(|| session.space.refresh()).await?;
-    // A device that is revoked can take no role, so no name means it.
-    let (mut roster, me) = (session.space.devices(), cx.device().profile()?.tag);
-    roster.retain(|device| !device.revoked);
-    let target = if args.member { Target::Member } else { Target::Typed }(args.who.clone());
-    let devices = target.select(&roster, me)?;
-    if devices.is_empty() {
-        return Err(Failure::nobody_called(&args.who).into());
+impl Args {
+    pub fn request(self) -> Request {
+        let Self { folder, who, role, member } = self;
+        Request::SetRole(SetRole { folder: folder.into(), who, role: role.into(), member })
     }
-    // A device states its own tag. Only a member's key shows that two entries are one person's.
-    let is_raised = devices.iter().any(|device| device.role < role);
-    if is_raised && devices.iter().any(|device| device.member != devices[0].member) {
-        let ids: Vec<_> = devices.iter().map(|device| format!("{:.8}", device.id)).collect();
-        let failure = Failure::error(format!("{:?} has joined as different people", args.who));
-        return Err(failure.hint(format!("Give one of these ids: {}.", ids.join(", "))).into());
+}
+
+impl From<RoleName> for cranny_format::enrolment::Role {
+    fn from(name: RoleName) -> Self {
+        cranny_service::untyped::asked_role(name.into())
     }
-    if role < Role::Admin && session.are_last_admins(&devices).await? {
-        let failure = Failure::error("that would leave the space with no admin");
-        return Err(failure.hint("Make another device an admin first.").into());
-    }
-    let open_links =
-        || session.space.links().iter().filter(|it| it.stage == LinkStage::Open).count();
-    let were_open = open_links();
-    let is_planned = |id| session.space.planned_role(id).is_some();
-    for device in devices.iter().filter(|device| device.role != role || is_planned(device.id)) {
-        session.space.set_role(device.id, role)?;
-    }
-    session.note_errands()?;
-    let tended = cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend()));
-    tended.await.map_err(|failure| match devices.iter().any(|device| is_planned(device.id)) {
-        true => failure.hint(REMEMBERED),
-        false => failure,
-    })?;
-    if let ended @ 1.. = were_open.saturating_sub(open_links()) {
-        let links = words::count(ended, "link");
-        cx.warn(format!(
-            "This ends {links} whose keys a demoted admin knew. Share again what is still needed."
-        ));
-    }
-    for device in
-        session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))
-    {
-        let (name, role_now) = (words::device(device), words::role(device.role));
-        if device.role != role {
-            let still = format!("the device {name} is still {role_now}");
-            return Err(match is_planned(device.id) {
-                true => Failure::unfinished(still).hint(REMEMBERED),
-                false => Failure::error(format!("{still}: another change came first"))
-                    .hint("`cranny devices` shows the roles as they are now."),
-            }
-            .into());
-        }
-        cx.say(json!({"device": name, "role": role_now}), format!("{name} is now {role_now}."));
-    }
-    Ok(())
 }

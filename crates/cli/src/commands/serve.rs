@@ -42,7 +42,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
         // The store is safe against a stop at any point.
         thread::spawn(move || {
             thread::sleep(timeout);
-            timed_out().report();
+            crate::render::failure(&timed_out());
             process::exit(Kind::Unfinished as i32);
         });
     }

@@ -46,7 +46,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
             "`cranny run` is not running, so nothing is saved or fetched until `cranny sync`.",
         );
     }
-    if let Some(trouble) = cx.shared().sleep_trouble.get() {
+    if let Some(trouble) = cx.sleep_trouble() {
         cx.explain(trouble);
     }
     if cx.may_swap() {

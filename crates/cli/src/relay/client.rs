@@ -1,27 +1,22 @@
 //! The user's side of a command: it prints what the host says, and answers its questions.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
     env,
     io::{self, IsTerminal},
     time::Duration,
 };
 
+use cranny_api::{
+    Answer, Call, Caller, Consent, Failure, Greeting, Manner, Message, Question, Request,
+};
+use cranny_service::wire::{build, receive, send};
 use tokio::{
     io::{AsyncRead, AsyncWrite, BufReader},
     sync::Notify,
-    task::spawn_blocking,
     time::{Instant, timeout_at},
 };
 
-use super::protocol::{Answer, Frame, Invocation, Question, build, receive, send};
-use crate::{
-    Globals,
-    commands::Manner,
-    failure::Failure,
-    terminal::{self, Terminal},
-    when,
-};
+use crate::{Globals, render::Printer, terminal, when};
 
 /// A host ends a command at its timeout. One that has not by this much later is frozen.
 const HOST_GRACE: Duration = Duration::from_secs(3);
@@ -31,45 +26,39 @@ const ENV_PREFIXES: [&str; 4] = ["CRANNY_", "AWS_", "RCLONE_", "HOME"];
 
 /// One run of the program, which may outlive several hosts.
 pub struct Client {
-    manner: Manner,
+    request: Request,
     /// Whether any host has begun the command.
     has_started: bool,
-    json: bool,
+    can_ask: bool,
+    consent: Consent,
     deadline: Option<Instant>,
-    terminal: Terminal,
-    milestones: BTreeSet<String>,
-    /// What a resumable command printed under this host, and under earlier ones.
-    printed: Vec<String>,
-    printed_before: BTreeSet<String>,
+    printer: Printer,
     /// What the user answered under this host, and under earlier ones.
-    answers: BTreeMap<Question, Answer>,
-    answers_before: BTreeMap<Question, Answer>,
+    answers: Vec<(Question, Answer)>,
+    answers_before: Vec<(Question, Answer)>,
 }
 
 impl Client {
-    pub fn new(globals: &Globals, manner: Manner) -> Self {
+    pub fn new(globals: &Globals, request: Request, printer: Printer) -> Self {
         Self {
-            manner,
+            request,
             has_started: false,
-            json: globals.json,
+            can_ask: !globals.json && io::stdin().is_terminal() && io::stderr().is_terminal(),
+            consent: match globals {
+                Globals { yes: true, .. } => Consent::All,
+                Globals { json: true, .. } => Consent::Named,
+                _ => Consent::Nothing,
+            },
             deadline: globals.timeout.map(|timeout| Instant::now() + timeout),
-            terminal: Terminal::new(),
-            milestones: BTreeSet::new(),
-            printed: Vec::new(),
-            printed_before: BTreeSet::new(),
-            answers: BTreeMap::new(),
-            answers_before: BTreeMap::new(),
+            printer,
+            answers: Vec::new(),
+            answers_before: Vec::new(),
         }
-    }
-
-    /// Whether the command is `cranny run`.
-    pub fn is_daemon(&self) -> bool {
-        self.manner == Manner::Daemon
     }
 
     /// How the command behaves when its host leaves.
     pub fn manner(&self) -> Manner {
-        self.manner
+        self.request.manner()
     }
 
     /// Whether any host has begun the command.
@@ -98,119 +87,75 @@ impl Client {
         let (from_host, mut to_host) = tokio::io::split(stream);
         let mut from_host = BufReader::new(from_host);
         let mut started = false;
-        self.printed_before.extend(self.printed.drain(..));
+        if self.manner() == Manner::Resumable {
+            self.printer.start_over();
+        }
         self.answers_before.append(&mut self.answers);
-        send(&mut to_host, &self.invocation()).await.ok()?;
-        while let Ok(frame) = receive(&mut from_host).await {
-            match frame {
-                Frame::End(outcome) => return Some(outcome.and(self.finish_printing())),
-                Frame::Started => {
+        send(&mut to_host, &self.call()).await.ok()?;
+        while let Ok(message) = receive(&mut from_host).await {
+            match message {
+                Message::End(outcome) => return Some(outcome.and(self.printer.finish())),
+                Message::Started => {
                     (started, self.has_started) = (true, true);
                     has_started.notify_one();
                 }
-                Frame::Ask(question) => {
+                Message::Ask(question) => {
                     // Without an answer, the host ends the command at the same timeout.
                     if let Some(answer) = self.answer(question).await {
                         // If the host has left, the next read says so.
                         let _ = send(&mut to_host, &answer).await;
                     }
                 }
-                frame => self.print(frame),
+                Message::Reply(reply) => self.printer.reply(*reply),
+                Message::Progress(progress) => self.printer.progress(progress),
             }
             if from_host.buffer().is_empty() {
-                self.terminal.flush();
+                self.printer.flush();
             }
             // Any other command goes on, since its exit status must say how it ended.
-            if self.is_daemon() && self.terminal.is_unread() {
+            if self.manner() == Manner::Daemon && self.printer.is_unread() {
                 return Some(Ok(()));
             }
         }
         let lost = Failure::unfinished("the process that was running this command has stopped");
-        (started && !self.manner.resumes())
+        (started && !self.manner().resumes())
             .then(|| Err(lost.hint("Run `cranny status` to see where it got to.")))
     }
 
-    fn invocation(&self) -> Invocation {
+    fn call(&self) -> Call {
         let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
             Some((name.into_string().ok()?, value.into_string().ok()?))
         };
         let wanted = |(name, _): &(String, _)| ENV_PREFIXES.iter().any(|p| name.starts_with(p));
-        Invocation {
-            release: build().to_owned(),
-            args: env::args_os().collect(),
+        let caller = Caller {
             dir: env::current_dir().ok().map(Into::into),
             env: env::vars_os().filter_map(text).filter(wanted).collect(),
             proxies: cranny_store::proxy_settings(),
             zone: when::zone_name(),
             timeout: self.deadline.map(|deadline| deadline.duration_since(Instant::now())),
-            interactive: !self.json && io::stdin().is_terminal() && io::stderr().is_terminal(),
-            columns: terminal::columns(),
-        }
-    }
-
-    fn print(&mut self, frame: Frame) {
-        match frame {
-            Frame::Line(line) if !self.printed_before.contains(&line) => {
-                self.terminal.line(&line);
-                self.printed.extend((self.manner == Manner::Resumable).then_some(line));
-            }
-            Frame::Milestone { key, line } if self.milestones.insert(key.clone()) => {
-                self.terminal.line(&line);
-            }
-            Frame::Note(text) => {
-                self.terminal.clear_progress();
-                self.terminal.flush();
-                terminal::tell(&text);
-            }
-            Frame::Progress(text) if !self.json => {
-                self.terminal.flush();
-                self.terminal.progress(&text);
-            }
-            _ => {}
-        }
-    }
-
-    fn finish_printing(&mut self) -> Result<(), Failure> {
-        self.terminal.flush();
-        match self.terminal.failure().filter(|_| !self.terminal.is_unread()) {
-            Some(error) => Err(Failure::error(format!("cannot print the result: {error}"))),
-            None => Ok(()),
-        }
+            can_ask: self.can_ask,
+            consent: self.consent,
+        };
+        // Someone who has just installed a fix must not be served by a process without it.
+        Call { greeting: Greeting::new(build()), caller, request: self.request.clone() }
     }
 
     /// The user's answer, or `None` if the timeout comes first.
     async fn answer(&mut self, question: Question) -> Option<Answer> {
-        self.terminal.clear_progress();
-        self.terminal.flush();
-        let answer = match (self.answers_before.remove(&question), self.deadline) {
-            (Some(answer), _) => answer,
-            (None, None) => self.find_out(question.clone()).await,
+        let earlier = self.answers_before.iter().position(|(asked, _)| *asked == question);
+        let answer = match (earlier, self.deadline) {
+            (Some(index), _) => self.answers_before.remove(index).1,
+            (None, None) => self.printer.ask(question.clone()).await,
             (None, Some(deadline)) => {
-                let answer = timeout_at(deadline, self.find_out(question.clone())).await;
+                let answer = timeout_at(deadline, self.printer.ask(question.clone())).await;
                 // This ends the prompt's line.
                 answer.inspect_err(|_| terminal::tell("")).ok()?
             }
         };
         // A passphrase is not kept: after `cranny lock`, this process must hold no way in.
-        if matches!(question, Question::Line(_) | Question::File(_)) {
-            self.answers.insert(question, answer.clone());
+        if !matches!(question, Question::Secret(_) | Question::CaughtUp) {
+            self.answers.push((question, answer.clone()));
         }
         Some(answer)
-    }
-
-    async fn find_out(&mut self, question: Question) -> Answer {
-        let found = async {
-            match question {
-                Question::CaughtUp => {
-                    self.terminal.failure().map_or(Ok(Vec::new()), |error| Err(error.kind().into()))
-                }
-                Question::Secret(prompt) => self.terminal.read_secret(prompt).await,
-                Question::Line(text) => spawn_blocking(move || terminal::read_line(&text)).await?,
-                Question::File(path) => {
-                    spawn_blocking(move || terminal::read_code_file(path.as_ref())).await?
-                }
-            }
-        };
-        found.await.map_err(|error| error.to_string())
     }
 }

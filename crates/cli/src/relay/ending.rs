@@ -4,10 +4,9 @@
 
 use std::{process::exit, sync::Arc, time::Duration};
 
+use cranny_api::{Failure, Manner};
 use cranny_platform::{front, process};
 use tokio::{sync::Notify, time::sleep};
-
-use crate::{commands::Manner, failure::Failure};
 
 /// How long the client is given to end by itself.
 const CLIENT_PATIENCE: Duration = Duration::from_millis(1500);
@@ -42,9 +41,14 @@ impl Purge {
         purge
     }
 
+    /// Begins it.
+    pub fn begin(&self) {
+        self.asked.notify_one();
+    }
+
     /// Begins it, and never returns.
     pub async fn carry_out<T>(&self) -> T {
-        self.asked.notify_one();
+        self.begin();
         std::future::pending().await
     }
 

@@ -1,6 +1,6 @@
-//! Runs a command in whichever process holds the home directory.
+//! Takes a request to whichever process holds the home directory.
 //!
-//! The first process to lock a home becomes its [host](host::Host), and serves later commands over
+//! The first process to lock a home becomes its [`Host`], and serves later commands over
 //! a private socket. Its own command is a [client](client::Client) like any other, so there is one
 //! code path with or without `cranny run`. When a host's own command ends, the long commands that
 //! it was serving start over, and one of them becomes the host. It stays for those that cannot start
@@ -8,28 +8,19 @@
 
 mod client;
 mod ending;
-mod host;
-mod protocol;
 mod stall;
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use cranny_device::{Device, Error, Options, SystemRuntime};
+use cranny_api::{Failure, Manner, Request};
 use cranny_platform::{front, memory, process, socket};
-use cranny_store::Connector;
+use cranny_service::{Host, Settings, lock_marks};
 use tokio::sync::Notify;
 
-use self::{client::Client, host::Host, stall::Vigil};
-pub use self::{
-    ending::Purge,
-    host::Shared,
-    protocol::{Answer, Frame, Invocation, Question},
-};
+use self::{client::Client, ending::Purge, stall::Vigil};
 use crate::{
     Globals,
-    commands::{Hosted, Manner},
-    failure::Failure,
-    latch::Latch,
+    render::{self, Printer},
     terminal,
 };
 
@@ -47,9 +38,9 @@ const WORKER_THREADS_MAX: usize = 8;
 const STACK_BYTES: usize = 16 << 20;
 
 /// Sees this process's command through to its end.
-pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
-    let manner = command.manner();
-    let vigil = Vigil { is_urgent: command.is_urgent(), has_deadline: globals.timeout.is_some() };
+pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(), Failure> {
+    let manner = request.manner();
+    let vigil = Vigil { is_urgent: request.is_urgent(), has_deadline: globals.timeout.is_some() };
     let home = globals.home()?;
     if globals.timeout.is_some() {
         // The front has the command line and the environment.
@@ -69,15 +60,21 @@ pub fn attend(globals: &Globals, command: &Hosted) -> Result<(), Failure> {
         .map_err(Failure::error)?;
     let outcome = runtime.block_on(async {
         let stop = process::stop_requested().map_err(Failure::error)?;
-        let mut client = Client::new(globals, manner);
+        // A process that only locks has opened no space.
+        let may_hold_keys = request != Request::Lock;
+        let mut client = Client::new(globals, request, printer);
         let (limit, mut host) = (client.time_limit(), None);
         let enforcer = ending::enforce(process::stop_requested().map_err(Failure::error)?, manner);
         let (enforcer, purge) = (tokio::spawn(enforcer), Purge::start(manner));
-        // A process that only locks has opened no space.
-        let host_purge = (!matches!(command, Hosted::Lock(_))).then(|| purge.clone());
-        let start = |device, connector| Host::start(device, connector, swap, host_purge.clone());
+        let begin = |purge: Arc<Purge>| Arc::new(move || purge.begin()) as _;
+        let settings = Settings {
+            is_daemon: manner == Manner::Daemon,
+            swap,
+            purge: may_hold_keys.then(|| begin(purge.clone())),
+            untyped: crate::commands::run_untyped,
+        };
         let outcome = tokio::select! {
-            outcome = converse(&mut client, &home, &mut host, vigil, &purge, start) => outcome,
+            outcome = converse(&mut client, &home, &mut host, vigil, &purge, &settings) => outcome,
             failure = purge.ended() => Err(failure),
             () = limit => Err(vigil.no_answer(None)),
             () = stop => match manner {
@@ -119,7 +116,7 @@ fn stay_behind(outcome: &Result<(), Failure>) {
             "This command has ended. Its process stays until another that runs inside it has too.",
         );
     }
-    front::release(outcome.as_ref().map_or_else(|failure| failure.report(), |()| 0));
+    front::release(outcome.as_ref().map_or_else(render::failure, |()| 0));
 }
 
 /// A signal to the whole process group comes a second time by way of the front.
@@ -138,61 +135,45 @@ async fn converse(
     own_host: &mut Option<Host>,
     vigil: Vigil,
     purge: &Purge,
-    start: impl Fn(Device, Arc<Connector>) -> Host,
+    settings: &Settings,
 ) -> Result<(), Failure> {
-    let connector =
-        Arc::new(if client.is_daemon() { Connector::new() } else { Connector::hurried() });
-    let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
-    let (mut unanswered, latches) = (0, Latch::marks(home));
+    let (mut unanswered, locks) = (0, lock_marks(home));
     loop {
-        match Device::open(home, options.clone()) {
-            Ok(device) => {
-                // Before any other command can be served.
-                if client.is_daemon() && Latch::any_is_set(home) {
-                    device.home().lock();
-                }
-                let host = own_host.insert(start(device, connector));
-                let crashed =
-                    || Err(Failure::error("the command stopped on a bug in this program"));
-                return client
-                    .converse(host.connect(), &Notify::new())
-                    .await
-                    .unwrap_or_else(crashed);
-            }
-            Err(Error::Busy) => {
-                match socket::connect(home).await {
-                    Ok(stream) => {
-                        let host = stream.peer_cred().ok().and_then(|peer| peer.pid());
-                        let started = Notify::new();
-                        let outcome = tokio::select! {
-                            biased;
-                            outcome = client.converse(stream, &started) => outcome,
-                            failure = vigil.watch(host, &started) => Some(Err(failure)),
-                        };
-                        if let Some(outcome) = outcome {
-                            return outcome;
-                        }
-                        // Starting over would undo the lock, or keep what this process has been shown.
-                        if client.has_started() && !Latch::marks(home).is_subset(&latches) {
-                            match client.manner() {
-                                Manner::Daemon => return purge.carry_out().await,
-                                Manner::Keyless => {}
-                                _ => return Err(ending::locked_meanwhile()),
-                            }
-                        }
-                        unanswered = 0;
-                    }
-                    Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
-                        return Err(Failure::error("another user is running Cranny on this home"));
-                    }
-                    Err(_) => {
-                        unanswered += 1;
-                        vigil.bear(unanswered * HANDOVER_POLL)?;
-                    }
-                }
-                tokio::time::sleep(HANDOVER_POLL).await;
-            }
-            Err(error) => return Err((&error).into()),
+        if let Some(host) = Host::open(home, settings)? {
+            let stream = own_host.insert(host).connect();
+            let crashed = || Err(Failure::error("the command stopped on a bug in this program"));
+            return client.converse(stream, &Notify::new()).await.unwrap_or_else(crashed);
         }
+        match socket::connect(home).await {
+            Ok(stream) => {
+                let host = stream.peer_cred().ok().and_then(|peer| peer.pid());
+                let started = Notify::new();
+                let outcome = tokio::select! {
+                    biased;
+                    outcome = client.converse(stream, &started) => outcome,
+                    failure = vigil.watch(host, &started) => Some(Err(failure)),
+                };
+                if let Some(outcome) = outcome {
+                    return outcome;
+                }
+                // Starting over would undo the lock, or keep what this process has been shown.
+                if client.has_started() && !lock_marks(home).is_subset(&locks) {
+                    match client.manner() {
+                        Manner::Daemon => return purge.carry_out().await,
+                        Manner::Keyless => {}
+                        _ => return Err(ending::locked_meanwhile()),
+                    }
+                }
+                unanswered = 0;
+            }
+            Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {
+                return Err(Failure::error("another user is running Cranny on this home"));
+            }
+            Err(_) => {
+                unanswered += 1;
+                vigil.bear(unanswered * HANDOVER_POLL)?;
+            }
+        }
+        tokio::time::sleep(HANDOVER_POLL).await;
     }
 }

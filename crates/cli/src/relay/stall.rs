@@ -4,10 +4,11 @@
 
 use std::time::Duration;
 
+use cranny_api::Failure;
 use cranny_platform::process;
 use tokio::{sync::Notify, time::sleep};
 
-use crate::{failure::Failure, terminal};
+use crate::terminal;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 

@@ -1,5 +1,6 @@
 //! The `cranny` program as real processes, against stores on loopback.
 
+mod api;
 mod demo;
 mod everyday;
 mod harness;

@@ -227,9 +227,3 @@ fn quoted(word: &str) -> String {
         false => format!("'{}'", word.replace('\'', r"'\''")),
     }
 }
-
-impl From<probe::ProbeError> for Failure {
-    fn from(error: probe::ProbeError) -> Self {
-        Self::new(if error.is_transient() { Kind::Unfinished } else { Kind::Error }, error)
-    }
-}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Result;
+use cranny_api::{Progress, Text};
 use cranny_device::{Error, Slot};
 use cranny_engine::{StoreError, StoreErrorKind};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -88,7 +89,7 @@ impl Context {
             if !error.is_transient() || (self.deadline.is_none() && waited >= patience) {
                 break;
             }
-            self.progress(format!("Waiting: {}", words::safe(&error)));
+            self.progress(Progress::Retrying(Text::of(&error)));
             let pause = async {
                 if is_waiting {
                     self.unblock_saves(slot).await;
@@ -121,12 +122,11 @@ impl Context {
 
     /// The time that `--timeout` gave.
     pub fn timeout(&self) -> Option<Duration> {
-        self.invocation.timeout
+        self.caller.timeout
     }
 }
 
 /// What a command that ran out of time says, if it knows no better.
 pub fn timed_out() -> Failure {
-    Failure::unfinished("the time given by --timeout ran out")
-        .hint("Nothing is lost. Run it again to go on.")
+    Failure(cranny_api::Failure::timed_out())
 }

@@ -12,8 +12,8 @@ use std::{
 };
 
 use anyhow::Result;
+use cranny_api::events::Event;
 use cranny_platform::{files, sleep::Watch};
-use serde_json::json;
 
 use crate::context::Context;
 
@@ -38,12 +38,6 @@ impl Latch {
         Self::ALL.iter().any(|latch| latch.is_set(home))
     }
 
-    /// When each latch that is set was set, which tells a new lock from an old one.
-    pub fn marks(home: &Path) -> BTreeSet<SystemTime> {
-        let mark = |latch: &Self| home.join(latch.file()).metadata().ok()?.modified().ok();
-        Self::ALL.iter().filter_map(mark).collect()
-    }
-
     /// Lets it start unlocked again.
     pub fn clear_all(home: &Path) -> io::Result<()> {
         Self::ALL.iter().try_for_each(|latch| latch.clear(home))
@@ -65,10 +59,16 @@ impl Latch {
     }
 }
 
-/// Drops the keys, and calls `tell`. If this process held keys, it is then [purged](crate::relay::Purge)
+/// When each lock on a home was set, which tells a new lock from an old one.
+pub fn lock_marks(home: &Path) -> BTreeSet<SystemTime> {
+    let mark = |latch: &Latch| home.join(latch.file()).metadata().ok()?.modified().ok();
+    Latch::ALL.iter().filter_map(mark).collect()
+}
+
+/// Drops the keys, and calls `tell`. If this process held keys, it is then [purged](crate::Settings::purge)
 /// and this does not return.
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
-    let purge = cx.shared().purge.as_ref().filter(|_| !cx.is_locked());
+    let purge = cx.shared().settings.purge.as_ref().filter(|_| !cx.is_locked());
     let home = cx.device().home();
     let latched =
         cx.is_running().then(|| files::private_file().open(home.dir().join(latch.file())));
@@ -77,20 +77,21 @@ pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()>
         None => cx.device().lock().await,
     }
     home.lock();
+    cx.shared().events.forget();
     latched.transpose()?;
     tell();
     let Some(purge) = purge else { return Ok(()) };
     let _ = tokio::time::timeout(PATIENCE, cx.let_output_drain()).await;
-    purge.carry_out().await
+    purge();
+    std::future::pending().await
 }
 
 /// Locks before every sleep, and unlocks afterwards unless that takes a passphrase. It never ends.
 pub async fn lock_for_each_sleep(cx: &Context) -> Infallible {
     let watched = watch_sleep(cx).await;
     if let Err(error) = watched.and(wake(cx)) {
-        let text = format!("Keys stay in memory while this computer sleeps: {error}.");
-        let text = cx.shared().sleep_trouble.get_or_init(|| text);
-        cx.say(json!({"event": "sleep-unguarded", "why": error.to_string()}), text);
+        let why = cx.shared().sleep_trouble.get_or_init(|| error.to_string()).clone();
+        cx.publish(Event::SleepUnguarded { why });
     }
     std::future::pending().await
 }
@@ -102,10 +103,7 @@ async fn watch_sleep(cx: &Context) -> Result<()> {
         let _delay = watch.delay("Cranny", "Dropping keys from memory").await?;
         wake(cx)?;
         watch.until_sleeping().await?;
-        let tell = || {
-            cx.say(json!({"event": "sleeping"}), "Locking, since the computer is about to sleep.")
-        };
-        lock(cx, Latch::Sleep, tell).await?;
+        lock(cx, Latch::Sleep, || cx.publish(Event::Sleeping)).await?;
     }
 }
 
@@ -118,7 +116,7 @@ fn wake(cx: &Context) -> Result<()> {
     {
         cx.device().unlock(None)?;
         Latch::Sleep.clear(home.dir())?;
-        cx.say(json!({"event": "unlocked"}), "Awake, and unlocked.");
+        cx.publish(Event::Awake);
     }
     Ok(())
 }

@@ -1,7 +1,6 @@
-//! What a command is handed: the device, and its user's terminal, directory and environment.
+//! What a workflow is handed: the device, and its client's user, directory and environment.
 //!
-//! A command may run in another process than the one that the user started. It must reach all of
-//! these through its [`Context`].
+//! The client may be another process, so a workflow must reach all of these through its [`Context`].
 
 mod consent;
 mod dialogue;
@@ -15,6 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
+use cranny_api::{Answer, Caller, Manner, Message, Request, Secret};
 use cranny_device::{Device, Error};
 use cranny_platform::memory::Swap;
 use tokio::{
@@ -23,51 +23,50 @@ use tokio::{
 };
 use zeroize::Zeroizing;
 
+use self::dialogue::Answers;
 pub use self::waiting::timed_out;
-use crate::{
-    Globals,
-    commands::{Hosted, Manner},
-    failure::Failure,
-    latch::Latch,
-    relay::{Answer, Frame, Invocation, Shared},
-};
+use crate::{failure::Failure, host::Shared, latch::Latch, workflows};
 
 /// Past its timeout, a command has this long to say where it got to.
 const LAST_WORDS: Duration = Duration::from_secs(1);
 
-/// One command's view of the world.
+/// A longer timeout could overflow the clock.
+const TIMEOUT_MAX: Duration = Duration::from_secs(1 << 32);
+
+/// One request's view of the world.
 pub struct Context {
     shared: Arc<Shared>,
-    invocation: Invocation,
-    json: bool,
-    yes: bool,
+    caller: Caller,
     deadline: Option<Instant>,
-    frames: UnboundedSender<Frame>,
-    answers: tokio::sync::Mutex<UnboundedReceiver<Answer>>,
+    messages: UnboundedSender<Message>,
+    answers: tokio::sync::Mutex<Answers>,
     passphrase: OnceLock<Zeroizing<String>>,
+    pub(crate) columns: Option<usize>,
 }
 
 impl Context {
     pub(crate) fn new(
         shared: Arc<Shared>,
-        invocation: Invocation,
-        Globals { json, yes, .. }: Globals,
-        frames: UnboundedSender<Frame>,
+        caller: Caller,
+        messages: UnboundedSender<Message>,
         answers: UnboundedReceiver<Answer>,
     ) -> Self {
-        let deadline = invocation.timeout.map(|timeout| Instant::now() + timeout);
-        let (answers, passphrase) = (answers.into(), OnceLock::new());
-        Self { shared, invocation, json, yes, deadline, frames, answers, passphrase }
+        let deadline = caller.timeout.map(|timeout| Instant::now() + timeout.min(TIMEOUT_MAX));
+        let (answers, passphrase) = (Answers::from(answers).into(), OnceLock::new());
+        Self { shared, caller, deadline, messages, answers, passphrase, columns: None }
     }
 
-    /// Runs a command, first asking for the passphrase if it needs one.
-    pub(crate) async fn run(self, command: Hosted) -> Result<(), Failure> {
+    /// Carries out a request, first asking for the passphrase if it needs one.
+    pub(crate) async fn run(mut self, request: Request) -> Result<(), Failure> {
+        if let Request::CommandLine(line) = &request {
+            self.columns = line.columns;
+        }
         let work = async {
-            let needs_keys = matches!(command.manner(), Manner::Once | Manner::Resumable);
+            let needs_keys = matches!(request.manner(), Manner::Once | Manner::Resumable);
             if needs_keys && self.is_locked() && self.device().home().has_passphrase()? {
                 self.unlock().await?;
             }
-            command.run(&self).await
+            workflows::run(request, &self).await
         };
         let outcome = match self.deadline {
             Some(deadline) => timeout_at(deadline + LAST_WORDS, work).await,
@@ -82,7 +81,7 @@ impl Context {
     }
 
     /// What all commands in this process share.
-    pub fn shared(&self) -> &Shared {
+    pub(crate) fn shared(&self) -> &Shared {
         &self.shared
     }
 
@@ -93,23 +92,28 @@ impl Context {
 
     /// Whether this process's keys may be swapped out.
     pub fn may_swap(&self) -> bool {
-        self.shared.swap == Swap::Possible
+        self.shared.settings.swap == Swap::Possible
     }
 
     /// A path as the user meant it.
     pub fn path(&self, typed: &Path) -> PathBuf {
         // With no working directory, a relative path must not come to mean the host's.
-        Path::new(self.invocation.dir.as_deref().unwrap_or("/dev/null".as_ref())).join(typed)
+        self.caller.dir.as_deref().unwrap_or("/dev/null".as_ref()).join(typed)
     }
 
     /// One of the user's environment variables, if it is Cranny's or a store's credential.
     pub fn env(&self, name: &str) -> Option<String> {
-        self.invocation.env.iter().find(|(key, _)| key == name).map(|(_, value)| value.clone())
+        self.caller.env.get(name).cloned()
+    }
+
+    /// The name of the user's time zone.
+    pub fn zone(&self) -> Option<&str> {
+        self.caller.zone.as_deref()
     }
 
     /// Refuses to reach a new store by another way than the user's proxy, which could expose them.
     pub fn check_proxy(&self) -> Result<(), Failure> {
-        let wanted = &self.invocation.proxies;
+        let wanted = &self.caller.proxies;
         if wanted.is_empty() || *wanted == cranny_store::proxy_settings() {
             return Ok(());
         }
@@ -123,9 +127,9 @@ impl Context {
     }
 
     /// What this command's user gives as the device's passphrase. It is asked for once, and not checked.
-    pub async fn passphrase(&self, prompt: &str) -> Result<Option<&str>> {
+    pub async fn passphrase(&self, which: Secret) -> Result<Option<&str>> {
         if self.passphrase.get().is_none()
-            && let Some(given) = self.secret("CRANNY_PASSPHRASE", prompt).await?
+            && let Some(given) = self.secret("CRANNY_PASSPHRASE", which).await?
         {
             let _ = self.passphrase.set(given);
         }
@@ -143,7 +147,7 @@ impl Context {
             )
         };
         if home.has_passphrase()? && self.is_locked() {
-            let given = self.passphrase("Passphrase for this device:").await?;
+            let given = self.passphrase(Secret::ToUnlock).await?;
             passphrase = Some(given.ok_or_else(|| {
                 Failure::error("this device needs its passphrase")
                     .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")

@@ -2,12 +2,13 @@
 
 use std::{
     io,
+    path::Path,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
-use clap::Parser;
-use cranny_device::Device;
+use cranny_api::{Call, Greeting, Message, VERSION};
+use cranny_device::{Device, Error, Options, SystemRuntime};
 use cranny_platform::{memory::Swap, socket};
 use cranny_store::Connector;
 use tokio::{
@@ -17,16 +18,12 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{
-    Purge,
-    protocol::{Frame, Invocation, build, receive, send},
-};
 use crate::{
-    Cli, Globals,
-    commands::{Command, Hosted},
     context::Context,
+    events::EventLog,
     failure::{Failure, Kind},
-    when,
+    latch::Latch,
+    wire::{build, receive, receive_line, send},
 };
 
 /// The size of the pipe to the host's own client.
@@ -41,18 +38,31 @@ const CLOSING_GRACE: Duration = Duration::from_secs(2);
 /// A host that stays for others' commands says so after this long.
 const STAYING_NOTICE: Duration = Duration::from_secs(1);
 
+/// What a host must know of the process that it is in.
+#[derive(Clone)]
+pub struct Settings {
+    /// Whether the process is meant to stay. If not, a user waits for it.
+    pub is_daemon: bool,
+    /// Whether the keys in it may be swapped out.
+    pub swap: Swap,
+    /// Begins to rid the computer of the process's memory, if that may come to hold keys.
+    pub purge: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// Runs the commands that have no typed request yet.
+    pub untyped: crate::untyped::Runner,
+}
+
 /// What the commands in one host share.
 pub struct Shared {
     /// The device.
     pub device: Device,
     /// Its way to the stores.
     pub connector: Arc<Connector>,
-    /// Whether the keys in this process may be swapped out.
-    pub swap: Swap,
+    /// What its process is like.
+    pub settings: Settings,
     /// Held by `cranny run`.
     pub daemon: tokio::sync::Mutex<()>,
-    /// Rids the computer of this process's memory, if that may come to hold keys.
-    pub purge: Option<Arc<Purge>>,
+    /// What that has seen happen.
+    pub events: EventLog,
     /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
     pub sleep_trouble: OnceLock<String>,
 }
@@ -107,19 +117,27 @@ impl Drop for Stay {
 }
 
 impl Host {
-    /// Starts listening for other processes' commands.
-    pub fn start(
-        device: Device,
-        connector: Arc<Connector>,
-        swap: Swap,
-        purge: Option<Arc<Purge>>,
-    ) -> Self {
+    /// Takes hold of a home, and listens for other processes' requests. `None` if another holds it.
+    pub fn open(home: &Path, settings: &Settings) -> Result<Option<Self>, cranny_api::Failure> {
+        let connector =
+            Arc::new(if settings.is_daemon { Connector::new() } else { Connector::hurried() });
+        let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
+        let device = match Device::open(home, options) {
+            Err(Error::Busy) => return Ok(None),
+            device => device.map_err(|error| Failure::from(error).0)?,
+        };
+        // Before any request can be served.
+        if settings.is_daemon && Latch::any_is_set(home) {
+            device.home().lock();
+        }
         let (daemon, sleep_trouble) = Default::default();
-        let shared = Arc::new(Shared { device, connector, swap, daemon, purge, sleep_trouble });
+        let (settings, events) = (settings.clone(), EventLog::new());
+        let shared =
+            Arc::new(Shared { device, connector, settings, daemon, events, sleep_trouble });
         let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));
-        Self { shared, door, own: JoinSet::new(), guests }
+        Ok(Some(Self { shared, door, own: JoinSet::new(), guests }))
     }
 
     /// A connection for this process's own command.
@@ -188,31 +206,27 @@ async fn serve(
 ) -> io::Result<()> {
     let (from_client, to_client) = tokio::io::split(stream);
     let (mut from_client, mut to_client) = (BufReader::new(from_client), BufWriter::new(to_client));
-    let invocation: Invocation = receive(&mut from_client).await?;
-    let zone = invocation.zone.clone();
-    let parsed = when::in_zone(zone.as_deref(), async { parse(&invocation) }).await;
-    let resumes = parsed.as_ref().is_ok_and(|(command, _)| command.manner().resumes());
+    let call = parse(&receive_line(&mut from_client).await?);
+    let resumes = call.as_ref().is_ok_and(|call| call.request.manner().resumes());
     let Some(_stay) = Stay::begin(&door, !resumes) else { return Ok(()) };
-    let (frames, mut outbox) = mpsc::unbounded_channel();
+    let (messages, mut outbox) = mpsc::unbounded_channel();
     let (inbox, answers) = mpsc::unbounded_channel();
-    send(&mut to_client, &Frame::Started).await?;
+    send(&mut to_client, &Message::Started).await?;
     to_client.flush().await?;
     // The command has a task of its own, so its output flows while it is busy.
     let mut running = JoinSet::new();
-    running.spawn(when::in_zone(zone.as_deref(), async move {
-        let outcome = match parsed {
-            Ok((command, globals)) => {
-                Context::new(shared, invocation, globals, frames.clone(), answers)
-                    .run(command)
-                    .await
+    running.spawn(async move {
+        let outcome = match call {
+            Ok(Call { caller, request, .. }) => {
+                Context::new(shared, caller, messages.clone(), answers).run(request).await
             }
             Err(failure) => Err(failure),
         };
-        let _ = frames.send(Frame::End(outcome));
-    }));
+        let _ = messages.send(Message::End(outcome.map_err(|failure| failure.0)));
+    });
     let speak = async {
-        while let Some(frame) = outbox.recv().await {
-            send(&mut to_client, &frame).await?;
+        while let Some(message) = outbox.recv().await {
+            send(&mut to_client, &message).await?;
             if outbox.is_empty() {
                 to_client.flush().await?;
             }
@@ -233,14 +247,13 @@ async fn serve(
     served
 }
 
-/// The command, and the options that every command takes.
-fn parse(invocation: &Invocation) -> Result<(Hosted, Globals), Failure> {
-    let same_release = invocation.release == build();
-    match Cli::try_parse_from(&invocation.args) {
-        Ok(Cli { command: Command::Hosted(command), globals }) if same_release => {
-            Ok((command, globals))
-        }
-        _ => Err(Failure::new(Kind::Error, "another release of Cranny is running on this device")
-            .hint("Stop it, or restart its service, and try again.")),
+/// Reads a client's first line, unless it is meant for another release.
+fn parse(line: &[u8]) -> Result<Call, Failure> {
+    let malformed = |error| Failure::new(Kind::Usage, format!("that is no request: {error}"));
+    let Greeting { version, release, .. } = serde_json::from_slice(line).map_err(malformed)?;
+    if version != VERSION || !["", build()].contains(&&*release) {
+        return Err(Failure::error("another release of Cranny is running on this device")
+            .hint("Stop it, or restart its service, and try again."));
     }
+    serde_json::from_slice(line).map_err(malformed)
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
+use cranny_api::Progress;
 use cranny_device::{Session, Slot, resolve};
 use cranny_folder::Folder;
 use cranny_format::{DocPath, SpaceId};
@@ -143,7 +144,7 @@ impl Context {
     /// while they are out. Returns whether it has them all.
     pub async fn look_around(&self, session: &Session) -> Result<bool, Failure> {
         let looked = tokio::time::timeout(LOOK_PATIENCE, session.look_around(Duration::ZERO));
-        match self.within(self.showing(|| "Catching up".to_owned(), looked)).await {
+        match self.within(self.showing(|| Progress::CatchingUp, looked)).await {
             Some(Ok(Ok(has_all))) => Ok(has_all),
             Some(Ok(Err(error))) if error.is_revoked() => Err(error.into()),
             _ => Ok(false),
@@ -162,7 +163,7 @@ impl Context {
         if !self.is_kept_current(session) {
             let slot = self.device().slot_of(session.root()).ok();
             let refreshed = self.retry_in(slot.as_ref(), || session.space.read_news());
-            self.showing(|| "Catching up".to_owned(), refreshed).await?;
+            self.showing(|| Progress::CatchingUp, refreshed).await?;
         }
         Ok(())
     }

@@ -1,0 +1,58 @@
+//! This device's name, passphrase and lock.
+
+use serde::{Deserialize, Serialize};
+
+/// Names fit a line of a listing, and every enrolment carries them.
+const NAME_BYTES_MAX: usize = 64;
+
+/// Names this device and its owner.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Init {
+    pub device: Name,
+    /// By default, the device's name.
+    pub member: Option<Name>,
+}
+
+/// A name that a device or its owner may take.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Name(String);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Named {
+        device: Name,
+        member: Name,
+    },
+    /// With nothing running, no key was in memory.
+    Locked {
+        is_running: bool,
+        has_passphrase: bool,
+    },
+    Unlocked {
+        is_running: bool,
+    },
+    /// The request stops at this question, since nobody can answer it.
+    Unasked(crate::Confirmation),
+}
+
+impl Name {
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+impl TryFrom<String> for Name {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let text = text.trim();
+        if text.is_empty() || text.len() > NAME_BYTES_MAX {
+            return Err(format!("a name has 1 to {NAME_BYTES_MAX} bytes"));
+        }
+        if text.contains('/') || cranny_words::safe(text) != text {
+            return Err("a name has no \"/\" and no control characters".to_owned());
+        }
+        Ok(Self(text.to_owned()))
+    }
+}

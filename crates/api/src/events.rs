@@ -1,0 +1,102 @@
+//! What happens while the spaces are kept in step.
+//!
+//! Events are numbered, and the service keeps the latest in memory. A client that reconnects gives the
+//! last [`Cursor`] that it saw. It then gets each later event once, or is told that it has missed some.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Failure, LocalPath, Text, people::Notice};
+
+/// Follows the events, until the client hangs up. The first reply is a [`Reply::Following`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Events {
+    /// With none, only what happens from now on is sent.
+    pub after: Option<Cursor>,
+}
+
+/// A place among the events.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Drawn by each process that serves a home, since each counts anew.
+    pub series: u32,
+    /// The first event has 1, and each has one more than the last.
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The next event is the one after this cursor. A client that has missed some asks for the status anew.
+    Following {
+        after: Cursor,
+        has_missed: bool,
+    },
+    Event(Cursor, Event),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Event {
+    Started {
+        device: Text,
+    },
+    /// Nothing syncs until the device is unlocked.
+    Locked,
+    /// The device locks, since the computer is about to sleep.
+    Sleeping,
+    /// That lock has ended.
+    Awake,
+    /// Keys will stay in memory while the computer sleeps.
+    SleepUnguarded {
+        why: String,
+    },
+    /// `space` tells this device's spaces apart, and says nothing about them.
+    InSpace {
+        space: String,
+        folder: LocalPath,
+        event: Box<SpaceEvent>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SpaceEvent {
+    Opened,
+    File(FileEvent, Text),
+    /// The reason may name files.
+    Paused {
+        why: Text,
+    },
+    Resumed,
+    OverwritesHeld,
+    DeletionsHeld {
+        files: u64,
+    },
+    Tampering {
+        what: Text,
+    },
+    Noticed(Notice),
+    /// Unless the device is revoked, the space is tried again.
+    Stopped {
+        how: Stop,
+        why: Failure,
+        may_name_files: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum FileEvent {
+    Queued,
+    Saved,
+    Fetched,
+    Merged,
+    Removed,
+    Conflict,
+    Skipped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stop {
+    Revoked,
+    /// It should pass by itself.
+    Waiting,
+    /// It probably needs the user.
+    Stuck,
+}

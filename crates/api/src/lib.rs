@@ -1,0 +1,37 @@
+//! What Cranny's service and its clients say to each other. It has types, and no behaviour.
+//!
+//! A client opens a connection for each [`Request`], and each side writes one JSON value a line:
+//!
+//! 1. The client sends a [`Call`].
+//! 2. The service sends [`Message`]s: `Started`, then any [`Reply`], [`Progress`] and [`Question`], then `End`.
+//! 3. The client owes one [`Answer`] for each question. If it hangs up, the work is dropped.
+//!
+//! Moments are seconds from 1970. Whatever another person may have written is a [`Text`].
+
+// A field has a comment where its name and type do not say it all.
+#![allow(missing_docs)]
+
+pub mod device;
+pub mod events;
+pub mod files;
+pub mod past;
+pub mod people;
+pub mod spaces;
+pub mod untyped;
+pub mod upkeep;
+
+mod call;
+mod failure;
+mod progress;
+mod question;
+mod request;
+mod values;
+
+pub use self::{
+    call::{Call, Caller, Consent, Greeting, Message, Reply, VERSION},
+    failure::{Failure, Kind},
+    progress::Progress,
+    question::{Answer, Confirmation, Question, Secret},
+    request::{Manner, Request},
+    values::{LocalPath, Role, Text},
+};

@@ -1,0 +1,70 @@
+//! Who is in a space, and in which role.
+//!
+//! A device's name is `MEMBER/DEVICE`. Requests take that, the device's part alone, or the start of its id.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LocalPath, Role, Text};
+
+/// Changes what a device may do in a space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SetRole {
+    pub folder: LocalPath,
+    pub who: String,
+    pub role: Role,
+    /// Whether `who` stands for all devices of a member.
+    pub member: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    RoleSet {
+        device: Text,
+        role: Role,
+    },
+    /// This many links have ended, since a demoted admin knew their keys.
+    LinksEnded(usize),
+}
+
+/// One entry of a device in a space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Device {
+    pub id: String,
+    pub device: Text,
+    pub member: Text,
+    /// Its owner's id. Two people may go by one name.
+    pub person: String,
+    pub role: Role,
+    /// The id of the device that let it in.
+    pub invited_by: Option<String>,
+    /// When this device first saw its enrolment, or later.
+    pub enrolled_at: u64,
+    /// When that was by the clock of whoever enrolled it. A thief can choose this.
+    pub claimed_enrolled_at: Option<u64>,
+    /// When this device first saw its latest record.
+    pub active_at: Option<u64>,
+    /// Whether it is revoked, or being revoked.
+    pub is_revoked: bool,
+}
+
+/// A device that the user should look at, since it may be a thief's.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Notice {
+    pub device: Device,
+    pub cause: Cause,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cause {
+    /// The space at this folder has revoked it.
+    RevokedFrom(LocalPath),
+    /// The recovery kit let it in.
+    Recovered,
+    LetInBy(Text),
+}
+
+impl Device {
+    pub fn name(&self) -> Text {
+        Text(format!("{}/{}", self.member.0, self.device.0))
+    }
+}

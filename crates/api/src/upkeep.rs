@@ -1,0 +1,86 @@
+//! Checking, freeing and moving what a space stores.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LocalPath, Role, Text};
+
+/// Reads and verifies every copy of everything.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Check {
+    pub folder: LocalPath,
+    pub repair: bool,
+}
+
+/// Frees the versions that are past the history period.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Compact {
+    pub folder: LocalPath,
+}
+
+/// Tells how fast this device moves old data, after any change to that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Limit {
+    pub folder: LocalPath,
+    pub rate: Option<Rate>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Rate {
+    Unlimited,
+    /// At least [`Rate::MIN`].
+    BytesPerSecond(NonZeroU64),
+}
+
+impl Rate {
+    /// Slower than this, one blob would take a quarter of an hour.
+    pub const MIN: u64 = 10_000;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// A document that the stores had lost was saved again from this device.
+    SavedAgain(Text),
+    Checked(Checked),
+    Compacted(Compacted),
+    Limit {
+        bytes_per_second: Option<NonZeroU64>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checked {
+    pub objects: u64,
+    pub bad_copies: u64,
+    pub repaired: u64,
+    /// Copies on stores that did not answer, or that wait to be moved.
+    pub unchecked: u64,
+    /// Objects that only a lender can check.
+    pub in_vault: u64,
+    pub records_lost: u64,
+    /// Versions past the history period whose content is gone.
+    pub lapsed: u64,
+    /// Documents with no good copy.
+    pub damaged: Vec<Text>,
+    /// The admins whose grants only they can check.
+    pub other_issuers: Vec<Text>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Compacted {
+    pub versions_dropped: u64,
+    pub blobs_freed: u64,
+    pub bytes_freed: u64,
+    pub files_repacked: u64,
+    pub held: Vec<HeldGarbage>,
+    /// This device's. Only an admin frees anything.
+    pub role: Role,
+}
+
+/// Old versions that cannot be freed until a device syncs or is revoked.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldGarbage {
+    pub device: Text,
+    pub bytes: u64,
+}

@@ -1,0 +1,100 @@
+//! Values that many messages hold.
+
+use std::{
+    ffi::OsString,
+    fmt,
+    ops::Deref,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+/// What another person may have written, such as a document's path or a device's name.
+///
+/// It travels as it is, and displays with nothing that could steer a terminal.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Text(pub String);
+
+impl Text {
+    pub fn of(text: impl fmt::Display) -> Self {
+        Self(text.to_string())
+    }
+}
+
+impl fmt::Display for Text {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&cranny_words::safe(&self.0))
+    }
+}
+
+/// A path on this computer. It displays as a [`Text`] does.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(from = "Spelling", into = "Spelling")]
+pub struct LocalPath(PathBuf);
+
+/// A path travels as a string, unless it is no Unicode.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum Spelling {
+    Unicode(String),
+    Native(OsString),
+}
+
+impl Deref for LocalPath {
+    type Target = Path;
+
+    fn deref(&self) -> &Path {
+        &self.0
+    }
+}
+
+impl From<PathBuf> for LocalPath {
+    fn from(path: PathBuf) -> Self {
+        Self(path)
+    }
+}
+
+impl From<&Path> for LocalPath {
+    fn from(path: &Path) -> Self {
+        Self(path.to_owned())
+    }
+}
+
+impl From<Spelling> for LocalPath {
+    fn from(spelling: Spelling) -> Self {
+        match spelling {
+            Spelling::Unicode(path) => Self(path.into()),
+            Spelling::Native(path) => Self(path.into()),
+        }
+    }
+}
+
+impl From<LocalPath> for Spelling {
+    fn from(path: LocalPath) -> Self {
+        path.0.into_os_string().into_string().map_or_else(Self::Native, Self::Unicode)
+    }
+}
+
+impl fmt::Display for LocalPath {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(&cranny_words::path(self))
+    }
+}
+
+/// What a device may do in a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Role {
+    ReadOnly,
+    Writer,
+    Admin,
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::ReadOnly => "read-only",
+            Self::Writer => "writer",
+            Self::Admin => "admin",
+        })
+    }
+}

@@ -1,0 +1,58 @@
+//! The service's messages as lines: words for people, and JSON for scripts.
+//!
+//! Each area of [`cranny_api`] has a file of the same name here.
+
+mod device;
+mod events;
+mod files;
+mod past;
+mod people;
+mod printer;
+mod progress;
+mod question;
+mod spaces;
+mod upkeep;
+
+use std::env;
+
+use cranny_api::{Failure, Kind, Reply};
+
+pub use self::printer::Printer;
+use crate::{terminal, words};
+
+/// How many files or devices of one kind are named for people. JSON names them all.
+const NAMED_MAX: usize = 10;
+
+impl Printer {
+    /// Prints a reply.
+    pub fn reply(&mut self, reply: Reply) {
+        match reply {
+            Reply::Device(reply) => device::show(reply, self),
+            Reply::Events(reply) => events::show(reply, self),
+            Reply::Files(reply) => files::show(reply, self),
+            Reply::Past(reply) => past::show(reply, self),
+            Reply::People(reply) => people::show(reply, self),
+            Reply::Spaces(reply) => spaces::show(reply, self),
+            Reply::Untyped(reply) => self.untyped(reply),
+            Reply::Upkeep(reply) => upkeep::show(reply, self),
+        }
+    }
+}
+
+/// Prints a failure, and gives its exit status.
+pub fn failure(failure: &Failure) -> u8 {
+    let lead = if failure.kind == Kind::Unfinished { "Not finished" } else { "Error" };
+    let shown = |text| words::without_logins(text, env::args_os());
+    terminal::tell(&format!("{lead}: {}", words::sentence(&words::safe(shown(&failure.message)))));
+    if let Some(hint) = &failure.hint {
+        terminal::tell(&format!("Hint: {}", shown(hint)));
+    }
+    failure.kind as u8
+}
+
+/// The first of these lines, and word of any more.
+fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {
+    let mut few: Vec<_> = lines.by_ref().take(NAMED_MAX).collect();
+    few.extend(lines.next().map(|_| "...and more like that, which --json lists.".to_owned()));
+    few
+}

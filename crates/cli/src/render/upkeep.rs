@@ -1,0 +1,108 @@
+use cranny_api::{
+    Role,
+    upkeep::{Checked, Compacted, HeldGarbage, Reply},
+};
+use serde_json::{Value, json};
+
+use super::{Printer, few};
+use crate::words::{count, size};
+
+pub fn show(reply: Reply, out: &mut Printer) {
+    match reply {
+        Reply::SavedAgain(path) => out.explain(format!("Saved again from this device: {path}")),
+        Reply::Checked(found) => checked(found, out),
+        Reply::Compacted(done) => compacted(done, out),
+        Reply::Limit { bytes_per_second } => {
+            let text = match bytes_per_second {
+                Some(limit) => format!("Old data moves at up to {} a second.", size(limit.get())),
+                None => "Old data moves as fast as the link allows.".to_owned(),
+            };
+            out.say(json!({"bytes_per_second": bytes_per_second}), text);
+        }
+    }
+}
+
+fn checked(found: Checked, out: &mut Printer) {
+    out.say(
+        json!({
+            "objects": found.objects,
+            "bad_copies": found.bad_copies,
+            "repaired": found.repaired,
+            "unchecked": found.unchecked,
+            "in_vault": found.in_vault,
+            "records_lost": found.records_lost,
+            "lapsed": found.lapsed,
+            "damaged": found.damaged,
+        }),
+        format!(
+            "Checked {}. Copies missing or corrupt: {}. Repaired: {}.",
+            count(found.objects, "object"),
+            found.bad_copies,
+            found.repaired
+        ),
+    );
+    if found.in_vault > 0 {
+        let objects = count(found.in_vault, "object");
+        out.explain(format!(
+            "Not checked: {objects} in the vault. Run this on a lender for those."
+        ));
+    }
+    if found.lapsed > 0 {
+        out.warn(format!(
+            "No store has the content of {}, past the history period and no longer listed. Unless a \
+             compaction of full stores was interrupted, the stores have lost it.",
+            count(found.lapsed, "old version")
+        ));
+    }
+    for name in found.other_issuers {
+        out.explain(format!(
+            "Not checked: the keys that {name} gave to others. Run this there for those."
+        ));
+    }
+    found.damaged.iter().for_each(|path| out.explain(format!("Damaged: {path}")));
+}
+
+fn compacted(done: Compacted, out: &mut Printer) {
+    out.say(
+        json!({
+            "versions_dropped": done.versions_dropped,
+            "blobs_freed": done.blobs_freed,
+            "bytes_freed": done.bytes_freed,
+            "files_repacked": done.files_repacked,
+            "held_garbage": held_garbage_json(&done.held),
+        }),
+        format!(
+            "Dropped {} and freed {}.",
+            count(done.versions_dropped, "old version"),
+            size(done.bytes_freed)
+        ),
+    );
+    if done.files_repacked > 0 {
+        out.explain(format!(
+            "Moved {} away from deleted ones. That frees more room after the history period.",
+            count(done.files_repacked, "file")
+        ));
+    }
+    if done.role < Role::Admin {
+        out.explain(
+            "Only an admin's device frees old versions. This one has said what it no longer needs.",
+        );
+    }
+    held_garbage(&done.held).into_iter().for_each(|line| out.explain(line));
+}
+
+/// Which devices hold back how much garbage, the most first.
+pub fn held_garbage(held: &[HeldGarbage]) -> Vec<String> {
+    let mut held = Vec::from_iter(held.iter().filter(|it| it.bytes > 0));
+    held.sort_by_key(|it| std::cmp::Reverse(it.bytes));
+    few(held.into_iter().map(|HeldGarbage { device, bytes }| {
+        format!(
+            "{} of old versions cannot be freed until {device} syncs or is revoked.",
+            size(*bytes)
+        )
+    }))
+}
+
+pub fn held_garbage_json(held: &[HeldGarbage]) -> Value {
+    held.iter().map(|it| json!({"device": it.device.to_string(), "bytes": it.bytes})).collect()
+}

@@ -1,0 +1,22 @@
+//! Cranny's workflows, behind the messages of [`cranny_api`].
+//!
+//! One process at a time holds a home directory, as its [`Host`]. It serves each client alike, be that
+//! in the same process or over the home's socket. Nothing here prints, and no type of a lower crate
+//! is public, so a client has no other way to a space.
+
+mod codes;
+mod context;
+mod describe;
+mod events;
+mod failure;
+mod host;
+mod latch;
+pub mod untyped;
+pub mod wire;
+mod words;
+mod workflows;
+
+pub use self::{
+    host::{Host, Settings},
+    latch::lock_marks,
+};

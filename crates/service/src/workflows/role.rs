@@ -1,0 +1,68 @@
+use anyhow::Result;
+use cranny_api::people::{Reply, SetRole};
+use cranny_device::Target;
+use cranny_engine::LinkStage;
+use cranny_format::enrolment::Role;
+
+use crate::{context::Context, describe, failure::Failure};
+
+const REMEMBERED: &str = "The change is remembered, and `cranny sync` or `cranny run` will finish it \
+                          unless another admin sets that role first. To take it back, ask for the \
+                          former role.";
+
+pub async fn run(args: SetRole, cx: &Context) -> Result<()> {
+    let role = describe::asked_role(args.role);
+    let session = cx.whole_session(&args.folder).await?;
+    cx.retry(|| session.space.refresh()).await?;
+    // A device that is revoked can take no role, so no name means it.
+    let (mut roster, me) = (session.space.devices(), cx.device().profile()?.tag);
+    roster.retain(|device| !device.revoked);
+    let target = if args.member { Target::Member } else { Target::Typed }(args.who.clone());
+    let devices = target.select(&roster, me)?;
+    if devices.is_empty() {
+        return Err(Failure::nobody_called(&args.who).into());
+    }
+    // A device states its own tag. Only a member's key shows that two entries are one person's.
+    let is_raised = devices.iter().any(|device| device.role < role);
+    if is_raised && devices.iter().any(|device| device.member != devices[0].member) {
+        let ids: Vec<_> = devices.iter().map(|device| format!("{:.8}", device.id)).collect();
+        let failure = Failure::error(format!("{:?} has joined as different people", args.who));
+        return Err(failure.hint(format!("Give one of these ids: {}.", ids.join(", "))).into());
+    }
+    if role < Role::Admin && session.are_last_admins(&devices).await? {
+        let failure = Failure::error("that would leave the space with no admin");
+        return Err(failure.hint("Make another device an admin first.").into());
+    }
+    let open_links =
+        || session.space.links().iter().filter(|it| it.stage == LinkStage::Open).count();
+    let were_open = open_links();
+    let is_planned = |id| session.space.planned_role(id).is_some();
+    for device in devices.iter().filter(|device| device.role != role || is_planned(device.id)) {
+        session.space.set_role(device.id, role)?;
+    }
+    session.note_errands()?;
+    let tended = cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend()));
+    tended.await.map_err(|failure| match devices.iter().any(|device| is_planned(device.id)) {
+        true => failure.hint(REMEMBERED),
+        false => failure,
+    })?;
+    if let ended @ 1.. = were_open.saturating_sub(open_links()) {
+        cx.reply(Reply::LinksEnded(ended));
+    }
+    for device in
+        session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))
+    {
+        let (name, role_now) = (describe::name(device), describe::role(device.role));
+        if device.role != role {
+            let still = format!("the device {name} is still {role_now}");
+            return Err(match is_planned(device.id) {
+                true => Failure::unfinished(still).hint(REMEMBERED),
+                false => Failure::error(format!("{still}: another change came first"))
+                    .hint("`cranny devices` shows the roles as they are now."),
+            }
+            .into());
+        }
+        cx.reply(Reply::RoleSet { device: name, role: role_now });
+    }
+    Ok(())
+}

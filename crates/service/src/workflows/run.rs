@@ -1,0 +1,147 @@
+use anyhow::Result;
+use cranny_api::{
+    LocalPath, Text,
+    events::{Event, FileEvent, SpaceEvent, Stop},
+};
+use cranny_device::{Error, Session, SlotId};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use crate::{
+    context::{Context, timed_out},
+    describe,
+    failure::Failure,
+    latch::{self, Latch},
+};
+
+pub async fn run(cx: &Context) -> Result<()> {
+    let _daemon = cx.shared().daemon.try_lock().map_err(|_| {
+        Failure::error("`cranny run` is already running on this device").hint("One is enough.")
+    })?;
+    let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
+    if Latch::any_is_set(cx.device().home().dir()) {
+        cx.device().lock().await;
+        // The lock has taken the passphrase from one process, and a service hands it to each new one.
+        if let Some(purge) = &cx.shared().settings.purge
+            && std::env::var_os("CRANNY_PASSPHRASE").is_some()
+        {
+            purge();
+            return std::future::pending().await;
+        }
+    } else if cx.is_locked() && can_ask {
+        cx.unlock().await?;
+    }
+    cx.publish(match cx.device().profile() {
+        Err(Error::Locked) => Event::Locked,
+        profile => Event::Started { device: Text(profile?.device) },
+    });
+    let (sender, mut news) = unbounded_channel();
+    let running = cx.device().run(move |event| _ = sender.send(News::of(event)));
+    let logging = async {
+        let mut feeds = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(()) = feeds.next() => {}
+                news = news.recv() => match news {
+                    Some(News::Running(feed)) => feeds.push(feed.follow(cx)),
+                    Some(News::Other(event)) => cx.publish(event),
+                    None => break,
+                },
+            }
+        }
+    };
+    tokio::select! {
+        ended = cx.within(futures::future::join(running, logging)) => {
+            Err(ended.map_or_else(timed_out, |(error, ())| error.into()).into())
+        }
+        never = latch::lock_for_each_sleep(cx) => match never {},
+    }
+}
+
+enum News {
+    Running(Feed),
+    Other(Event),
+}
+
+/// A space's two names: one that says nothing, and its folder.
+struct Label(SlotId, LocalPath);
+
+/// A space's events. It holds no key, so it cannot keep one in memory after a lock.
+struct Feed {
+    label: Label,
+    files: UnboundedReceiver<cranny_folder::Event>,
+    space: UnboundedReceiver<cranny_engine::Event>,
+}
+
+impl News {
+    fn of(event: cranny_device::Event<'_>) -> Self {
+        use cranny_device::Event::{Noticed, Running, Stopped};
+        let label = |session: &Session| Label(session.slot, session.root().into());
+        match event {
+            Running(session) => {
+                let (files, space) = (session.folder.subscribe(), session.space.subscribe());
+                Self::Running(Feed { label: label(session), files, space })
+            }
+            Noticed(session, notice) => {
+                let notice = describe::notice(notice, &session.space.devices());
+                Self::Other(label(session).on(SpaceEvent::Noticed(notice)))
+            }
+            Stopped(slot, error) => {
+                Self::Other(Label(slot.id, slot.folder().into()).on(stop(error)))
+            }
+        }
+    }
+}
+
+impl Label {
+    fn on(&self, event: SpaceEvent) -> Event {
+        Event::InSpace { space: self.0.to_string(), folder: self.1.clone(), event: event.into() }
+    }
+}
+
+impl Feed {
+    async fn follow(mut self, cx: &Context) {
+        let publish = |event| cx.publish(self.label.on(event));
+        publish(SpaceEvent::Opened);
+        loop {
+            tokio::select! {
+                Some(event) = self.files.recv() => of_folder(event).into_iter().for_each(publish),
+                Some(event) = self.space.recv() => {
+                    if let cranny_engine::Event::Tampering(what) = event {
+                        publish(SpaceEvent::Tampering { what: Text(what) });
+                    }
+                }
+                else => break,
+            }
+        }
+    }
+}
+
+fn stop(error: &Error) -> SpaceEvent {
+    let how = match error {
+        _ if error.is_revoked() => Stop::Revoked,
+        _ if error.is_transient() => Stop::Waiting,
+        _ => Stop::Stuck,
+    };
+    let may_name_files = !matches!(error, Error::Engine(_) | Error::Locked);
+    SpaceEvent::Stopped { how, why: Failure::from(error).0, may_name_files }
+}
+
+fn of_folder(event: cranny_folder::Event) -> Option<SpaceEvent> {
+    use cranny_folder::Event;
+    let file = SpaceEvent::File;
+    Some(match event {
+        Event::Queued(item) => file(FileEvent::Queued, Text::of(item.path)),
+        Event::Saved(item) => file(FileEvent::Saved, Text::of(item.path)),
+        Event::Fetched(item) => file(FileEvent::Fetched, Text::of(item.path)),
+        Event::Merged(item) => file(FileEvent::Merged, Text::of(item.path)),
+        Event::Removed(path) => file(FileEvent::Removed, Text::of(path)),
+        Event::Conflict(conflict) => file(FileEvent::Conflict, Text::of(conflict.path)),
+        Event::Skipped(skipped) => file(FileEvent::Skipped, Text(skipped.path)),
+        Event::Paused(why) => SpaceEvent::Paused { why: Text(why) },
+        Event::Resumed => SpaceEvent::Resumed,
+        Event::OverwritesHeld => SpaceEvent::OverwritesHeld,
+        Event::DeletionsHeld(files) => SpaceEvent::DeletionsHeld { files },
+        Event::Matched(_) => return None,
+    })
+}
