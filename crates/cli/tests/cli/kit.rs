@@ -27,6 +27,7 @@ fn a_kit_goes_to_a_file_that_can_be_tested_and_recovers_names_only() {
 
     let mut seat = Seat::new(&spare, "recover news --kit-file kit.txt");
     seat.answers("Download every file", "");
+    seat.answers("Does ana/desk", "y");
     seat.exits(0);
     assert_eq!(field(&spare.json("ls news"), "fetched"), [false]);
     spare.ok("revoke desk --since now");
