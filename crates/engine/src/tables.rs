@@ -152,6 +152,12 @@ pub enum Table {
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
     Superseded = 0x5e,
+    /// Epoch: the id of one that is on no chain, once this admin has emptied it.
+    SweptEpoch = 0x50,
+    /// Document, version: a live one that no archive holds, until another takes its place.
+    Orphan,
+    /// No key: the signs that the stores have forgotten a revocation or a recovery.
+    Misgivings,
     /// Blob: one that a read has found in no store, and the documents that need it.
     Loss = 0x60,
     /// Name of a grant: the hashes of what this admin has put there.

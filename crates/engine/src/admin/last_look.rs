@@ -47,6 +47,13 @@ impl State {
         peers
     }
 
+    /// Whether to wait for a device to put back the commit of the epoch that it reports. The kit cannot.
+    fn awaits_commit_from(&self, device: DeviceId, epoch: EpochId) -> bool {
+        !(self.standing.revoked.contains(&device)
+            || self.is_kit()
+            || self.standing.shunned.contains(&epoch))
+    }
+
     /// Whether one that could have signed an epoch of its own has gone since the last closing.
     fn has_lost_an_admin(&self) -> bool {
         let is_leaving = |id: &DeviceId| !self.is_gone(*id) && self.ever_was(*id, Role::Admin);
@@ -192,13 +199,18 @@ impl Space {
                             .rare("a report showed a revocation that the stores had forgotten");
                         self.revoke(&lost, None)?;
                     }
-                    self.update(|state, update| match heed {
-                        Heed::All => state.hear_of(update, branch),
-                        Heed::Forgotten => state.recall_epoch(update, branch),
+                    self.update(|state, update| {
+                        // If it was emptied, the device has put its commit back.
+                        state.epochs.set_swept(&mut update.tx, report.epoch, false);
+                        update.standing_changed = true;
+                        state.note_void(update, &branch);
+                        match heed {
+                            Heed::All => state.hear_of(update, branch),
+                            Heed::Forgotten => state.recall_epoch(update, branch),
+                        }
                     })?;
                 }
-                // The device could put the commit back, and the kit cannot wait for that.
-                None if self.with(|it| !it.standing.revoked.contains(&device) && !it.is_kit()) => {
+                None if self.with(|state| state.awaits_commit_from(device, report.epoch)) => {
                     return Ok(false);
                 }
                 None => self.update(|state, update| {

@@ -352,7 +352,7 @@ impl Space {
                     state.hear_set_aside(update, aside.clone())?;
                 }
                 let mut theirs = inbox.rival.take().and_then(|it| state.proven(it));
-                let mut papers = Vec::new();
+                let (mut papers, mut left) = (Vec::new(), Vec::new());
                 for found in &letters {
                     // Where a blank and a late letter share a position, neither was relied on.
                     let wrapped = found.values.iter().flatten().next();
@@ -365,7 +365,11 @@ impl Space {
                     let Some(next) = next else { continue };
                     // Its sender passes on a rival's chain after its own.
                     let is_other = |it: &Branch| !next.chain.chain().covers(it.chain.chain());
-                    match theirs.filter(is_other) {
+                    match theirs {
+                        Some(earlier) if !is_other(&earlier) => {
+                            let is_left = next.chain.chain().length_at(earlier.head()).is_none();
+                            left.extend(is_left.then_some(earlier));
+                        }
                         Some(other) if is_ignored(state, &other) => {
                             let key = Key([&aside.0[..], &other.head().0].concat());
                             update.tx.put(key, &(other.chain.history(), &other.epoch, &papers));
@@ -385,6 +389,7 @@ impl Space {
                         (theirs.chain.history().clone(), theirs.epoch.as_deref().cloned())
                     });
                 }
+                left.iter().for_each(|branch| state.note_void(update, branch));
                 if !letters.is_empty() {
                     inbox.length += letters.len() as u64;
                     update.tx.put(self.row(Table::Inbox, peer), &inbox);

@@ -235,6 +235,7 @@ impl Space {
     /// Puts back the commit and tells the admins, if the stores have forgotten the newest epoch.
     #[boxed]
     pub(crate) async fn tell_of_forgotten_epoch(&self) -> Result<()> {
+        self.report_side_of_fork().await?;
         let is_look_due = |state: &State| {
             state.doubts.sole_homes_due <= self.now() && !state.former_sole_homes().is_empty()
         };

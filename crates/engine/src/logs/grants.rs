@@ -104,11 +104,17 @@ pub(crate) async fn walk(
     }
     let followed = commits.iter().flat_map(|((_, found), _)| &found.values[0].epoch.ancestors);
     let followed: BTreeSet<_> = followed.map(|stratum| stratum.id).collect();
+    let tips = commits.iter().map(|((branch, _), _)| branch);
+    let tips = Vec::from_iter(tips.filter(|it| !followed.contains(&it.roster().epoch())).cloned());
+    let is_void = |branch: &Branch| {
+        tips.iter().map(|it| &*it.chain).chain(known.1).any(|chain| branch.is_void_beside(chain))
+    };
     let mut walk = Walk::default();
     for ((branch, found), read_at) in commits {
         let Epoch { stratum, settings, .. } = &found.values[0].epoch;
-        // A commit that something follows may be half deleted, and must not be put back.
+        // A commit that something follows or makes void may be half deleted, and must not be put back.
         if !followed.contains(&stratum.id)
+            && !is_void(&branch)
             && let Err(error) = put_commit_back(reach, &found, read_at).await
         {
             let place = stratum.key.commit();
@@ -214,7 +220,13 @@ impl State {
             self.authority.counts_in_doubt().into_iter().chain([&counts]).flat_map(|counts| {
                 issuers.clone().map(|issuer| Lead::after(*issuer, counts, &top.stratum.homes))
             });
-        leads.collect()
+        // The reset that ends a fork may go on from the other side.
+        let rivals = self.authority.lost_rivals().filter_map(|it| Some((it, it.epoch.as_ref()?)));
+        let beyond = rivals.flat_map(|(rival, epoch)| {
+            let counts = rival.roster().rotations();
+            rival.signers().map(move |issuer| Lead::after(issuer, counts, &epoch.stratum.homes))
+        });
+        leads.chain(beyond).collect()
     }
 }
 

@@ -68,6 +68,25 @@ impl Space {
         if is_due { self.report_epoch(&self.hold_epoch().await?).await.map(drop) } else { Ok(()) }
     }
 
+    /// Reports this device's side of a fork. It saves nothing there any more, and the other side's admins
+    /// may have no other way to hear of that epoch before they close.
+    #[boxed]
+    pub(super) async fn report_side_of_fork(&self) -> Result<()> {
+        let top = self.top();
+        let id = top.id();
+        let is_due = |state: &State| {
+            let told = [state.authority.notes.reported, state.doubts.side_reported];
+            state.is_contested() && !state.is_acting_admin() && !told.contains(&Some(id))
+        };
+        if self.with(is_due) {
+            let cover = self.cover_while(move |state| state.standing.top.id() == id).await?;
+            let admins = top.admins.iter().chain([&top.settings.kit.0]).copied();
+            self.put_reports(&cover, &top, admins.collect(), &[]).await?;
+            self.state.lock().doubts.side_reported = Some(id);
+        }
+        Ok(())
+    }
+
     /// Reports the leased epoch unless that is done, and returns whether it was.
     #[boxed]
     pub(crate) async fn report_epoch(&self, lease: &EpochLease) -> Result<bool> {

@@ -37,7 +37,7 @@ impl State {
             is_forked: self.authority.is_forked,
             holds_newest: !self.standing.top.stratum.excluded.contains(&device),
             holds_open: !self.is_gone(device),
-            holds_live: self.live_epochs().any(holds),
+            holds_live: self.live_epochs().chain(self.void_epochs()).any(holds),
             holds_resurfaced: resurfaced.any(|(id, store)| holds(*id) && !is_destroyed(store)),
         }
     }

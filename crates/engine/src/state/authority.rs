@@ -36,7 +36,7 @@ pub(crate) struct Authority {
     pub own: Branch,
     /// The chains that grants led to at the latest look.
     granted: Vec<Branch>,
-    /// Those that letters, reports and logs have shown this admin, until its own covers them.
+    /// The rivals that grants, letters, reports and logs have shown, until this device's chain covers them.
     told: Vec<Branch>,
     /// Whether no chain stands in for all the others.
     pub is_forked: bool,
@@ -81,6 +81,11 @@ impl Branch {
         self.chain.roster()
     }
 
+    /// Whether another chain parts from this one, and stands in for it.
+    pub fn is_void_beside(&self, other: &Proven) -> bool {
+        other.chain().length_at(self.head()).is_none() && other.chain().covers(self.chain.chain())
+    }
+
     /// The admins and the kit, as far as their keys are known.
     pub fn signers(&self) -> impl Iterator<Item = Identity> {
         let named = self.epoch.iter().flat_map(|it| it.admins.iter().chain([&it.settings.kit.0]));
@@ -111,7 +116,7 @@ impl Authority {
         Ok(authority)
     }
 
-    /// Keeps the chains that this admin was told of. What showed them may not be read again.
+    /// Keeps the rivals. What showed them may not be read again.
     fn store_told(&self, tx: &mut Tx) {
         let told = Vec::from_iter(self.told.iter().map(|it| (it.chain.history(), &it.epoch)));
         tx.put(Table::Authority.key(false), &told);
@@ -170,6 +175,28 @@ impl Authority {
         self.is_forked && (self.notes.contested.is_empty() || !self.told.iter().all(is_shown))
     }
 
+    /// The committed rivals to which no grant led at the latest look.
+    pub fn lost_rivals(&self) -> impl Iterator<Item = &Branch> {
+        self.told.iter().filter(|rival| {
+            let epoch = rival.roster().epoch();
+            self.notes.contested.contains(&epoch)
+                && self.granted.iter().all(|it| it.roster().epoch() != epoch)
+        })
+    }
+
+    /// Keeps each rival that a grant has led to. The stores may lose that grant, and the fork stays (I7).
+    fn keep_granted_rivals(&mut self, tx: &mut Tx) {
+        let is_new = |it: &&Branch| {
+            self.told.iter().all(|known| known.head() != it.head())
+                && !self.own.chain.chain().covers(it.chain.chain())
+        };
+        let new = Vec::from_iter(self.granted.iter().filter(is_new).cloned());
+        if !new.is_empty() {
+            self.told.extend(new);
+            self.store_told(tx);
+        }
+    }
+
     /// Names the place in the chain that the next ballot is about.
     pub fn place(&self) -> Hash {
         Hash::of(&encode(&BTreeSet::from_iter(self.sides().iter().map(Branch::head))))
@@ -190,7 +217,9 @@ impl State {
         };
         self.authority.granted = commits.iter().filter(is_heard).cloned().collect();
         self.weigh(update)?;
-        commits.into_iter().try_for_each(|commit| self.adopt(update, commit))?;
+        self.authority.keep_granted_rivals(&mut update.tx);
+        commits.iter().try_for_each(|commit| self.adopt(update, commit.clone()))?;
+        commits.iter().for_each(|commit| self.note_void(update, commit));
         self.read_other_sides(update);
         Ok(())
     }
@@ -213,8 +242,8 @@ impl State {
     fn read_other_sides(&mut self, update: &mut Update) {
         let Authority { own, granted, is_forked, notes, .. } = &self.authority;
         let is_rival = |it: &&Branch| *is_forked && !own.chain.chain().covers(it.chain.chain());
-        let epochs =
-            Vec::from_iter(granted.iter().filter(is_rival).filter_map(|it| it.epoch.clone()));
+        let committed = granted.iter().chain(self.authority.lost_rivals());
+        let epochs = Vec::from_iter(committed.filter(is_rival).filter_map(|it| it.epoch.clone()));
         let contested = BTreeSet::from_iter(epochs.iter().map(|it| it.id()));
         if contested != notes.contested {
             for epoch in epochs {
@@ -230,6 +259,7 @@ impl State {
         let Authority { own, told, .. } = &mut self.authority;
         let is_known = told.iter().any(|known| known.head() == branch.head());
         if is_known || own.chain.chain().covers(branch.chain.chain()) {
+            self.note_void(update, &branch);
             return Ok(());
         }
         told.push(branch.clone());
@@ -284,13 +314,14 @@ impl State {
         if after.length_at(own.head()).is_none() {
             notes.published = 0;
         }
-        *own = branch;
+        let left = std::mem::replace(own, branch);
         if self.authority.former.take().is_some() {
             update.tx.remove(Table::Former.key(()));
         }
         self.authority.store(&mut update.tx);
         self.seat_admitted(update)?;
         self.reconsider(update);
+        self.note_void(update, &left);
         Ok(())
     }
 
@@ -304,7 +335,9 @@ impl State {
             self.follow(update, heard[index].clone())?;
         }
         let Authority { own, told, .. } = &mut self.authority;
-        if told.extract_if(.., |it| own.chain.chain().covers(it.chain.chain())).count() > 0 {
+        let is_covered = |it: &mut Branch| own.chain.chain().covers(it.chain.chain());
+        let covered = Vec::from_iter(told.extract_if(.., is_covered));
+        if !covered.is_empty() {
             self.authority.store_told(&mut update.tx);
         }
         let is_forked = &mut self.authority.is_forked;
@@ -315,6 +348,7 @@ impl State {
             // Nothing else of this update may need writing, and the duties must hear of it.
             self.authority.note(update, |_| ());
         }
+        covered.iter().for_each(|branch| self.note_void(update, branch));
         Ok(())
     }
 

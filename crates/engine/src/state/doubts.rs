@@ -55,6 +55,9 @@ pub(crate) struct Doubts {
     /// The one that this run has told the admins of, and whether it had a rival then.
     #[serde(skip)]
     pub told_of: Option<(EpochId, bool)>,
+    /// The epoch that this run has reported as its side of a fork.
+    #[serde(skip)]
+    pub side_reported: Option<EpochId>,
     /// When this admin is next to listen for such epochs.
     #[serde(skip)]
     pub hearing_due: Duration,

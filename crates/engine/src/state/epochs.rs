@@ -25,6 +25,8 @@ pub(crate) struct Epochs {
     pub strata: BTreeMap<EpochId, Arc<Stratum>>,
     /// The full records of those that were read directly and are not closed. The newest has one.
     pub records: BTreeMap<EpochId, Arc<Epoch>>,
+    /// Those on no chain that this admin has emptied itself, since no job would.
+    pub swept: BTreeSet<EpochId>,
 }
 
 impl Epochs {
@@ -38,7 +40,16 @@ impl Epochs {
             let record = record?;
             epochs.records.insert(record.id(), record);
         }
+        epochs.swept = tables::values(db, Table::SweptEpoch.key(())).collect::<Result<_>>()?;
         Ok(epochs)
+    }
+
+    pub fn set_swept(&mut self, tx: &mut Tx, epoch: EpochId, is_swept: bool) {
+        if is_swept && self.swept.insert(epoch) {
+            tx.put(Table::SweptEpoch.key(epoch), &epoch);
+        } else if !is_swept && self.swept.remove(&epoch) {
+            tx.remove(Table::SweptEpoch.key(epoch));
+        }
     }
 
     /// Adds a committed epoch and its ancestors, and returns whether it is new.

@@ -68,6 +68,8 @@ impl State {
 
     /// Remembers the newly shunned epochs in which a move may have left the only copy of a blob.
     pub(super) fn note_shunned(&mut self, update: &mut Update, shunned: BTreeSet<EpochId>) {
+        // One that has been in use again since its sweep needs another.
+        shunned.iter().for_each(|epoch| self.epochs.set_swept(&mut update.tx, *epoch, false));
         for epoch in shunned.into_iter().filter(|it| self.epochs.strata[it].receives_moves) {
             update.tx.put(Table::Shunned.key(epoch), &epoch);
             self.archive.shunned.insert(epoch);

@@ -337,9 +337,10 @@ impl Space {
                 Some((planner, _)) => *planner == self.me || state.owes_move(),
                 None => (is_first || state.owes_move()) && job_due(),
             };
+            let owes_sweep = state.void_epochs().next().is_some() && state.check_writable().is_ok();
             state.is_acting_admin()
                 && !state.authority.is_forked
-                && (urgent && state.standing.open.len() > 1 || owes_job)
+                && (urgent && state.standing.open.len() > 1 || owes_job || owes_sweep)
         };
         let as_revoker = |state: &State| {
             !state.cuts_owed().is_empty()

@@ -538,35 +538,3 @@ fn an_admin_leaves_no_gap_where_the_stores_have_lost_its_letters() {
         ben.start();
     });
 }
-
-/// A device knows of a rival only while a grant leads there, and each side's admin is away.
-#[test]
-#[should_panic(expected = "is broken")]
-fn limit_a_device_saves_on_its_side_of_a_fork_once_the_stores_lose_its_grant_to_the_other() {
-    cranny_sim::simulate(0, async |world| {
-        let cluster = &Cluster::create(&world, setup()).await;
-        let (ana, [ben, writer, reader, other]) =
-            team(cluster, [Admin, Writer, Writer, Writer]).await;
-        let lost = [grants(&ben, &ana), grants(&ben, &reader), letters(cluster, &ben)].concat();
-        let (first, lost) = (epoch(&ana), unwritten(cluster, lost));
-        let rivals = unwritten(cluster, grants(&ana, &writer));
-        [&ana, &reader, &other].into_iter().for_each(Node::crash);
-        ben.space().set_role(other.id(), ReadOnly).unwrap();
-        until(cluster, "the writer follows", || epoch(&writer) != first).await;
-        ben.go_away();
-        lose(cluster, &lost).await;
-        ana.start();
-        ana.opened().await.unwrap().set_role(other.id(), ReadOnly).unwrap();
-        until(cluster, "a rival", || epoch(&ana) != first).await;
-        ana.go_away();
-        reader.start();
-        world.sleep(secs(10)).await;
-        writer.write("refused", "").await.unwrap_err();
-        lose(cluster, &rivals).await;
-        writer.insist(async |space| space.refresh().await).await.unwrap();
-        world.sleep(secs(60)).await;
-        writer.write("plan", "").await.unwrap();
-        world.sleep(secs(300)).await;
-        assert!(reader.entry("plan").is_some(), "Delivery is broken");
-    });
-}

@@ -4,6 +4,7 @@
 mod compaction;
 mod delivery;
 mod forwarding;
+mod known_epochs;
 pub mod lending;
 mod revocation;
 mod stolen_writer;
