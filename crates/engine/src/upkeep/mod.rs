@@ -72,6 +72,7 @@ pub(crate) struct Duties {
     residents: Mutex<usize>,
     troubles: Mutex<BTreeMap<Duty, Error>>,
     compacting: tokio::sync::Mutex<()>,
+    replenishing: tokio::sync::Mutex<()>,
 }
 
 impl Duties {

@@ -142,6 +142,8 @@ impl Space {
 
     /// Returns whether any copy is left that only has to wait.
     async fn replenish_once(&self) -> Result<bool> {
+        // A second pass beside the first would ask for every object again.
+        let _alone = self.duties.replenishing.lock().await;
         let read =
             || tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<Vec<_>>>();
         // These add to the others.

@@ -277,3 +277,29 @@ fn a_store_that_is_retired_as_its_refill_begins_gets_no_marker_of_the_next_epoch
         assert_eq!(store.peek(epoch_key(&ben).marker().name), None);
     });
 }
+
+#[test]
+fn passes_that_overlap_ask_for_no_more_than_one_does() {
+    let requests = |passes: usize| {
+        simulate(0, async |world| {
+            let cluster = &Cluster::create(&world, setup()).await;
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            admin.crash();
+            cluster.store(1).stop();
+            for file in 0..20 {
+                writer.write(&format!("note {file}"), "a source").await.unwrap();
+            }
+            world.sleep(secs(60)).await;
+            writer.start_idle();
+            cluster.store(1).start();
+            let space = writer.opened().await.unwrap();
+            space.refresh().await.unwrap();
+            assert!(warns_of(&writer, "fewer copies"));
+            let gets = on(cluster, Action::Watch, (&writer, Verb::Get), is_move);
+            futures::future::try_join_all((0..passes).map(|_| space.replenish())).await.unwrap();
+            assert!(!warns_of(&writer, "fewer copies"));
+            gets.caught().len()
+        })
+    };
+    assert_eq!(requests(3), requests(1));
+}
