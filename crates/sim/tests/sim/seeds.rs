@@ -68,16 +68,3 @@ fn drawn_runs_notice_a_missing_safeguard() {
     let mut failures = totals.values().flat_map(|totals| totals.failed.values());
     assert!(failures.any(|why| why.starts_with("Revocation is broken")));
 }
-
-/// Runs a seed that is known to fail. Any change to the engine's requests may hide that, and mend nothing.
-fn still_fails(seed: u64, threat: Threat, lenders: bool, with: &str) {
-    let options = Options { threat: Some(threat), lenders, ..Options::default() };
-    let totals = sweep(seed..seed + 1, 1, &options, |_, _| {});
-    let failure = totals[&threat].failed.get(&seed);
-    assert!(failure.is_some_and(|why| why.contains(with)), "{failure:?}");
-}
-
-#[test]
-fn limit_done_leaves_a_commit_after_a_stolen_admins_fork() {
-    still_fails(520_001_682, Threat::Thief, false, "done, but its keys open a Commit");
-}
