@@ -33,6 +33,7 @@ mod signposts;
 mod slot_disk;
 mod target;
 mod trace;
+mod witnesses;
 
 pub use database::Database;
 pub use device::{Device, OnOpen, Options};

@@ -152,7 +152,8 @@ impl Space {
     /// States what this device has noted, with no wait for its next manifest.
     #[boxed]
     pub async fn publish_holdings(&self) -> Result<()> {
-        if self.has_unstated_holdings()? { self.publish_view().await } else { Ok(()) }
+        let is_due = self.has_unstated_holdings()? || self.with(|state| state.owes_first_word());
+        if is_due { self.publish_view().await } else { Ok(()) }
     }
 
     /// Whether this device has noted something that it has not stated yet.

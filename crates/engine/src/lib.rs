@@ -63,10 +63,14 @@ mod waits;
 mod warning;
 
 pub use api::*;
-pub use cranny_protocol::revocation::{Blocker, Remedy, Stage};
+pub use cranny_protocol::{
+    revocation::{Blocker, Remedy, Stage},
+    witness::{InviteId, Matter, Witness, WitnessId},
+};
 pub use credentials::Outstanding;
 pub use entry::{
     Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
+    UnusedInvite,
 };
 pub use env::*;
 pub use errands::Errand;

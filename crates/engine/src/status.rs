@@ -50,6 +50,7 @@ impl Space {
                 || state.awaits_recall(**device)
                 || !state.outstanding_credentials(&[**device]).is_empty()
                 || !state.strangers(**device).is_empty()
+                || !state.absent_witnesses(&[**device], self.wall()).is_empty()
         });
         let revoked: std::collections::BTreeSet<_> =
             state.local.intents.keys().chain(unfinished).collect();
@@ -115,11 +116,7 @@ impl Space {
         let troubles = refusal.into_iter().chain(self.duties.troubles().into_values());
         let mut warnings: Vec<_> = troubles.map(Warning::from).collect();
         if state.authority.is_forked {
-            let name = |id: DeviceId| match state.roster.devices.get(&id) {
-                Some(it) => format!("{}/{}", owner_name(state, it), it.profile.device),
-                None => format!("{id:.8}"),
-            };
-            let names = Vec::from_iter(state.feud().into_iter().map(name));
+            let names = Vec::from_iter(state.feud().into_iter().map(|id| state.full_name(id)));
             if !names.is_empty() {
                 warnings.push(Warning::Feud(names));
             } else if state.only_kit_can_reset() {
@@ -148,6 +145,8 @@ impl Space {
         } else if self.has_shortfalls() || state.has_depleted_vault() {
             warnings.push(Warning::Shortfall);
         }
+        let disputed = state.disputed_authors(&self.db).into_iter();
+        warnings.extend(disputed.map(|id| Warning::Disputed(state.full_name(id))));
         if self.has_lost_history(state) {
             warnings.push(Warning::LostHistory);
         }
@@ -203,6 +202,14 @@ fn owner_name(state: &State, device: &Device) -> String {
 }
 
 impl State {
+    /// A device's owner and name, or else its id.
+    pub(crate) fn full_name(&self, id: DeviceId) -> String {
+        match self.roster.devices.get(&id) {
+            Some(it) => format!("{}/{}", owner_name(self, it), it.profile.device),
+            None => format!("{id:.8}"),
+        }
+    }
+
     /// This device's role, less what a decided rotation takes away. That may never be committed, if
     /// its signer is lost, and the device is no admin all the same.
     fn role_to_be(&self) -> Role {

@@ -53,6 +53,11 @@ pub enum Warning {
         "a device waits to join until this one has read its other spaces, which may have revoked it; sync again when their stores answer, or run `cranny forget` on one that is gone for good"
     )]
     JoinerHeld,
+    /// This read-only device shows changes by the former writer with this name, which the others refuse.
+    #[error(
+        "this device shows changes by {0} that others refuse, because it had lost the right to write; it may be stolen, so ask an admin to revoke it, and all devices will agree again"
+    )]
+    Disputed(String),
     /// Some manifests have long been missing.
     #[error(
         "some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there"

@@ -14,6 +14,7 @@
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
 //! | [`revocation`] | which evidence makes a revocation cut off, and which done |
+//! | [`witness`] | whom `done` waits for by name |
 //! | [`vault`] | who lends, and what a revoked device can still fetch of a vault |
 
 pub mod agreement;
@@ -27,3 +28,4 @@ pub mod roster;
 #[cfg(test)]
 mod tests;
 pub mod vault;
+pub mod witness;

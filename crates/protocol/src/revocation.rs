@@ -4,6 +4,7 @@
 //!    log, unless the stores refuse it.
 //! 2. It is done once, besides, nothing is left under any key that they could obtain.
 //! 3. A credential that can list or undelete holds either back until it is cancelled.
+//! 4. An absent witness holds `done` back until it is heard or a person does without it.
 //!
 //! Only [`Evidence::judge`] makes a [`Done`].
 
@@ -11,7 +12,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::vault::Exposure;
+use crate::{vault::Exposure, witness::Witness};
+
+/// How many witnesses a blocker's words name.
+const NAMED_MAX: usize = 5;
 
 /// How far a revocation has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,6 +47,8 @@ pub struct Evidence {
     pub has_strangers: bool,
     /// The most pressing credential that a target may still use.
     pub credential: Option<Credential>,
+    /// The witnesses whose word is missing, less those that a person does without.
+    pub absent: Vec<Witness>,
 }
 
 /// Whether the news of a revocation is on the stores, so that it outlives the device that asked.
@@ -186,6 +192,8 @@ pub enum Blocker {
     LastShares,
     /// The cancellation of a credential.
     Credential(Credential),
+    /// The word of these witnesses, when nothing else is left.
+    Witnesses(Vec<Witness>),
 }
 
 impl Keys {
@@ -216,7 +224,9 @@ impl Evidence {
         if let Some(blocker) = credential(Stage::CutOff) {
             return Verdict::Pending(blocker);
         }
-        let Some(blocker) = self.work_left().or_else(|| credential(Stage::Done)) else {
+        let absent = || (!self.absent.is_empty()).then(|| Blocker::Witnesses(self.absent.clone()));
+        let Some(blocker) = self.work_left().or_else(|| credential(Stage::Done)).or_else(absent)
+        else {
             return Verdict::Done(Done(()));
         };
         // A pickup that no ticket leads to opens nothing only once the old keys do not.
@@ -313,6 +323,11 @@ impl fmt::Display for Blocker {
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost",
             Self::LastShares => "every store to confirm the deletion of the device's keys",
+            Self::Witnesses(all) => {
+                let mut named = Vec::from_iter(all.iter().take(NAMED_MAX).map(Witness::to_string));
+                named.extend((all.len() > NAMED_MAX).then(|| format!("{} more", all.len() - NAMED_MAX)));
+                return f.write_str(&named.join(", and for "));
+            }
             Self::Credential(Credential { store, can_undelete, remedy, .. }) => {
                 let power = if *can_undelete { "undelete" } else { "list" };
                 let wish = match remedy {
@@ -358,6 +373,7 @@ mod tests {
             has_undecided: false,
             has_strangers: false,
             credential: None,
+            absent: Vec::new(),
         };
         edit(&mut evidence, &mut target);
         evidence.targets.push(target);
@@ -394,6 +410,19 @@ mod tests {
         for (number, (edit, blocker)) in cases.into_iter().enumerate() {
             assert_eq!(judge(edit), Verdict::CutOff(blocker), "case {number}");
         }
+    }
+
+    #[test]
+    fn an_absent_witness_is_named_once_the_work_is_over() {
+        use crate::witness::{Matter, WitnessId};
+        let id = WitnessId::Device(cranny_format::DeviceId([1; 16]));
+        let absent = vec![Witness { id, matter: Matter::Keys, name: "ben/desk".into() }];
+        let with = |holds_live| {
+            judge(|all, it| (all.absent, it.keys.holds_live) = (absent.clone(), holds_live))
+        };
+        assert_eq!(with(true), Verdict::CutOff(Move));
+        assert_eq!(with(false), Verdict::CutOff(Witnesses(absent.clone())));
+        assert_eq!(Witnesses(absent).to_string(), "ben/desk to find the new keys");
     }
 
     #[test]

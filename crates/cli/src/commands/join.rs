@@ -60,7 +60,10 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if let Some(chosen) = args.keep.selection() {
         device.choose_before_entry(slot.id, chosen).await?;
     }
-    let admitted = cx.within(device.admitted(&slot));
+    // An invite that has expired gets no request, so no answer will come.
+    let has_asked = slot.anchor().is_none_or(|anchor| anchor.unsent.is_none())
+        || crate::when::now() <= invite.expires;
+    let admitted = async { if has_asked { cx.within(device.admitted(&slot)).await } else { None } };
     let waiting =
         || "Waiting for the inviter's device to sync (and an admin's, if it is not one)".to_owned();
     let session = cx.showing(waiting, admitted).await.ok_or_else(|| {

@@ -88,9 +88,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
             let is_resumed = leftover_at(folder, cx)?.is_some();
+            let mut unread = None;
             let removed = match slots.get(index) {
                 Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
                 Some(slot) => {
+                    let session = cx.device().open_session(slot.id);
+                    unread = session.map(|it| it.space.unread_changes()).transpose()?;
                     let (removed, earlier) = leave(slot, args.force, cx).await?;
                     can_return |= earlier == EarlierPickups::Restorable;
                     is_in_doubt |= earlier == EarlierPickups::Unknown;
@@ -98,7 +101,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
                 }
                 None => 0,
             };
-            finish(folder, removed, is_resumed, &args, cx).await
+            finish(folder, (removed, unread), is_resumed, &args, cx).await
         };
         match removed.await {
             Ok(is_clear) => unclear.extend((!is_clear).then(|| folder.clone())),
@@ -187,6 +190,18 @@ async fn prepare(slot: &Slot, args: &Args, cx: &Context) -> Result<()> {
         }
     }
     check_other_entries(&session, args.force, cx).await?;
+    if args.force && session.signpost_owed()?.is_some() {
+        cx.warn(format!(
+            "The RECOVERY KIT of {folder} may not work until an admin runs `cranny signpost`."
+        ));
+    }
+    if let unread @ 1.. = session.space.unread_changes()? {
+        cx.warn(format!(
+            "{folder} has {} that no other device is known to have read. Until one has, a thief with \
+             any device's keys could erase that from the stores. To be sure, sync another device.",
+            words::count(unread, "saved change")
+        ));
+    }
     Ok(session.space.secure_own_log().await?)
 }
 
@@ -308,7 +323,7 @@ async fn abandon(slot: &Slot, cx: &Context) -> Result<(), Failure> {
 /// Removes what is left of a folder whose space has gone, reports on it, and says whether it is clear.
 async fn finish(
     root: &Path,
-    removed: u64,
+    (removed, unread): (u64, Option<usize>),
     is_resumed: bool,
     args: &Args,
     cx: &Context,
@@ -352,7 +367,7 @@ async fn finish(
     let is_gone = fs::remove_dir(root).is_ok() || !root.exists();
     cranny_folder::flush_removals(root)?;
     cx.say(
-        json!({"folder": root.to_string_lossy(), "removed": removed, "left": left, "folder_removed": is_gone}),
+        json!({"folder": root.to_string_lossy(), "removed": removed, "unread": unread, "left": left, "folder_removed": is_gone}),
         format!("Removed from {folder}: {}, its names and its keys.", words::count(removed, "file")),
     );
     for path in &left {
@@ -451,10 +466,15 @@ pub async fn depart(session: &Session, force: bool, cx: &Context) -> Result<Depa
     .hint("Let one of them stay, or add --force if you have the kit."))
 }
 
-/// Refuses to strand a revocation, or to leave with no way back.
+/// Refuses to strand a revocation or the recovery kit, or to leave with no way back.
 pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
     let folder = words::path(session.root());
     let failure = match cx.retry(|| session.space.hindrance_to_leaving()).await? {
+        // The other admins may leave too, each counting on another to print it.
+        None if session.signpost_owed()?.is_some() => {
+            Failure::error(format!("the recovery kit of {folder} needs a new signpost, which only an admin can print"))
+                .hint("Nothing was removed. Run `cranny signpost FOLDER`, and keep that with the kit. If you have one, --force goes ahead.")
+        }
         None => return Ok(()),
         Some(Hindrance::Revocation) => {
             Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))

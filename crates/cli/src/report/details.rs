@@ -1,12 +1,12 @@
 //! What lies behind the verdict on an open space.
 
 use cranny_device::Session;
-use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status, VaultStatus};
+use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status, VaultStatus, Witness};
 use cranny_folder::{Conflict, ConflictKind, FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath, enrolment::Role};
 use serde_json::{Value, json};
 
-use super::Notices;
+use super::{Notices, witnesses};
 use crate::words::{self, count, safe};
 
 /// How many files or devices of one kind are named for people. JSON names them all.
@@ -20,6 +20,8 @@ pub(super) struct Details {
     pub files: FolderStatus,
     pub notices: Notices,
     space: Status,
+    /// The witnesses that each of its revocations waits for.
+    absent: Vec<Vec<Witness>>,
     roster: Vec<DeviceInfo>,
     held: Option<Vec<(DeviceId, u64)>>,
     /// Whose version each conflict copy is.
@@ -41,11 +43,13 @@ impl Details {
             ConflictKind::DeletedElsewhere | ConflictKind::PartedFrom(_) => None,
         };
         let authors = files.conflicts.iter().map(author).collect();
+        let status = space.status();
         Self {
             authors,
             files,
             notices,
-            space: space.status(),
+            absent: status.revocations.iter().map(|it| space.absent_witnesses(it.device)).collect(),
+            space: status,
             roster: space.devices(),
             held,
             links,
@@ -68,12 +72,13 @@ impl Details {
     pub fn json(&self) -> Value {
         let Self { files, notices, space, roster, held, links, .. } = self;
         let name = |id| words::device_in(roster, id);
-        let revocations = space.revocations.iter().map(|revocation| {
+        let revocations = space.revocations.iter().zip(&self.absent).map(|(revocation, absent)| {
             json!({
                 "device": name(revocation.device),
                 "state": words::stage(revocation.stage),
                 "moved": revocation.is_moved,
                 "waiting_for": revocation.waiting_for.as_ref().map(ToString::to_string),
+                "absent": witnesses::json(absent),
             })
         });
         let conflicts = self.conflicts().map(|(conflict, author)| {
@@ -154,6 +159,9 @@ impl Details {
             let (name, stage) = (words::device_in(roster, r.device), words::stage(r.stage));
             format!("Revoking {name}: {}{}.", stage.replace('-', " "), why.unwrap_or_default())
         })));
+        for (revocation, absent) in space.revocations.iter().zip(&self.absent) {
+            lines.extend(witnesses::steps(revocation.device, absent, roster));
+        }
         lines.extend(few(self.joining.iter().map(|name| match space.role {
             Role::Admin => format!("Joining: {name}. An admin's next sync lets it in."),
             _ => format!(

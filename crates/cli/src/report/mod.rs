@@ -5,6 +5,7 @@ mod notices;
 mod outcome;
 mod requests;
 pub mod vault;
+pub mod witnesses;
 
 use std::{fmt::Write, path::PathBuf};
 

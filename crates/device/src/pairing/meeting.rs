@@ -166,11 +166,16 @@ impl Meeting {
             }
             Ok::<_, Error>(offers)
         });
+        let offers = offers.await?;
+        let announcements = lacking.iter().filter_map(|Session { space, .. }| {
+            Some(space.announce_invite(&offers.get(&space.id())?.invite))
+        });
+        futures::future::try_join_all(Vec::from_iter(announcements)).await?;
         let reply = Reply {
             profile: self.device.profile()?,
             tie: Secret::random(&mut self.device.rng()),
             carrier: carrier.space.id(),
-            offers: offers.await?.clone(),
+            offers: offers.clone(),
         };
         let place = self.code.reply();
         let signed = Signed::new(&reply, SpaceId::default(), &self.keys);

@@ -28,7 +28,7 @@ use crate::{
     upgrade,
 };
 
-/// The sponsor's clock decides when an invite expires. The joiner's may be this far ahead.
+/// The sponsor's clock decides whether a request came in time. The joiner's may be this far ahead.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
 const USED: &str = "another device has used this invite; ask for a new one";
@@ -142,6 +142,10 @@ async fn send_request(
     mut anchor: Anchor,
 ) -> Result<Anchor> {
     if let Some(invite) = &anchor.joining {
+        // The inviter's revocation is done from then on, so its thief must get no request to answer.
+        if anchor.unsent.is_some() && env.runtime.wall().as_secs() > invite.expires {
+            return Ok(anchor);
+        }
         Box::pin(logins::tell(reach, keys, invite, anchor.unsent.is_none())).await?;
     }
     if let (Some(profile), Some(invite)) = (anchor.unsent.take(), &anchor.joining) {
@@ -167,7 +171,7 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
     match answers.into_iter().max_by_key(|answer| answer.welcome.len()) {
         Some(answer) if answer.admitted == keys.id() => Ok(Some(answer)),
         Some(answer) if answer.admitted == invite.sponsor => Err(Error::Invalid(
-            "this invite has ended: since it was made, this device was revoked or let in by another, \
+            "this invite has ended: since it was made, it was cancelled, this device was revoked or let in by another, \
              or the inviter ceased to be an admin; ask for a new one"
                 .into(),
         )),

@@ -19,7 +19,8 @@ use crate::{
 /// A reason for a device to stay in a space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Hindrance {
-    /// A revocation is not done, and this device asked for it or is an admin.
+    /// A revocation is not done, and this device asked for it, is an admin, or has saved changes that
+    /// its target could erase unread.
     Revocation,
     /// Only the recovery kit could let this device back in with its present role.
     NoWayBack,
@@ -58,7 +59,9 @@ impl Space {
             status.role == Role::Admin
                 || self.with(|state| state.local.intents.contains_key(device))
         };
-        if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device)) {
+        if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device))
+            || self.has_changes_at_risk()?
+        {
             return Ok(Some(Hindrance::Revocation));
         }
         if status.vault.lenders.contains(&self.me) || self.with(|it| it.has_last_key()) {

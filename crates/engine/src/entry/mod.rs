@@ -14,9 +14,11 @@ mod recover;
 mod retired;
 mod room;
 mod sponsor;
+mod unread;
 
 pub use departure::Departure;
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub use recover::Recovery;
 pub(crate) use sponsor::Sponsor;
+pub use sponsor::UnusedInvite;

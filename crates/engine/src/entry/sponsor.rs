@@ -1,5 +1,7 @@
 //! Inviting and admitting devices.
 
+mod unused;
+
 use std::{ops::RangeInclusive, time::Duration};
 
 use cranny_format::{
@@ -10,9 +12,11 @@ use cranny_format::{
     keys::{MemberKey, Secret},
     manifest::Fact,
 };
+use cranny_protocol::witness::InviteId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+pub use self::unused::UnusedInvite;
 use super::{
     create::enrolment,
     gate::{Caller, Elsewhere, Gate, Passage},
@@ -133,6 +137,8 @@ impl Offered {
 impl Space {
     /// Makes a single-use invite. [`Self::run`] or [`Self::tend`] asks the admins to admit
     /// whoever uses it first, and answers that device once one has.
+    ///
+    /// Hand out its code only after [`Self::announce_invite`].
     pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
         self.offer(terms, None)
     }
@@ -189,8 +195,11 @@ impl Space {
         })
     }
 
-    /// Whether an invite is closed to the one device that it was made for.
+    /// Whether an invite is cancelled, or closed to the one device that it was made for.
     fn is_withdrawn(&self, state: &State, offered: &Offered) -> Result<bool> {
+        if state.is_cancelled(self.me, InviteId::of(&offered.invite)) {
+            return Ok(true);
+        }
         let Some(tag) = offered.only else { return Ok(false) };
         let entry = match &offered.stage {
             Stage::Enrolled(request) => Some(request.identity.id()),
@@ -449,6 +458,10 @@ impl Space {
         let answer = Answer { sponsor, admitted: self.me, welcome: bytes::Bytes::new() };
         let sealed = place.seal(&answer, &mut self.rng());
         self.reach.put_quorum(&Cover::READ_LEASE, &offered.homes(), place.name, sealed).await?;
+        let spent = self.with(|state| state.spending([(&offered, None)]));
+        if !spent.is_empty() {
+            self.publish(spent).await?;
+        }
         self.update(|_, update| {
             update.tx.put(offered.key(), &Offered { stage: Stage::Answered, ..offered });
             Ok(())
@@ -476,7 +489,9 @@ impl Space {
                 );
                 Ok(Fact::Enrol(Box::new(entry?)))
             });
-            enrolments.collect::<Result<Vec<_>>>().map(Draft::from)
+            let spent =
+                state.spending(requests.iter().map(|(it, by)| (it, Some(by.identity.id()))));
+            enrolments.chain(spent.into_iter().map(Ok)).collect::<Result<Vec<_>>>().map(Draft::from)
         };
         let spend = |_: &mut State, update: &mut Update| {
             for (offered, request) in requests {

@@ -43,7 +43,7 @@ impl State {
     }
 
     /// What is known of the revocation of `lost`, with which `devices` go.
-    fn evidence(&self, lost: DeviceId, devices: &[DeviceId]) -> Evidence {
+    fn evidence(&self, lost: DeviceId, devices: &[DeviceId], wall: u64) -> Evidence {
         let owed = self.cuts_owed();
         let target = |id: &DeviceId| Target {
             keys: self.keys_of(*id),
@@ -68,6 +68,7 @@ impl State {
             has_undecided: !self.undecided(lost).is_empty(),
             has_strangers: !self.strangers(lost).is_empty(),
             credential: self.outstanding_credentials(devices).first().map(Into::into),
+            absent: self.absent_witnesses(devices, wall),
         }
     }
 }
@@ -76,7 +77,7 @@ impl Space {
     /// How far a device's revocation has come, and what keeps it from advancing.
     pub(crate) fn judge_revocation(&self, state: &State, device: DeviceId) -> Revocation {
         let devices = state.revoked_with(device);
-        let evidence = state.evidence(device, &devices);
+        let evidence = state.evidence(device, &devices, self.wall());
         let verdict = evidence.judge();
 
         let (mut cut_offs, mut duties) = (self.revoker.cut_off_troubles(), self.duties.troubles());

@@ -22,6 +22,7 @@ mod share;
 mod third_home;
 mod turns;
 mod vacate;
+mod witnesses;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

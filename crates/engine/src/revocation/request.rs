@@ -81,7 +81,12 @@ impl Space {
                 self.flush().await?;
                 self.reach.announce_change();
             }
-            if self.is_caught_up() && self.with(State::owes_word_as_reader) {
+            if !self.with(State::marks_to_state).is_empty() {
+                self.save_marks().await?;
+            }
+            if self.is_caught_up()
+                && self.with(|it| it.owes_word_as_reader() || it.owes_first_word())
+            {
                 self.publish_view().await?;
             }
             return Ok(Next::Idle);

@@ -9,6 +9,7 @@ pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;
 mod deeds;
+mod disputes;
 pub(crate) mod doubts;
 pub(crate) mod epochs;
 pub(crate) mod facts;
@@ -18,6 +19,7 @@ pub(crate) mod links;
 pub(crate) mod local;
 pub(crate) mod remarks;
 pub(crate) mod repacks;
+pub(crate) mod roll;
 pub(crate) mod roster;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
@@ -42,9 +44,9 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
-    epochs::Epochs, jobs::Jobs, links::Links, local::Local, remarks::Remarks, roster::Roster,
-    standing::Standing, statements::Statements, store_notes::StoreNotes, uploads::Totals,
-    vaults::Vaults, wishes::Bases,
+    epochs::Epochs, jobs::Jobs, links::Links, local::Local, remarks::Remarks, roll::UnstatedMarks,
+    roster::Roster, standing::Standing, statements::Statements, store_notes::StoreNotes,
+    uploads::Totals, vaults::Vaults, wishes::Bases,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -58,6 +60,7 @@ pub(crate) struct State {
     pub local: Local,
     bases: Bases,
     statements: Statements,
+    unstated_marks: UnstatedMarks,
     /// How many records the chain had when this device's user asked for an upgrade.
     pub upgrade_asked_at: Option<usize>,
     pub authority: Authority,
@@ -119,6 +122,7 @@ impl State {
             local,
             bases: Bases::load(&**db)?,
             statements: Statements::load(&**db)?,
+            unstated_marks: UnstatedMarks::load(&**db)?,
             upgrade_asked_at: tables::get(&**db, &Table::Upgrade.key(()))?,
             chains: Chains::load(db)?,
             remarks: Remarks::load(db)?,

@@ -30,8 +30,11 @@ impl Space {
         let published = self.view_of(self.me)?;
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.claims.is_reusing();
-        let is_current =
-            self.with(|state| state.is_all_seen_in(&published) && !state.owes_word_as_reader());
+        let is_current = self.with(|state| {
+            state.is_all_seen_in(&published)
+                && !state.owes_word_as_reader()
+                && !state.owes_first_word()
+        });
         // It could only be queued.
         let is_forked = self.with(|state| state.authority.is_forked);
         if is_forked || is_current && !self.has_unstated_holdings()? || held_back() {
@@ -66,7 +69,7 @@ impl Space {
 
     /// What a device has said that it has seen. A base that this device never read counts as
     /// nothing, which can only keep more.
-    pub(super) fn view_of(&self, device: DeviceId) -> Result<Vector> {
+    pub(crate) fn view_of(&self, device: DeviceId) -> Result<Vector> {
         let ViewRow { base, mut beyond, .. } =
             tables::get(&*self.db, &Table::View.key(device))?.unwrap_or_default();
         if let Some(base) = base {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use cranny_device::{Error, Session, Slot};
-use cranny_engine::{Blocker, DeviceInfo, Stage};
+use cranny_engine::{Blocker, DeviceInfo, Stage, Witness};
 use cranny_format::{DeviceId, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use crate::{
     commands::store::{instructions, last_step},
     context::Context,
     failure::{Failure, Kind},
+    report::witnesses,
     words,
 };
 
@@ -44,6 +45,10 @@ struct Known {
     trouble: Option<Failure>,
     /// Why a device that the user may have meant stays in, while the targets go.
     left_out: Option<Failure>,
+    /// The names after `--without` that the space knows.
+    waived: BTreeSet<String>,
+    /// Whether the other devices have yet to be told of those.
+    is_waiving: bool,
 }
 
 impl Known {
@@ -74,6 +79,9 @@ pub struct Standing {
     /// Whether the stores have refused the request, so that only this device knows of it.
     pub is_untold: bool,
     pub undecided: Vec<String>,
+    pub absent: Vec<Witness>,
+    /// What the user can do about those, once nothing else is left.
+    pub absent_steps: Vec<String>,
     /// What the user must do about credentials that can list or undelete, and removed stores.
     pub steps: Vec<String>,
 }
@@ -112,6 +120,35 @@ impl<'a> Job<'a> {
         if let Some(session) = known.session.as_ref().filter(|_| !known.targets.is_empty()) {
             session.space.revoke(&Vec::from_iter(known.targets.iter().copied()), Some(since))?;
         }
+        Ok(())
+    }
+
+    /// Whether the space knows a name that was given after `--without`.
+    pub fn does_without(&self, name: &str) -> bool {
+        self.known.lock().waived.contains(name)
+    }
+
+    /// Tells the space which witnesses its targets' revocations do without, and has it save that.
+    async fn waive(&self, session: &Session, plan: &Plan, cx: &Context) -> Result<(), Error> {
+        let lost = Vec::from_iter(self.known.lock().targets.iter().copied());
+        for name in plan.without.iter().filter(|_| !lost.is_empty()) {
+            match session.do_without(&lost, name) {
+                Ok(false) => continue,
+                Ok(true) => {}
+                // The revocation itself goes on.
+                Err(why) => cx.warn(words::safe(format!("Not done without {name}: {why}."))),
+            }
+            self.known.lock().waived.insert(name.clone());
+        }
+        while !self.known.lock().waived.is_empty()
+            && let Err(error) = session.space.save_marks().await
+        {
+            if !error.is_transient() {
+                return Err(error.into());
+            }
+            sleep(RETRY_EVERY).await;
+        }
+        self.known.lock().is_waiving = false;
         Ok(())
     }
 
@@ -168,10 +205,14 @@ impl<'a> Job<'a> {
                         let mut known = self.known.lock();
                         (known.complete, known.trouble) = (true, None);
                         known.left_out = refused.map(Into::into);
+                        known.is_waiving = !plan.without.is_empty();
                         break;
                     }
                 }
                 sleep(RETRY_EVERY).await;
+            }
+            if let Err(error) = self.waive(&session, plan, cx).await {
+                return error;
             }
             std::future::pending().await
         };
@@ -201,6 +242,8 @@ impl<'a> Job<'a> {
             left_out: known.left_out.as_ref().map(words::safe),
             is_untold: false,
             undecided: Vec::new(),
+            absent: Vec::new(),
+            absent_steps: Vec::new(),
             steps: Vec::new(),
         };
         if let Some(session) = &known.session
@@ -239,6 +282,23 @@ impl Standing {
             self.stage = slowest.stage;
             self.waiting_for = slowest.waiting_for.as_ref().map(words::safe);
             self.hindrance = slowest.hindrance.as_ref().map(words::safe);
+        }
+        if known.is_waiving && self.stage == Stage::Done {
+            self.stage = Stage::CutOff;
+            self.waiting_for =
+                Some("the stores to take your word for the other devices".to_owned());
+        }
+        for revocation in &revocations {
+            let absent = session.space.absent_witnesses(revocation.device);
+            let blocker = revocation.waiting_for.as_ref().map(|it| &it.blocker);
+            if matches!(blocker, Some(Blocker::Witnesses(_))) {
+                self.absent_steps.extend(witnesses::steps(
+                    revocation.device,
+                    &absent,
+                    &session.space.devices(),
+                ));
+            }
+            self.absent.extend(absent);
         }
         let awaited = revocations.iter().filter_map(|it| it.waiting_for.as_ref());
         let awaits = |blocker| awaited.clone().any(|it| it.blocker == blocker);

@@ -46,6 +46,10 @@ pub struct Args {
     /// Revoke in this space only. It can be repeated
     #[arg(long = "space", value_name = "FOLDER")]
     spaces: Vec<PathBuf>,
+    /// Do not let done wait for this device or invite, which an earlier try has named. A thief may then
+    /// get what it stands for. It holds for every admin, and can be repeated
+    #[arg(long, value_name = "NAME")]
+    without: Vec<String>,
     /// Go ahead even if that leaves a space with no admin. Its recovery kit must then finish the job
     #[arg(long)]
     last_admin: bool,

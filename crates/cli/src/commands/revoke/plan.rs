@@ -29,6 +29,8 @@ pub struct Plan {
     pub known: Vec<Leaver>,
     /// How long the first look at the spaces took.
     pub waited: Duration,
+    /// The witnesses that `done` is not to wait for, as they were typed.
+    pub without: Vec<String>,
 }
 
 /// An enrolment that is to go.
@@ -158,7 +160,7 @@ pub async fn make(args: &Args, slots: Vec<Slot>, typed: &[Request], cx: &Context
         warn_of_other_entries(session, &known, cx);
     }
     confirm(args, &known, &requests, unopened, cx).await?;
-    Ok(Plan { requests, slots, known, waited })
+    Ok(Plan { requests, slots, known, waited, without: args.without.clone() })
 }
 
 /// The requests, each for whom its name stands for. One that no open space knows stays as typed.

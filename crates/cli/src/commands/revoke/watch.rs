@@ -16,6 +16,7 @@ use super::{
 use crate::{
     context::Context,
     failure::{Failure, Kind},
+    report::witnesses,
     when, words,
 };
 
@@ -33,6 +34,9 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(30);
 /// With no `--timeout`, how long to stay while nothing advances for any other reason, such as no
 /// admin being online. It outlasts the fixed waits of a space with very stale stores.
 pub const STALL_PATIENCE: Duration = Duration::from_secs(600);
+
+/// With no `--timeout`, how long to stay for a witness. One that is running has spoken by then.
+const WITNESS_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A failure that passes sooner than this is not worth a line.
 const HICCUP: Duration = Duration::from_secs(3);
@@ -56,6 +60,9 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<Vec<Lost>> 
         never = work => never,
         reached = cx.within(narrate(goal, &jobs, plan, &who, cx)) => reached.unwrap_or(Ok(false))?,
     };
+    for name in plan.without.iter().filter(|it| !jobs.iter().any(|job| job.does_without(it))) {
+        cx.warn(format!("--without found no device or invite called {}.", words::safe(name)));
+    }
     if reached {
         return Ok(jobs.iter().filter_map(Job::lost).collect());
     }
@@ -133,8 +140,11 @@ async fn narrate(
             }
             ask_since(jobs, &now, plan, cx).await?;
         }
+        let lacks_only_witnesses =
+            short.clone().all(|space| space.stuck || !space.absent_steps.is_empty());
         let patience = match short.any(|space| space.in_outage) {
             true => OUTAGE_PATIENCE - plan.waited.min(OUTAGE_PATIENCE / 2),
+            false if lacks_only_witnesses => WITNESS_PATIENCE,
             false => STALL_PATIENCE,
         };
         if cx.timeout().is_none() && changed_at.elapsed() > patience {
@@ -146,7 +156,9 @@ async fn narrate(
                 slowest.waiting_for.as_deref().unwrap_or("the next step")
             ));
             let marks = |all: &[Standing]| {
-                all.iter().map(|s| (s.stage, s.bytes_left, s.in_outage)).collect::<Vec<_>>()
+                all.iter()
+                    .map(|s| (s.stage, s.bytes_left, s.in_outage, s.absent_steps.len()))
+                    .collect::<Vec<_>>()
             };
             if marks(&now) != marks(&last) {
                 changed_at = Instant::now();
@@ -191,7 +203,7 @@ fn announce(stage: Stage, who: &str, spaces: &[Standing], leavers: &[Leaver], cx
 fn milestone(stage: Stage, spaces: &[Standing], leavers: &[Leaver]) -> Value {
     let is_untold = spaces.iter().any(|space| space.is_untold);
     let spaces = spaces.iter().map(|space| {
-        json!({"folder": space.folder, "stage": words::stage(space.stage), "waiting_for": space.waiting_for})
+        json!({"folder": space.folder, "stage": words::stage(space.stage), "waiting_for": space.waiting_for, "absent": witnesses::json(&space.absent)})
     });
     let state = words::stage(stage);
     let devices = leavers.iter().map(|Leaver { device, folder, let_in_by }| {
@@ -258,6 +270,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
         None if short.iter().any(|space| space.stuck) => Kind::Error,
         kind => kind.unwrap_or(Kind::Unfinished),
     };
+    let for_absent = Vec::from_iter(short.iter().flat_map(|it| it.absent_steps.clone())).join("\n");
     Failure::new(kind, message).hint(match short.first() {
         Some(space) if space.stuck => "That device may still fetch documents there. Ask an admin of that space to revoke it.",
         Some(space) if space.left_out.is_some() => "`cranny devices` shows who is still in.",
@@ -268,6 +281,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &str) -> Failure {
         _ if short.iter().any(|space| !space.undecided.is_empty()) => {
             "It let other devices in lately. Run this again with --since WHEN; `--since now` keeps them all."
         }
+        _ if !for_absent.is_empty() => &for_absent,
         _ => "It is cut off. To follow the rest, run this again, or leave `cranny run` running.",
     })
 }

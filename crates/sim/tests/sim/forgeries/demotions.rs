@@ -1,6 +1,7 @@
 //! A demoted device dates a manifest back to when it had the right, and carries it.
 
 use cranny_engine::VersionRef;
+use cranny_engine::Warning;
 use cranny_format::{
     VersionId,
     document::{UploadId, Version},
@@ -171,15 +172,23 @@ fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked
 
             admin.start();
             admin.opened().await.unwrap();
+            let author =
+                admin.space().devices().into_iter().find(|it| it.id == demoted.id()).unwrap();
+            let disputes = |node: &cranny_sim::Node| {
+                let is_it = |it: &Warning| matches!(it, Warning::Disputed(name) if name.ends_with(&author.profile.device));
+                node.space().status().warnings.iter().any(is_it)
+            };
             if closes_between {
                 admin.space().set_role(other.id(), Role::ReadOnly).unwrap();
                 cluster.world().sleep(secs(120)).await;
                 assert!(admin.entry("plan").is_some(), "a reader's word would void the demotion");
+                assert_eq!((disputes(&reader), disputes(&admin)), (true, false));
             }
             revoke_stolen(&admin, &demoted).await;
             cluster.world().sleep(secs(120)).await;
             assert_eq!(admin.space().heads(), reader.space().heads());
             assert_eq!(admin.entry("plan").is_some(), reader.entry("plan").is_some());
+            assert!(!disputes(&reader));
         });
     }
 }

@@ -1,0 +1,77 @@
+//! The witnesses that a revocation's `done` waits for, and a person's word that it need not (I8).
+
+use std::collections::BTreeSet;
+
+use cranny_format::{DeviceId, manifest::Fact};
+use cranny_protocol::witness::{Matter, Witness, WitnessId};
+
+use crate::{
+    Error, Result, Space,
+    logs::Draft,
+    state::{
+        State, Update,
+        roll::{Mark, Word},
+    },
+};
+
+impl State {
+    /// Every witness that one lost device's `done` lacks at this wall time, waived or not.
+    fn witnesses_of(&self, lost: DeviceId, wall: u64) -> Vec<(WitnessId, Matter)> {
+        let invites = self.unused_invites(lost, wall).into_iter();
+        Vec::from_iter(invites.map(|it| (WitnessId::Invite(it.id), Matter::Invite)))
+    }
+
+    /// The witnesses that `done` waits for, of any of these lost devices.
+    pub fn absent_witnesses(&self, devices: &[DeviceId], wall: u64) -> Vec<Witness> {
+        let mut absent = BTreeSet::new();
+        for &lost in devices {
+            let marks = self.marks_on(lost);
+            for (id, matter) in self.witnesses_of(lost, wall) {
+                if !marks.contains(&Mark { lost, witness: id, word: Word::Waived }) {
+                    let name = match id {
+                        WitnessId::Device(device) => self.full_name(device),
+                        WitnessId::Invite(invite) => invite.to_string(),
+                    };
+                    absent.insert(Witness { id, matter, name });
+                }
+            }
+        }
+        Vec::from_iter(absent)
+    }
+}
+
+impl Space {
+    /// The witnesses that a revocation's `done` waits for.
+    pub fn absent_witnesses(&self, lost: DeviceId) -> Vec<Witness> {
+        self.with(|state| state.absent_witnesses(&state.revoked_with(lost), self.wall()))
+    }
+
+    /// Takes the user's word that a revocation's `done` is not to wait for a witness, whether or not it
+    /// does yet. That counts here at once, and [`Self::run`] or [`Self::tend`] tells the other devices.
+    pub fn do_without(&self, lost: DeviceId, witness: WitnessId) -> Result<()> {
+        self.update(|state, update| {
+            let mark = |lost| Mark { lost, witness, word: Word::Waived };
+            let is_invite = matches!(witness, WitnessId::Invite(_));
+            if !(state.is_acting_admin() || is_invite && state.may_mark(self.me, &mark(lost))) {
+                return Err(Error::Forbidden("only an admin can finish a revocation without that"));
+            }
+            state.mark(update, &Vec::from_iter(state.revoked_with(lost).into_iter().map(mark)));
+            Ok(())
+        })
+    }
+
+    /// Returns once all that this device has said of witnesses is saved, if the space can carry it.
+    #[boxed]
+    pub async fn save_marks(&self) -> Result<()> {
+        let marks = self.with(State::marks_to_state);
+        if marks.is_empty() {
+            return self.flush().await;
+        }
+        let draft = Draft::from(Vec::from_iter(marks.iter().map(Fact::remark)));
+        let then = |state: &mut State, update: &mut Update| {
+            state.note_marks_stated(update, &marks);
+            Ok(())
+        };
+        self.publish_with(|_| Ok(draft), then).await
+    }
+}
