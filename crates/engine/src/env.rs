@@ -236,6 +236,15 @@ pub enum Traffic {
     Content,
     /// Moving, deleting, checking and repairing old data.
     Move,
+    /// Checking and putting back control objects, some of which rightly outlast a revocation. Never a blob.
+    Repair,
+}
+
+impl Traffic {
+    /// Which of four queues it waits in. Repairs share that of moves.
+    pub fn lane(self) -> usize {
+        self.min(Self::Move) as usize
+    }
 }
 
 /// A request that got no usable answer. It proves nothing about the object.

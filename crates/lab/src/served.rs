@@ -86,8 +86,17 @@ pub enum Purpose {
     Control,
     /// Documents' bytes.
     Content,
-    /// Moving, clearing or repairing.
+    /// Moving, clearing or repairing old data.
     Move,
+    /// Checking or repairing control objects.
+    Repair,
+}
+
+impl Purpose {
+    /// Whether its objects are taken for blobs, which must be gone by `done`.
+    fn carries_blobs(self) -> bool {
+        matches!(self, Self::Content | Self::Move)
+    }
 }
 
 /// What a request asked for.
@@ -138,10 +147,7 @@ fn known(logs: &[PathBuf], targets: &Targets) -> Result<HashSet<Id>> {
         let mut names = Vec::new();
         if targets.values().any(|devices| !devices.is_empty()) {
             read(log, |request| {
-                if request.succeeded
-                    && request.purpose != Purpose::Control
-                    && request.is_by(targets)
-                {
+                if request.succeeded && request.purpose.carries_blobs() && request.is_by(targets) {
                     names.push(request.name);
                 }
             })?;
@@ -203,7 +209,7 @@ fn reduce_one(
                 .count(seconds.entry(t / SECOND * SECOND).or_default(), measured.contains(&device));
         }
         if request.succeeded && keeps(&request) {
-            let content = request.purpose != Purpose::Control;
+            let content = request.purpose.carries_blobs();
             let fact = match verb {
                 Verb::Get => who.map(|who| Fact::Served { store, who, name, content }),
                 Verb::Put => Some(Fact::Stored { store, by, name, content }),
@@ -235,6 +241,7 @@ impl Request {
         let purpose = match line.traffic.as_str() {
             "content" => Purpose::Content,
             "move" => Purpose::Move,
+            "repair" => Purpose::Repair,
             _ => Purpose::Control,
         };
         let (prefix, name) = line.name.rsplit_once('/').unwrap_or(("", &line.name));
@@ -262,7 +269,7 @@ impl Request {
             (Purpose::Control, Verb::Get) => &mut requests.control_gets,
             (Purpose::Control, _) => &mut requests.control_writes,
             (Purpose::Content, _) => &mut requests.content,
-            (Purpose::Move, _) => &mut requests.moves,
+            (Purpose::Move | Purpose::Repair, _) => &mut requests.moves,
         } += 1;
         if self.verb == Verb::Get && self.succeeded {
             requests.bytes_served += self.bytes;

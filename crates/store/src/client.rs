@@ -190,7 +190,7 @@ impl Client {
         let patience = match traffic {
             Traffic::Lease => Duration::from_millis(250),
             Traffic::Control => Duration::from_secs(3),
-            Traffic::Content | Traffic::Move => Duration::from_secs(30),
+            Traffic::Content | Traffic::Move | Traffic::Repair => Duration::from_secs(30),
         };
         let (mut first_failure, mut back_off, mut retries) = (None, BACK_OFF_MIN, 0);
         loop {
@@ -260,7 +260,7 @@ impl Client {
         match &outcome {
             Ok(answer) => {
                 if matches!(verb, Verb::Get { .. }) {
-                    self.get_times[traffic as usize].lock().add(slot.elapsed());
+                    self.get_times[traffic.lane()].lock().add(slot.elapsed());
                     if answer.object.is_none() && answer.doubt.is_none() {
                         self.forbids_absent.store(false, Relaxed);
                     }
@@ -338,7 +338,7 @@ impl Client {
 
     /// Finishes when a get has taken unusually long and a second may be sent.
     async fn hedge_due(&self, traffic: Traffic) {
-        let delay = self.get_times[traffic as usize].lock().unusual();
+        let delay = self.get_times[traffic.lane()].lock().unusual();
         if let Some(delay) = delay {
             let shortages = self.shortages();
             sleep(delay.max(HEDGE_DELAY_MIN)).await;

@@ -106,8 +106,8 @@ impl Pacer {
         let window = match traffic {
             Traffic::Content if bytes >= BULKY_BYTES_MIN => &self.large_windows[1],
             Traffic::Content if bytes >= LARGE_BYTES_MIN => &self.large_windows[0],
-            Traffic::Move if bytes >= LARGE_BYTES_MIN => &self.large_windows[2],
-            _ => &self.windows[traffic as usize],
+            Traffic::Move | Traffic::Repair if bytes >= LARGE_BYTES_MIN => &self.large_windows[2],
+            _ => &self.windows[traffic.lane()],
         };
         // A window lets requests through in order, so they are ranked before it.
         let urgency = Urgency::of(traffic);

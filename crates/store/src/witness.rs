@@ -32,7 +32,7 @@ impl Witness {
         ask: impl Fn(&'static str, Verb) -> F,
     ) -> Result<(), StoreError> {
         let called = Instant::now();
-        let mut latest = self.0[traffic as usize].lock().await;
+        let mut latest = self.0[traffic.lane()].lock().await;
         if let Some((_, outcome)) = latest.as_ref().filter(|(began, _)| *began > called) {
             return outcome.clone();
         }

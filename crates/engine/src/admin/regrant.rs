@@ -180,7 +180,7 @@ impl Space {
         if let Some(bytes) = good.filter(|_| repair && !bad.is_empty()) {
             let (cover, mut failed) = (self.cover_grants(to).await?, 0);
             for store in bad {
-                let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Move);
+                let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Repair);
                 failed += u64::from(put.await.is_err());
             }
             check.bad_copies = check.bad_copies.max(failed);

@@ -60,24 +60,25 @@ impl Space {
         }
         let (name, Parity { sealed, key }) =
             (ticket.share_name(index), sum.seal(ticket, index, &mut self.rng()));
-        reach.put(&Cover::READ_LEASE, store, name, sealed.clone(), Traffic::Move).await?;
+        reach.put(&Cover::READ_LEASE, store, name, sealed.clone(), Traffic::Repair).await?;
         wait().await;
         if reach.sum_of_others(ticket, index).await?.is_none() {
-            return reach.delete(store, name, Traffic::Move).await.map(|()| false);
+            return reach.delete(store, name, Traffic::Repair).await.map(|()| false);
         }
         // Another admin's may have replaced it, and must keep its own key.
-        if reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Move).await? != Some(sealed) {
+        if reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Repair).await? != Some(sealed) {
             return Ok(false);
         }
         let name = ticket.parity_key().name;
-        reach.put(&Cover::READ_LEASE, store, name, key, Traffic::Move).await.map(|()| true)
+        reach.put(&Cover::READ_LEASE, store, name, key, Traffic::Repair).await.map(|()| true)
     }
 }
 
 impl Reach {
     /// What the home store at `index` in a ticket holds of that pickup.
     async fn read_piece(&self, ticket: &Ticket, index: usize) -> Result<Option<Piece>> {
-        let get = |name| self.get(ticket.homes[index], name, SMALL_RECORD_BYTES_MAX, Traffic::Move);
+        let get =
+            |name| self.get(ticket.homes[index], name, SMALL_RECORD_BYTES_MAX, Traffic::Repair);
         let Some(sealed) = get(ticket.share_name(index)).await? else { return Ok(None) };
         if let Some(share) = Piece::of_share(&sealed) {
             return Ok(Some(share));

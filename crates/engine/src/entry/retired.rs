@@ -182,8 +182,8 @@ impl Space {
             Some(ticket.share_name(ticket.homes.iter().position(|home| *home == store)?))
         }));
         let sweeps = names.into_iter().map(|name| async move {
-            if self.reach.holds(store, name, Traffic::Move).await? {
-                self.reach.delete(store, name, Traffic::Move).await?;
+            if self.reach.holds(store, name, Traffic::Repair).await? {
+                self.reach.delete(store, name, Traffic::Repair).await?;
             }
             Ok(())
         });

@@ -75,12 +75,14 @@ impl Reach {
         sources: &[StoreId],
     ) -> Result<()> {
         let name = ticket.forward_name();
-        if self.holds(store, name, Traffic::Move).await? {
+        if self.holds(store, name, Traffic::Repair).await? {
             return Ok(());
         }
         for source in ticket.homes.iter().filter(|it| **it != store && sources.contains(it)) {
-            if let Some(sealed) = self.get(*source, name, FORWARD_BYTES_MAX, Traffic::Move).await? {
-                return self.put(&Cover::READ_LEASE, store, name, sealed, Traffic::Move).await;
+            if let Some(sealed) =
+                self.get(*source, name, FORWARD_BYTES_MAX, Traffic::Repair).await?
+            {
+                return self.put(&Cover::READ_LEASE, store, name, sealed, Traffic::Repair).await;
             }
         }
         Ok(())

@@ -60,7 +60,7 @@ impl Urgency {
             // Even upkeep's manifests hold up the saves behind them.
             Traffic::Control => work.min(Self::News),
             Traffic::Content => work.max(Self::Content),
-            Traffic::Move => work.max(Self::Move),
+            Traffic::Move | Traffic::Repair => work.max(Self::Move),
         }
     }
 
@@ -202,7 +202,7 @@ impl Reach {
     pub(super) async fn give_way(&self, store: StoreId, traffic: Traffic) {
         self.note_shortages(store);
         let most = match traffic {
-            Traffic::Move => SPACINGS[1],
+            Traffic::Move | Traffic::Repair => SPACINGS[1],
             Traffic::Control if can_wait() => CONTROL_SPACING_MAX,
             _ => return,
         };

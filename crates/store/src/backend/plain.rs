@@ -14,12 +14,12 @@ pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab"
 
 pub(super) struct Plain {
     endpoint: Endpoint,
-    labels: [Option<HeaderValue>; 4],
+    labels: [Option<HeaderValue>; 5],
 }
 
 impl Plain {
     pub fn new(endpoint: Endpoint, label: Option<&str>) -> Self {
-        let labels = ["lease", "control", "content", "move"]
+        let labels = ["lease", "control", "content", "move", "repair"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
         Self { endpoint, labels }
     }

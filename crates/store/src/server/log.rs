@@ -21,7 +21,7 @@ pub struct LogLine {
     pub reply_us: u64,
     /// The client's label, if it gave one.
     pub who: String,
-    /// `control`, `content` or `move`, if the client is labelled.
+    /// `lease`, `control`, `content`, `move` or `repair`, if the client is labelled.
     pub traffic: String,
     /// What was asked.
     pub op: Op,

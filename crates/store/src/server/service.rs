@@ -257,7 +257,7 @@ impl Service {
         if faults.manners(&line.who).any(|manner| manner == Manner::Full) {
             return Ok(bare(StatusCode::INSUFFICIENT_STORAGE));
         }
-        if faults.log_records && !["content", "move"].contains(&line.traffic.as_str()) {
+        if faults.log_records && !["content", "move", "repair"].contains(&line.traffic.as_str()) {
             line.body = Some(BASE64.encode(&body));
         }
         let lateness = self.happens(faults.late_put_chance).then_some(faults.late_put_delay);
