@@ -83,7 +83,7 @@ impl Space {
                     continue;
                 };
                 let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
-                if self.reach.holds(store, ticket.share_name(index), Traffic::Move).await? {
+                if self.reach.holds(store, ticket.share_name(index), Traffic::Repair).await? {
                     self.reach.rare("a deleted pickup share came back");
                     // One share alone opens nothing, unless another store may still have its own.
                     let alone = was_clear && read_quorum(ticket.homes.len()) > 1;

@@ -269,7 +269,7 @@ impl Space {
             (Check { objects: 1, ..Check::default() }, None, Vec::new());
         let mut failed = Vec::new();
         for store in self.reach.existing(homes) {
-            match self.reach.get_in_turn(store, name, Traffic::Move).await {
+            match self.reach.get_in_turn(store, name, Traffic::Repair).await {
                 Ok(copy) => match copy.filter(&is_good) {
                     Some(copy) => good = Some(copy),
                     None => bad.push(store),
@@ -278,7 +278,7 @@ impl Space {
             }
         }
         for (store, error) in failed {
-            let again = || self.reach.get_in_turn(store, name, Traffic::Move);
+            let again = || self.reach.get_in_turn(store, name, Traffic::Repair);
             match good.is_some() && self.is_fault_of_copy(store, error, again).await {
                 true => bad.push(store),
                 false => check.unchecked += 1,
@@ -311,7 +311,7 @@ impl Space {
             }
             self.reach.hold_lease().await?;
             let cover = self.cover(&lease);
-            let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Move).await;
+            let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Repair).await;
             repaired += u64::from(put.is_ok());
             self.sweep_if_late(&lease, name, vec![store]).await?;
         }

@@ -171,7 +171,7 @@ impl Space {
                 }
                 Witness::Given(name) | Witness::Own(name) => (name, self.top().id()),
             };
-            let holds = |home| self.reach.holds(home, name, Traffic::Move);
+            let holds = |home| self.reach.holds(home, name, Traffic::Repair);
             if holds(store).await? {
                 return Ok(None);
             }
