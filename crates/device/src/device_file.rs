@@ -25,6 +25,10 @@ use crate::{Error, Leftover, Request, Result, journey::Absent, runtime::system_r
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
 
+/// The first byte of each copy. Releases before 0.3.0 wrote [`FORMAT_VERSION`] and refuse this, which keeps
+/// them from databases whose held changes and records they would overlook.
+const HOME_VERSION: u8 = 2;
+
 /// A device's name and its way into each of its spaces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceFile {
@@ -112,7 +116,7 @@ impl DeviceFile {
             true => Body::of(&(self, &self.memos), key),
             false => Body::of(&(self, &self.memos, &self.leftovers), key),
         };
-        let copy = (FORMAT_VERSION, Stored::Checked { sum: body.sum(), body });
+        let copy = (HOME_VERSION, Stored::Checked { sum: body.sum(), body });
         Zeroizing::new(encode(&(&copy, &copy)))
     }
 }
@@ -260,16 +264,25 @@ impl Stored {
         })
     }
 
+    /// Whether an earlier release would still open it.
+    pub(crate) fn is_outdated(home: &Path) -> bool {
+        let bytes = fs::read(Self::path(home)).map(Zeroizing::new);
+        bytes.is_ok_and(|bytes| bytes.first() == Some(&FORMAT_VERSION))
+    }
+
     /// Finds a whole copy. The next write mends the other.
     fn parse(bytes: &[u8]) -> Result<Self, FormatError> {
         let (first, second) = bytes.split_at(bytes.len() / 2);
-        let whole = |copy: &&[u8]| match decode(copy.strip_prefix(&[FORMAT_VERSION])?).ok()? {
-            Self::Checked { sum, body } if sum != body.sum() => None,
-            stored => Some(stored),
+        let whole = |copy: &&[u8]| {
+            let [FORMAT_VERSION | HOME_VERSION, rest @ ..] = copy else { return None };
+            match decode(rest).ok()? {
+                Self::Checked { sum, body } if sum != body.sum() => None,
+                stored => Some(stored),
+            }
         };
         [first, second, bytes].iter().find_map(whole).ok_or(match first {
             // Damage would not leave the two copies alike.
-            [version, ..] if *version == FORMAT_VERSION + 1 && first == second => {
+            [version, ..] if *version == HOME_VERSION + 1 && first == second => {
                 FormatError::Version(*version)
             }
             _ => FormatError::Malformed,

@@ -65,10 +65,11 @@ impl Home {
             Err(Error::Locked) => Contents::Locked,
             Err(error) => return Err(error),
         };
-        if let Contents::Open(file, _) = &contents {
-            remove_stray_databases(&dir, file);
+        let home = Self { dir, contents: Mutex::new(contents), lock };
+        if let Contents::Open(file, key) = &*home.contents.lock() {
+            home.move_in(file, key.as_ref());
         }
-        Ok(Self { dir, contents: Mutex::new(contents), lock })
+        Ok(home)
     }
 
     /// The directory, with no symbolic link in its path.
@@ -174,7 +175,7 @@ impl Home {
         let mut contents = self.contents.lock();
         if let Contents::Locked = *contents {
             let (file, key) = Stored::read(&self.dir)?.open(passphrase)?;
-            remove_stray_databases(&self.dir, &file);
+            self.move_in(&file, key.as_ref());
             *contents = Contents::Open(file, key);
         }
         Ok(())
@@ -189,6 +190,15 @@ impl Home {
     pub(crate) fn remove_database(&self, slot: SlotId) -> Result<()> {
         let path = database_path(&self.dir, slot);
         Database::remove(&path).map_err(Error::at(&path))
+    }
+
+    /// Tidies a home whose device file has just been read, and keeps earlier releases out of it.
+    fn move_in(&self, file: &DeviceFile, key: Option<&PassphraseKey>) {
+        remove_stray_databases(&self.dir, file);
+        if Stored::is_outdated(&self.dir) {
+            // A full disk must not keep a device from being cleared. The next start tries again.
+            let _ = self.write(file, key);
+        }
     }
 
     fn write(&self, file: &DeviceFile, key: Option<&PassphraseKey>) -> Result<()> {

@@ -9,7 +9,7 @@ use data_encoding::BASE32_NOPAD;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    DeviceId, FORMAT_VERSION, FormatError, SpaceId, decode, encode,
+    DeviceId, FORMAT_VERSION, Format, FormatError, SpaceId, decode, encode,
     envelope::after_version,
     epoch::StoreSpec,
     keys::{Identity, Secret},
@@ -63,6 +63,15 @@ pub struct Signpost {
     pub homes: Vec<StoreSpec>,
 }
 
+impl Invite {
+    /// Its code for a space of this format. A program that is too old for that refuses the code, and so
+    /// leaves the invite unspent.
+    pub fn code_for(&self, format: Format) -> String {
+        let version = if format > Format::Two { format as u8 } else { FORMAT_VERSION };
+        write_versioned("invite", version, self)
+    }
+}
+
 impl Kit {
     /// Reads a kit from text, starting from the latest signpost in the text if there is one.
     pub fn read(text: &str) -> Result<Self, FormatError> {
@@ -98,7 +107,11 @@ impl Kit {
 
 /// Writes a record as a code of the given kind.
 pub fn write_code(kind: &str, record: &impl Serialize) -> String {
-    let body = encode(&(FORMAT_VERSION, record));
+    write_versioned(kind, FORMAT_VERSION, record)
+}
+
+fn write_versioned(kind: &str, version: u8, record: &impl Serialize) -> String {
+    let body = encode(&(version, record));
     let length = u16::try_from(body.len()).unwrap_or(u16::MAX).to_be_bytes();
     let bytes = [&length[..], &body, &checksum(kind, &body)].concat();
     format!("cranny-{kind}-{}", BASE32_NOPAD.encode(&bytes).to_ascii_lowercase())
@@ -119,7 +132,10 @@ pub fn read_code<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, Forma
     if bodies.any(|other| other != body) {
         return Err(FormatError::Code("the text holds several, so keep only the one you mean"));
     }
-    decode(after_version(&body)?)
+    match body.strip_prefix(&[Format::Three as u8]) {
+        Some(record) => decode(record),
+        None => decode(after_version(&body)?),
+    }
 }
 
 /// Whether text holds the start of a code of the given kind.

@@ -169,3 +169,32 @@ impl Serialize for Epoch {
             .serialize(serializer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{keys::Secret, names::EpochKey};
+
+    fn grant(format: Format) -> Grant {
+        let homes =
+            vec![StoreSpec { url: "https://example.org".into(), ..nowhere("token".into()) }];
+        let (key, (admins, rotations)) =
+            (EpochKey(Secret::from_bytes([1; 32])), Default::default());
+        let offer = Offer { key, admins, rotations, homes, warden: None };
+        Grant { to: DeviceId([2; _]), number: 1, offer, format }
+    }
+
+    #[test]
+    fn a_grant_stops_just_the_programs_that_do_not_know_its_format() {
+        for (format, stops_format_2) in [(Format::Two, false), (Format::Three, true)] {
+            let bytes = encode(&grant(format));
+            assert_eq!(decode(&bytes), Ok(grant(format)));
+            assert_eq!(decode::<StoredGrant>(&bytes).unwrap().offer.is_stop(), stops_format_2);
+        }
+        let mut later = StoredGrant::from(grant(Format::Two));
+        let next_variant = Format::LATEST as u8;
+        let hidden = BASE64_NOPAD.encode(&encode(&(next_variant, &later.offer.homes)));
+        later.offer.homes = vec![nowhere(hidden)];
+        assert!(decode::<Grant>(&encode(&later)).unwrap().offer.is_stop());
+    }
+}

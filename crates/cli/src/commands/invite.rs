@@ -57,12 +57,13 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     let is_admin_unasked = role == Role::Admin && !args.admin;
     let invite =
         session.space.invite(InviteTerms { role, mine: args.mine, valid_for: args.valid_for })?;
+    let code = invite.code_for(session.space.format());
     let saving = cx.retry(|| session.space.announce_invite(&invite));
     cx.showing(|| "Saving the invite".to_owned(), saving).await?;
     cx.explain("On the new device, run `cranny init DEVICE`, and then:\n");
     cx.say(
-        json!({"invite": invite.to_string(), "id": InviteId::of(&invite).to_string(), "role": words::role(role), "expires": invite.expires}),
-        format!("cranny join {invite} FOLDER"),
+        json!({"invite": code, "id": InviteId::of(&invite).to_string(), "role": words::role(role), "expires": invite.expires}),
+        format!("cranny join {code} FOLDER"),
     );
     let (role, span) = (words::role(role), words::span(args.valid_for));
     cx.explain(format!("\nIt lets in one device ({role}) within {span}. Send it privately."));

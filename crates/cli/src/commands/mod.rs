@@ -134,6 +134,7 @@ mod travel;
 mod undo;
 mod unlock;
 mod unshare;
+mod upgrade;
 
 // The order here is the order in `--help`. A command with a manner has no typed request yet.
 commands! {
@@ -171,6 +172,7 @@ commands! {
         Limit => limit;
         Compact => compact;
         Check => check;
+        Upgrade => upgrade, Resumable;
         Recover => recover, Once;
         Signpost => signpost;
     }

@@ -12,7 +12,7 @@ use std::{fmt::Write, path::PathBuf};
 use anyhow::Result;
 use cranny_device::{Session, Slot};
 use cranny_folder::FolderStatus;
-use cranny_format::DeviceId;
+use cranny_format::{DeviceId, Format};
 use serde_json::{Value, json};
 
 use self::details::{DELETIONS_HINT, Details};
@@ -38,6 +38,7 @@ pub struct Report {
     queued: Option<u64>,
     trouble: Option<Failure>,
     open: Option<Details>,
+    format: Option<Format>,
 }
 
 /// The answer to "is my work safe?".
@@ -77,6 +78,7 @@ impl Report {
             queued: Some(files.queued).filter(|_| files.paused.is_none()),
             trouble: files.paused.as_ref().map(Failure::unfinished),
             open: Some(Details::of(session, files, held)),
+            format: Some(session.space.format()),
         }
     }
 
@@ -105,7 +107,7 @@ impl Report {
             return Self { state: if busy { open.state } else { state }, trouble, ..open };
         }
         let queued = cranny_folder::count_unsaved(slot.folder()).ok();
-        Self { folder: slot.folder().to_owned(), state, queued, trouble, open: None }
+        Self { folder: slot.folder().to_owned(), state, queued, trouble, open: None, format: None }
     }
 
     /// Fails if work is left that another pass could do.
@@ -136,6 +138,7 @@ impl Report {
         let mut line = self.open.as_ref().map_or_else(Details::unknown, Details::json);
         vault::add_fields(&mut line, self.open.as_ref().map(Details::vault));
         line["folder"] = json!(self.folder.to_string_lossy());
+        line["format"] = json!(self.format.map(|format| format as u8));
         line["state"] = json!(self.state);
         line["queued"] = json!(self.queued);
         line["trouble"] = json!(self.trouble.as_ref().map(|failure| &failure.message));
@@ -159,6 +162,10 @@ impl Report {
         indent(&mut text, trouble.map(|trouble| safe(trouble.in_full())));
         indent(&mut text, self.open.iter().flat_map(|open| open.notices.lines()));
         indent(&mut text, self.open.iter().flat_map(Details::background));
+        let outdated = self.format.filter(|format| *format < Format::LATEST).map(|format| {
+            format!("Stored format {format}. Once every device has this version, an admin can run `cranny upgrade`.")
+        });
+        indent(&mut text, outdated.into_iter());
         text
     }
 

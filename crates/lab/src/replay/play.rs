@@ -249,7 +249,8 @@ impl Player {
         if rig.trace.setup.is_admin(device) {
             rig.outdated.lock().iter().for_each(|other| rig.begin(Fault::Outdated(*other)));
         }
-        self.restart(device).await
+        self.restart(device).await?;
+        if rig.trace.setup.is_admin(device) { rig.upgrade_space(device).await } else { Ok(()) }
     }
 
     async fn pause(

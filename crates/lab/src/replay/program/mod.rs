@@ -96,6 +96,14 @@ impl Rig {
         Ok(())
     }
 
+    /// Has an admin that runs the program raise the space's format.
+    pub(in crate::replay) async fn upgrade_space(&self, admin: DeviceNo) -> Result<()> {
+        let Some(daemon) = self.daemon(admin) else { return Ok(()) };
+        let folder = self.disk(admin).folder();
+        let args = ["--json", "upgrade", &folder.to_string_lossy(), "--timeout=10m"];
+        self.beside(&daemon, &args, |_| {}).await?.succeeded().map(drop)
+    }
+
     /// Kills every `cranny run`. Requests go to hosts from then on.
     pub(in crate::replay) async fn stop_daemons(&self) {
         let daemons = mem::take(&mut *self.daemons.lock());

@@ -1,0 +1,91 @@
+//! Raising a space from format 2. The command's tests do that beside the older programs.
+
+use cranny_engine::Error;
+use cranny_format::{Format, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+use rand::{SeedableRng, rngs::StdRng};
+
+use crate::{
+    remarks::{LATEST, Word, say, words},
+    rogue::{Plot, Rogue},
+    script::*,
+};
+
+pub fn format_2() -> Setup {
+    Setup { format: Format::Two, ..setup() }
+}
+
+pub async fn sees_upgrade(cluster: &Cluster, node: &Node) {
+    let is_closed = || node.try_space().is_some_and(|space| space.is_upgrade_closed());
+    until(cluster, &format!("{node} is past the upgrade"), is_closed).await;
+    assert_eq!(node.space().format(), Format::Three);
+}
+
+#[test]
+fn a_space_saves_and_revokes_in_format_2_until_an_admin_upgrades_it_and_then_nothing_moves() {
+    play(format_2(), async |cluster| {
+        let (ana, [writer, lost]) = team(cluster, [Writer; 2]).await;
+        revoke(&ana, &lost).await;
+        let blobs = on(cluster, Action::Watch, (&writer, Verb::Put), is_content);
+        writer.write("plan", noise(100_000)).await.unwrap();
+        assert_eq!([&ana, &writer].map(|it| it.space().format()), [Format::Two; 2]);
+        let refusal = say(&writer, Word::<LATEST>(1, 1)).await.unwrap_err();
+        assert!(refusal.to_string().contains("`cranny upgrade`"), "{refusal}");
+        assert!(matches!(writer.space().upgrade(), Err(Error::Forbidden(_))));
+
+        ana.space().upgrade().unwrap();
+        sees_upgrade(cluster, &writer).await;
+        say(&writer, Word::<LATEST>(1, 2)).await.unwrap();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        assert_eq!(words::<LATEST>(&ana), [(1, 2)]);
+        let blobs = blobs.caught();
+        assert!(!blobs.is_empty() && blobs.iter().all(|put| is_stored(cluster, put.name)));
+    });
+}
+
+#[test]
+fn an_upgrade_outlasts_a_crash_and_every_later_rotation_keeps_it() {
+    play(format_2(), async |cluster| {
+        let (ana, [ben, sleeper]) = team(cluster, [Admin, Writer]).await;
+        sleeper.go_away();
+        ana.space().upgrade().unwrap();
+        ana.crash();
+        ana.start();
+        sees_upgrade(cluster, &ben).await;
+        revoke(&ben, &ana).await;
+        sleeper.revive();
+        sees_upgrade(cluster, &sleeper).await;
+        sees_upgrade(cluster, &cluster.recover()).await;
+    });
+}
+
+#[test]
+fn another_admin_finishes_an_upgrade_that_is_decided_and_not_committed() {
+    play(format_2(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        let (grant, _) = hold_rotation(cluster, &ana, &writer, || ana.space().upgrade()).await;
+        ana.go_away();
+        grant.release();
+        writer.write("plan", "").await.unwrap();
+        revoke(&ben, &ana).await;
+        sees_upgrade(cluster, &writer).await;
+    });
+}
+
+#[test]
+fn a_stolen_admin_cannot_lower_the_format() {
+    play(setup(), async |cluster| {
+        let (ana, [stolen, writer]) = team(cluster, [Admin, Writer]).await;
+        let (thief, victim, mut rng) = (keys(&stolen), keys(&writer), StdRng::seed_from_u64(1));
+        let (mut rogue, before) = (Rogue::of(cluster, &stolen), epoch(&writer));
+        stolen.mark_stolen();
+        stolen.go_away();
+        let number = rogue.next_number(thief.id());
+        rogue.rotate(&thief, Plot::terms(|epoch| epoch.format = Format::Two), &mut rng);
+        rogue.grant(cluster, (&thief, number), &(victim.identity(), victim.wrap_key()), &mut rng);
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        writer.write("plan", "").await.unwrap();
+        assert_eq!((epoch(&writer), writer.space().format()), (before, Format::Three));
+        revoke(&ana, &stolen).await;
+    });
+}
