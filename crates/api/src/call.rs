@@ -107,6 +107,7 @@ replies! {
     Past => past,
     People => people,
     Spaces => spaces,
+    Pairing => pairing,
     Untyped => untyped,
     Upkeep => upkeep,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalPath, Text};
+use crate::{LocalPath, Reason, Text};
 
 /// Lists the documents of a space or of a folder in it, as of the last sync.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -14,6 +14,31 @@ pub struct Ls {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Evict {
     pub path: LocalPath,
+}
+
+/// Fetches a file or folder to its place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Get {
+    pub file: LocalPath,
+}
+
+/// Keeps a folder, or the whole space, on this device from now on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Follow {
+    pub path: LocalPath,
+}
+
+/// Settles the changes that a space holds back, or else lists them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deletions {
+    pub folder: LocalPath,
+    pub verdict: Option<Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Verdict {
+    Confirm,
+    Undo,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,4 +59,35 @@ pub enum Reply {
     StaysRenamed(Text),
     /// An evicted path is still here, with what never synced.
     StaysUnsynced(Text),
+    /// A folder has no size.
+    Fetched {
+        path: Text,
+        size: Option<u64>,
+    },
+    /// The whole space has no `path`.
+    Following {
+        typed: LocalPath,
+        path: Option<Text>,
+    },
+    Held {
+        deletions: u64,
+        overwrites: u64,
+        holds: Vec<Hold>,
+    },
+    Confirmed {
+        deleted: u64,
+        overwritten: u64,
+    },
+    BroughtBack {
+        files: u64,
+    },
+}
+
+/// A local change that is neither published nor undone until the user answers.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    pub path: Text,
+    /// If not, it would save what is on the disk.
+    pub is_deletion: bool,
+    pub reason: Reason,
 }

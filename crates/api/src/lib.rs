@@ -14,6 +14,7 @@
 pub mod device;
 pub mod events;
 pub mod files;
+pub mod pairing;
 pub mod past;
 pub mod people;
 pub mod spaces;
@@ -30,8 +31,8 @@ mod values;
 pub use self::{
     call::{Call, Caller, Consent, Greeting, Message, Reply, VERSION},
     failure::{Failure, Kind},
-    progress::Progress,
+    progress::{Activity, Moving, Progress},
     question::{Answer, Confirmation, Question, Secret},
     request::{Manner, Request},
-    values::{LocalPath, Role, Text},
+    values::{LocalPath, Reason, Role, Stage, Text, When},
 };

@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalPath, Role, Text};
+use crate::{Failure, LocalPath, Role, Stage, Text};
 
 /// Changes what a device may do in a space.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,14 @@ pub struct SetRole {
     pub member: bool,
 }
 
+/// Lists who is in a space, or in each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Devices {
+    pub folder: Option<LocalPath>,
+    /// Whether the user says that all belong of whom they have had a [`Notice`].
+    pub checked: bool,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     RoleSet {
@@ -24,6 +32,8 @@ pub enum Reply {
     },
     /// This many links have ended, since a demoted admin knew their keys.
     LinksEnded(usize),
+    Roster(Roster),
+    RosterUnknown(LocalPath, Failure),
 }
 
 /// One entry of a device in a space.
@@ -67,4 +77,40 @@ impl Device {
     pub fn name(&self) -> Text {
         Text(format!("{}/{}", self.member.0, self.device.0))
     }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Roster {
+    pub folder: LocalPath,
+    pub devices: Vec<Listed>,
+    pub notices: Notices,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Listed {
+    pub device: Device,
+    /// Of its revocation, if it has one.
+    pub stage: Option<Stage>,
+    /// Whether lenders have nothing left to move for that.
+    pub is_moved: Option<bool>,
+    pub is_this_device: bool,
+    /// Whether another person goes by its owner's name.
+    pub has_namesake: bool,
+}
+
+/// What could let a thief in or keep the owner out.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Notices {
+    pub devices: Vec<Notice>,
+    pub chores: Vec<Chore>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Chore {
+    /// The recovery kit may not work without a new signpost.
+    Signpost,
+    /// What is read back from the disk may open the space without the passphrase.
+    OldCopies,
+    /// A store's key will expire.
+    TemporaryKey,
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::LocalPath;
+use crate::{LocalPath, Role, Text, pairing};
 
 /// What the service waits for. Only what the user does after seeing a question may answer it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -43,7 +43,34 @@ pub enum Secret {
 pub enum Confirmation {
     /// Replace the device's damaged file? Each space must then be joined again.
     ReplaceDevice {
-        damage: crate::Text,
+        damage: Text,
+    },
+    /// Share the files that are in this folder with everyone in the space?
+    Adopt(LocalPath),
+    /// Take back what a lost device changed?
+    Undo {
+        changes: usize,
+        device: Text,
+        folder: LocalPath,
+    },
+    /// Make this device a lender? Older files and revocations will then need one.
+    Lend,
+    /// This is the last lender. Move everything out of the vault?
+    EmptyVault {
+        bytes: u64,
+    },
+    /// Stands for [`Self::Pair`] before the other device is known.
+    SameWords,
+    /// Is the new device the user's own, and does it show the same words?
+    Pair {
+        device: Text,
+        offers: Vec<pairing::Offer>,
+    },
+    /// Should the device that showed the code get these spaces, and every later one?
+    GiveBack {
+        device: Text,
+        role: Role,
+        folders: Vec<LocalPath>,
     },
     Untyped(String),
 }

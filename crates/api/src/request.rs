@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{device, events, files, past, people, spaces, untyped, upkeep};
+use crate::{device, events, files, pairing, past, people, spaces, untyped, upkeep};
 
 /// Everything that a client can ask for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,16 @@ pub enum Request {
     Check(upkeep::Check),
     Compact(upkeep::Compact),
     Limit(upkeep::Limit),
+    Get(files::Get),
+    Follow(files::Follow),
+    Deletions(files::Deletions),
+    Restore(past::Restore),
+    Undo(past::Undo),
+    Exposure(past::Exposure),
+    Devices(people::Devices),
+    LenderOn(upkeep::LenderOn),
+    LenderOff(upkeep::LenderOff),
+    Pair(pairing::Pair),
     CommandLine(untyped::CommandLine),
 }
 
@@ -42,9 +52,12 @@ impl Request {
         use Request::*;
         match self {
             CommandLine(line) => line.manner,
-            Init(_) | Ls(_) | Limit(_) => Manner::Once,
+            Init(_) | Ls(_) | Limit(_) | Pair(_) | Devices(_) | Undo(_) | Restore(_)
+            | Deletions(_) => Manner::Once,
             Events(_) | Evict(_) | History(_) | SetRole(_) | Signpost(_) | Check(_)
-            | Compact(_) => Manner::Resumable,
+            | Compact(_) | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_) => {
+                Manner::Resumable
+            }
             Lock | Unlock => Manner::Keyless,
             Run => Manner::Daemon,
         }

@@ -1,6 +1,6 @@
 //! Checking, freeing and moving what a space stores.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,20 @@ impl Rate {
     pub const MIN: u64 = 10_000;
 }
 
+/// Makes this admin's device a lender, which vaults content that is older than `after`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LenderOn {
+    pub folder: LocalPath,
+    pub kit_file: LocalPath,
+    pub after: Duration,
+}
+
+/// Stops lending. The last lender first empties the vault.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LenderOff {
+    pub folder: LocalPath,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     /// A document that the stores had lost was saved again from this device.
@@ -46,6 +60,13 @@ pub enum Reply {
     Compacted(Compacted),
     Limit {
         bytes_per_second: Option<NonZeroU64>,
+    },
+    /// This device vaults what is older than `after`, or does not lend.
+    Lending {
+        folder: LocalPath,
+        after: Option<Duration>,
+        vault: Vault,
+        is_running: bool,
     },
 }
 
@@ -83,4 +104,20 @@ pub struct Compacted {
 pub struct HeldGarbage {
     pub device: Text,
     pub bytes: u64,
+}
+
+/// A space's lenders, and what they keep.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vault {
+    /// What each revocation moves.
+    pub common_bytes: u64,
+    pub vaulted_bytes: u64,
+    pub lenders: Vec<Text>,
+    /// The age from which this device vaults, if it lends.
+    pub after: Option<Duration>,
+    /// Whether a vault has no lender left.
+    pub needs_kit: bool,
+    /// The devices of which one must sweep a restored store, if that is owed.
+    pub sweepers: Option<Vec<Text>>,
+    pub is_emptying: bool,
 }

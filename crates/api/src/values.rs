@@ -98,3 +98,52 @@ impl fmt::Display for Role {
         })
     }
 }
+
+/// A moment that the user named.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum When {
+    /// Later than anything that has happened.
+    Now,
+    At(u64),
+    /// The same, for words such as `2h`, which mean a later moment each time that they are typed.
+    Ago(u64),
+}
+
+impl When {
+    /// The moment, if it is `now`.
+    pub fn seconds(self, now: u64) -> u64 {
+        match self {
+            Self::Now => now,
+            Self::At(seconds) | Self::Ago(seconds) => seconds,
+        }
+    }
+}
+
+/// How far a revocation has come.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Stage {
+    /// Nothing holds yet.
+    Pending,
+    /// The device, and any copy of its disk, can fetch nothing more.
+    CutOff,
+    /// Nor can someone who took its keys while it was running.
+    Done,
+}
+
+impl fmt::Display for Stage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Pending => "pending",
+            Self::CutOff => "cut off",
+            Self::Done => "done",
+        })
+    }
+}
+
+/// Why a file is as it is. Reasons are many and grow, so each comes with its words.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reason {
+    /// Such as `deletion-brake`.
+    pub code: String,
+    pub text: Text,
+}

@@ -85,7 +85,7 @@ fn main() -> ExitCode {
             command.run(&globals).map_err(|it| failure::Failure::from(it).0)
         }
         Command::Hosted(command) => {
-            let printer = Printer::new(globals.json, command.shows_names());
+            let printer = Printer::new(globals.json, command.names_all());
             relay::attend(&globals, command.request(), printer)
         }
     };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub use cranny_api::When;
 use cranny_format::limits::{LEASE_MAX, WAIT_MAX};
 use humantime::format_duration;
 use jiff::{
@@ -24,27 +25,6 @@ tokio::task_local! {
     /// The time zone of the user whose command this task runs. Its host may have another, and clap
     /// hands a parser nothing but the text.
     static USER_ZONE: TimeZone;
-}
-
-/// A moment that the user named.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum When {
-    /// The word `now`.
-    Now,
-    /// Seconds from 1970.
-    At(u64),
-    /// The same, for words such as `2h`, which mean a later moment each time that they are typed.
-    Ago(u64),
-}
-
-impl When {
-    /// The moment in seconds from 1970.
-    pub fn seconds(self) -> u64 {
-        match self {
-            Self::Now => now(),
-            Self::At(seconds) | Self::Ago(seconds) => seconds,
-        }
-    }
 }
 
 /// Seconds from 1970.
@@ -181,7 +161,8 @@ mod tests {
     #[test]
     fn a_moment_is_never_later_than_was_meant() {
         let now: Zoned = "2027-01-15T08:00Z[UTC]".parse().unwrap();
-        let ago = |text| Ok::<_, String>(1_800_000_000 - moment_from(text, &now)?.seconds());
+        let ago =
+            |text| Ok::<_, String>(1_800_000_000 - moment_from(text, &now)?.seconds(1_800_000_000));
         assert_eq!(ago("1800000000"), Ok(0));
         assert_eq!(ago("23:00"), Ok(9 * 3600));
         assert_eq!(ago("1M").map(|seconds| seconds / 86_400), Ok(30));

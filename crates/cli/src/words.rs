@@ -51,10 +51,7 @@ pub fn entered(device: &cranny_api::people::Device) -> String {
 
 /// A moment, given in seconds from 1970, in local time and as `--at` takes it.
 pub fn moment(moment: u64) -> String {
-    let time =
-        moment.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
-    let local = time.unwrap_or(jiff::Timestamp::MAX).to_zoned(crate::when::zone());
-    local.strftime("%F %T").to_string()
+    moment_in(crate::when::zone(), moment)
 }
 
 /// `1.2 GB left to re-encrypt, about 3 minutes, 4 devices helping`.

@@ -1,9 +1,12 @@
 //! The lower crates' values, as [`cranny_api`] gives them to clients.
 
+use std::fmt::Display;
+
 use cranny_api::{self as api, Text, people, upkeep::HeldGarbage};
 use cranny_device::{Cause, Notice};
-use cranny_engine::DeviceInfo;
+use cranny_engine::{DeviceInfo, MoveProgress, Stage, VaultStatus};
 use cranny_format::{DeviceId, enrolment::Role};
+use serde::Serialize;
 
 /// `ana/laptop`.
 pub fn name(device: &DeviceInfo) -> Text {
@@ -59,4 +62,45 @@ pub fn asked_role(role: api::Role) -> Role {
         api::Role::Writer => Role::Writer,
         api::Role::Admin => Role::Admin,
     }
+}
+
+pub fn stage(stage: Stage) -> api::Stage {
+    match stage {
+        Stage::Pending => api::Stage::Pending,
+        Stage::CutOff => api::Stage::CutOff,
+        Stage::Done => api::Stage::Done,
+    }
+}
+
+pub fn moving(MoveProgress { bytes_left, time_left, helpers }: MoveProgress) -> api::Moving {
+    api::Moving { bytes_left, time_left, helpers }
+}
+
+pub fn vault(vault: &VaultStatus, roster: &[DeviceInfo]) -> api::upkeep::Vault {
+    let names = |ids: &Vec<DeviceId>| ids.iter().map(|id| name_in(roster, *id)).collect();
+    api::upkeep::Vault {
+        common_bytes: vault.common_bytes,
+        vaulted_bytes: vault.vaulted_bytes,
+        lenders: names(&vault.lenders),
+        after: vault.after,
+        needs_kit: vault.needs_kit,
+        sweepers: vault.sweepers.as_ref().map(names),
+        is_emptying: vault.is_emptying,
+    }
+}
+
+/// One of the folder's reasons. Its code is the name under which that is stored, in kebab case.
+pub fn reason(reason: &(impl Serialize + Display)) -> api::Reason {
+    let stored = serde_json::to_value(reason).unwrap_or_default();
+    let name = stored.as_object().and_then(|it| it.keys().next()).map(String::as_str);
+    let words = name.or(stored.as_str()).unwrap_or_default().chars().enumerate();
+    let code = words.flat_map(|(index, letter)| {
+        (index > 0 && letter.is_uppercase()).then_some('-').into_iter().chain(letter.to_lowercase())
+    });
+    api::Reason { code: code.collect(), text: Text::of(reason) }
+}
+
+/// Paths, names or sentences.
+pub fn texts(all: impl IntoIterator<Item: Display>) -> Vec<Text> {
+    all.into_iter().map(Text::of).collect()
 }

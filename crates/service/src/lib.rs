@@ -11,6 +11,8 @@ mod events;
 mod failure;
 mod host;
 mod latch;
+mod notices;
+mod passes;
 pub mod untyped;
 pub mod wire;
 mod words;

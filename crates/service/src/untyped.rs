@@ -14,7 +14,7 @@ use serde_json::Value;
 pub use crate::{
     codes::{parse, refusal},
     context::{Context, timed_out},
-    describe::{asked_role, device as describe_device},
+    describe::device as describe_device,
     failure::Failure,
     words::{device, device_in},
     workflows::{ls::warn_if_empty, signpost::show_if_owed},

@@ -58,6 +58,14 @@ pub fn span(duration: Duration) -> String {
     count(seconds / unit, name)
 }
 
+/// A moment, given in seconds from 1970, as the command line takes it.
+pub fn moment_in(zone: jiff::tz::TimeZone, moment: u64) -> String {
+    let time =
+        moment.try_into().ok().and_then(|seconds| jiff::Timestamp::from_second(seconds).ok());
+    let local = time.unwrap_or(jiff::Timestamp::MAX).to_zoned(zone);
+    local.strftime("%F %T").to_string()
+}
+
 /// The code in short groups and lines, for copying by hand. Parsing ignores the gaps.
 pub fn for_paper(code: &str) -> String {
     let (kind, body) = code.split_at(code.rfind('-').map_or(0, |dash| dash + 1));

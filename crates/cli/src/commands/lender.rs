@@ -1,19 +1,11 @@
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
+use std::{path::PathBuf, time::Duration};
+
+use cranny_api::{
+    Request,
+    upkeep::{LenderOff, LenderOn},
 };
 
-use anyhow::Result;
-use cranny_device::Session;
-use cranny_engine::VaultStatus;
-use cranny_format::{code::Kit, enrolment::Role};
-use serde_json::json;
-
-use crate::{codes, context::Context, failure::Failure, report, when, words};
-
-const PRICE: &str = "Other devices will then open older files that they do not hold only while a \
-    lender runs, and revocations will need one to finish. If every lender and the recovery kit are \
-    lost, so are those files. Make this device a lender?";
+use crate::when;
 
 /// Keep older files in a vault, so that a revocation need not move them
 ///
@@ -50,68 +42,15 @@ enum Action {
     },
 }
 
-pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    match args.action {
-        Action::On { folder, kit_file, after } => turn_on(&folder, &kit_file, after, cx).await,
-        Action::Off { folder } => turn_off(&folder, cx).await,
+impl Args {
+    pub fn request(self) -> Request {
+        match self.action {
+            Action::On { folder, kit_file, after } => Request::LenderOn(LenderOn {
+                folder: folder.into(),
+                kit_file: kit_file.into(),
+                after,
+            }),
+            Action::Off { folder } => Request::LenderOff(LenderOff { folder: folder.into() }),
+        }
     }
-}
-
-async fn turn_on(folder: &Path, kit_file: &Path, after: Duration, cx: &Context) -> Result<()> {
-    let text = cx.read_text(kit_file).await?;
-    let kit = Kit::read(&text).map_err(|error| codes::refusal("kit", &text, error))?;
-    if cx.whole_slot(folder)?.space() != Some(kit.signpost.space) {
-        let failure = Failure::error("that is the recovery kit of another space");
-        return Err(failure.hint("Give the one that `cranny create` made for this one.").into());
-    }
-    let session = current(folder, cx).await?;
-    let status = session.space.status();
-    if status.role < Role::Admin {
-        let failure = Failure::error("only an admin's device can lend");
-        return Err(failure.hint("An admin can make this one an admin with `cranny role`.").into());
-    }
-    if status.vault.after.is_none() {
-        cx.confirm(PRICE).await?;
-    }
-    let appointed = cx.retry(|| session.space.start_lending(&kit, after));
-    cx.showing(|| "Telling the other devices".to_owned(), appointed).await?;
-    let age = humantime::format_duration(after);
-    announce(&session, &format!("lends, and vaults what is older than {age}"), cx);
-    cx.explain(match cx.is_running() {
-        true => "Keep `cranny run` running here, and put the recovery kit away again.",
-        false => "Start `cranny run` here and keep it running. Put the recovery kit away again.",
-    });
-    Ok(())
-}
-
-async fn turn_off(folder: &Path, cx: &Context) -> Result<()> {
-    let session = current(folder, cx).await?;
-    let VaultStatus { lenders, vaulted_bytes, .. } = session.space.status().vault;
-    if lenders == [session.space.device()] && vaulted_bytes > 0 {
-        let size = words::size(vaulted_bytes);
-        cx.confirm(&format!("This is the last lender. Move {size} out of the vault?")).await?;
-    }
-    let left = || {
-        let left = words::size(session.space.status().vault.vaulted_bytes);
-        format!("Giving up the vault, which holds {left}")
-    };
-    cx.showing(left, cx.retry(|| session.space.stop_lending())).await?;
-    cx.showing(left, cx.retry(|| session.space.tend_vault())).await.map_err(|failure| {
-        failure.hint("Nothing is lost. Run this again, or leave `cranny run` running.")
-    })?;
-    announce(&session, "does not lend", cx);
-    Ok(())
-}
-
-async fn current(folder: &Path, cx: &Context) -> Result<Session> {
-    let session = cx.whole_session(folder).await?;
-    cx.retry(|| session.space.refresh()).await?;
-    Ok(session)
-}
-
-fn announce(session: &Session, what: &str, cx: &Context) {
-    let (vault, roster) = (session.space.status().vault, session.space.devices());
-    let mut line = json!({"folder": session.root().to_string_lossy()});
-    report::vault::add_fields(&mut line, Some((&vault, &roster)));
-    cx.say(line, format!("In {}, this device {what}.", words::path(session.root())));
 }

@@ -13,9 +13,10 @@ use futures::future::BoxFuture;
 use crate::{Cli, Globals, context::Context};
 
 impl Hosted {
-    /// Whether events may name files even in a log.
-    pub fn shows_names(&self) -> bool {
+    /// Whether it asks to see every name, even in a log or a long list.
+    pub fn names_all(&self) -> bool {
         matches!(self, Self::Run(args) if args.show_names)
+            || matches!(self, Self::Exposure(args) if args.list)
     }
 }
 
@@ -143,23 +144,23 @@ commands! {
         Create => create, Once;
         Invite => invite, Once;
         Join => join, Resumable;
-        Pair => pair, Once;
+        Pair => pair;
         Sync => sync, Resumable;
         Run => run;
         Status => status, Once;
         Ls => ls;
-        Get => get, Resumable;
-        Follow => follow, Resumable;
+        Get => get;
+        Follow => follow;
         Evict => evict;
-        Deletions => deletions, Once;
+        Deletions => deletions;
         History => history;
-        Restore => restore, Once;
+        Restore => restore;
         Share => share, Resumable;
         Unshare => unshare, Resumable;
-        Devices => devices, Once;
+        Devices => devices;
         Revoke => revoke, Resumable;
-        Exposure => exposure, Resumable;
-        Undo => undo, Once;
+        Exposure => exposure;
+        Undo => undo;
         Role => role;
         Travel => travel, Once;
         Forget => forget, Once;
@@ -168,7 +169,7 @@ commands! {
         Lock => lock;
         Unlock => unlock;
         Store => store, Resumable;
-        Lender => lender, Resumable;
+        Lender => lender;
         Limit => limit;
         Compact => compact;
         Check => check;

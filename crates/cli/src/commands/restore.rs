@@ -1,19 +1,9 @@
-use std::{collections::HashSet, path::PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Result;
 use clap::builder::NonEmptyStringValueParser;
-use cranny_device::Session;
-use cranny_folder::{Fate, Restored, Rewind};
-use serde_json::json;
+use cranny_api::{Request, When, past::Restore};
 
-use super::{exposure::change, sync::progress};
-use crate::{
-    context::Context,
-    failure::{Failure, Kind},
-    report::check_placed,
-    when::{self, When},
-    words,
-};
+use crate::when;
 
 /// Bring back an earlier version, a deleted file, or a folder as it was
 ///
@@ -34,57 +24,9 @@ pub struct Args {
     remove_newer: bool,
 }
 
-pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let (session, scope) = cx.locate(&args.path).await?;
-    let (folder, working) = (&session.folder, || progress(&session));
-    let done = match (args.at, scope.clone()) {
-        (Some(at), scope) => {
-            let rewind = Rewind { scope, moment: at.seconds(), remove_newer: args.remove_newer };
-            cx.showing(working, cx.retry(|| folder.rewind(rewind.clone()))).await?
-        }
-        (None, Some(path)) => {
-            cx.showing(working, cx.retry(|| folder.restore(&path, args.version.as_deref()))).await?
-        }
-        (None, None) => {
-            return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());
-        }
-    };
-    if let Some(path) = scope
-        && !done.restored.is_empty()
-        && folder.ignores(&path)?
-    {
-        let path = words::safe(path);
-        cx.warn(format!("The ignore rules leave {path} out, so it changes only on other devices."));
+impl Args {
+    pub fn request(self) -> Request {
+        let Self { path, version, at, remove_newer } = self;
+        Request::Restore(Restore { path: path.into(), version, at, remove_newer })
     }
-    report(&session, &done, cx)
-}
-
-/// Says what was brought back, and fails if something could not be.
-pub fn report(session: &Session, done: &Restored, cx: &Context) -> Result<()> {
-    for (verb, paths) in [("restored", &done.restored), ("removed", &done.removed)] {
-        for path in paths {
-            let text = words::sentence(&format!("{verb} {}", words::safe(path)));
-            cx.say(json!({"path": path, "change": verb}), text);
-        }
-    }
-    for one in &done.failed {
-        let (path, reason) = (words::safe(&one.path), words::safe(&one.reason));
-        cx.say(
-            json!({"path": one.path, "change": "failed", "reason": one.reason.to_string()}),
-            format!("Could not restore {path}: {reason}."),
-        );
-    }
-    for one in done.left_alone.iter().filter(|one| one.fate != Fate::InDoubt) {
-        cx.warn(format!("Left alone: {}", change(one)));
-    }
-    if *done == Restored::default() {
-        cx.explain("Nothing had to change.");
-    }
-    anyhow::ensure!(
-        done.failed.is_empty(),
-        "{} could not be restored",
-        words::count(done.failed.len(), "file")
-    );
-    let changed = HashSet::<_>::from_iter(done.restored.iter().chain(&done.removed));
-    Ok(check_placed(session, &session.folder.status(), |path| changed.contains(path))?)
 }

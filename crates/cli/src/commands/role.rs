@@ -39,9 +39,3 @@ impl Args {
         Request::SetRole(SetRole { folder: folder.into(), who, role: role.into(), member })
     }
 }
-
-impl From<RoleName> for cranny_format::enrolment::Role {
-    fn from(name: RoleName) -> Self {
-        cranny_service::untyped::asked_role(name.into())
-    }
-}

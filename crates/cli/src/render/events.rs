@@ -24,9 +24,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
             out.say(json!({"event": "sleep-unguarded", "why": why}), sleep_unguarded(&why))
         }
         Event::InSpace { space, folder, event } => {
-            let (event, path, why) = parts(*event, out.shows_names);
+            let shows_names = out.names_all || crate::terminal::columns().is_some();
+            let (event, path, why) = parts(*event, shows_names);
             let [folder, path] =
-                [Some(Text::of(folder.display())), path].map(|it| it.filter(|_| out.shows_names));
+                [Some(Text::of(folder.display())), path].map(|it| it.filter(|_| shows_names));
             let mut line = json!({"event": event, "space": space});
             let mut text = format!("{}: {event}", folder.as_ref().unwrap_or(&Text(space)));
             text.extend(path.iter().map(|path| format!(" {path}")));

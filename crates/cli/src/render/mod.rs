@@ -4,7 +4,9 @@
 
 mod device;
 mod events;
+mod exposure;
 mod files;
+mod pairing;
 mod past;
 mod people;
 mod printer;
@@ -12,6 +14,8 @@ mod progress;
 mod question;
 mod spaces;
 mod upkeep;
+#[allow(dead_code)] // Until `status` has a typed request.
+mod vault;
 
 use std::env;
 
@@ -33,6 +37,7 @@ impl Printer {
             Reply::Past(reply) => past::show(reply, self),
             Reply::People(reply) => people::show(reply, self),
             Reply::Spaces(reply) => spaces::show(reply, self),
+            Reply::Pairing(reply) => pairing::show(reply, self),
             Reply::Untyped(reply) => self.untyped(reply),
             Reply::Upkeep(reply) => upkeep::show(reply, self),
         }
@@ -55,4 +60,14 @@ fn few(mut lines: impl Iterator<Item = String>) -> Vec<String> {
     let mut few: Vec<_> = lines.by_ref().take(NAMED_MAX).collect();
     few.extend(lines.next().map(|_| "...and more like that, which --json lists.".to_owned()));
     few
+}
+
+/// Names or paths, each as it displays.
+fn shown(all: &[impl ToString]) -> Vec<String> {
+    all.iter().map(ToString::to_string).collect()
+}
+
+/// An indented line for each.
+fn listed(all: &[impl std::fmt::Display]) -> String {
+    all.iter().map(|one| format!("  {one}\n")).collect()
 }

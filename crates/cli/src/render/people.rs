@@ -1,8 +1,27 @@
-use cranny_api::people::{Cause, Notice, Reply};
+use cranny_api::{
+    Stage,
+    people::{Cause, Chore, Device, Listed, Notice, Notices, Reply, Roster},
+};
 use serde_json::json;
 
 use super::Printer;
 use crate::words;
+
+const NEXT_STEP: &str = "Revoke any that should not be in, with `cranny revoke DEVICE --since WHEN`. \
+                         If all belong, run `cranny devices --checked`.";
+
+/// What an admin is told while the kit lacks a signpost.
+pub const SIGNPOST_OWED: &str = "The RECOVERY KIT may no longer work. Run `cranny signpost FOLDER`, and \
+                                 keep what it prints with the kit.";
+
+const OLD_COPIES: &str = "What is read back from this disk can still open this space without the \
+                          passphrase. A sync with every store up ends that, once any earlier entry \
+                          of this device in `cranny devices` is revoked. If it does not, \
+                          `cranny passphrase` says why.";
+
+const TEMPORARY_KEY: &str = "A store's key is a temporary one, and syncing stops when it expires. Put a \
+                             lasting key in the environment, and have an admin run `cranny store \
+                             credential FOLDER URL`.";
 
 pub fn show(reply: Reply, out: &mut Printer) {
     match reply {
@@ -14,6 +33,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
             "This ends {} whose keys a demoted admin knew. Share again what is still needed.",
             words::count(links, "link")
         )),
+        Reply::Roster(it) => roster(it, out),
+        Reply::RosterUnknown(folder, failure) => {
+            out.explain(format!("{folder}\n  Unknown: {}.", words::safe(failure)))
+        }
     }
 }
 
@@ -36,4 +59,66 @@ pub fn notice(Notice { device, cause }: &Notice) -> String {
         Cause::Recovered => format!("The RECOVERY KIT was used: it let in {name} ({role}) {when}."),
         Cause::LetInBy(sponsor) => format!("New device: {sponsor} let in {name} ({role}) {when}."),
     }
+}
+
+/// The notices, and what to do about them.
+pub fn notice_lines(notices: &Notices) -> Vec<String> {
+    let mut lines = super::few(notices.devices.iter().map(notice));
+    lines.extend((!lines.is_empty()).then(|| NEXT_STEP.to_owned()));
+    lines.extend(notices.chores.iter().map(chore));
+    lines
+}
+
+pub fn chore(chore: &Chore) -> String {
+    String::from(match chore {
+        Chore::Signpost => SIGNPOST_OWED,
+        Chore::OldCopies => OLD_COPIES,
+        Chore::TemporaryKey => TEMPORARY_KEY,
+    })
+}
+
+fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
+    let name = |it: &Listed| it.device.name().to_string();
+    out.explain(folder.to_string());
+    devices.sort_by_cached_key(|it| (it.device.is_revoked, name(it)));
+    let width = devices.iter().map(|it| name(it).chars().count()).max().unwrap_or(0);
+    for it @ Listed { device, .. } in &devices {
+        let (state, in_words) = match it.stage {
+            None => ("active", "active"),
+            Some(Stage::Pending) => ("pending", "revoking"),
+            Some(Stage::CutOff) => ("cut-off", "cut off"),
+            Some(Stage::Done) => ("revoked", "revoked"),
+        };
+        let activity = match device.active_at {
+            _ if it.is_this_device => "this device".to_owned(),
+            Some(moment) => format!("last seen {}", words::ago(moment)),
+            None => format!("joined {}", words::entered(device)),
+        };
+        let (name, Device { id, role, person, .. }) = (name(it), device);
+        let remark = if it.has_namesake { format!("; person {person:.4}") } else { String::new() };
+        out.say(
+            json!({
+                "folder": folder.to_string_lossy(),
+                "device": device.device,
+                "member": device.member,
+                "person": person,
+                "id": id,
+                "role": role.to_string(),
+                "state": state,
+                "moved": it.is_moved,
+                "this_device": it.is_this_device,
+                "invited_by": device.invited_by,
+                "enrolled_at": device.enrolled_at,
+                "claimed_enrolled_at": device.claimed_enrolled_at,
+                "last_active": device.active_at,
+            }),
+            format!("  {name:width$}  {id:.8}  {role:9}  {in_words:8}  {activity}{remark}"),
+        );
+    }
+    if devices.iter().any(|it| it.has_namesake) {
+        out.explain(
+            "  Some go by one name and count as different people, since they were invited apart.",
+        );
+    }
+    notice_lines(&notices).iter().for_each(|line| out.explain(format!("  {line}")));
 }

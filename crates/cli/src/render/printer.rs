@@ -10,8 +10,8 @@ use crate::terminal::{self, Terminal};
 /// One command's output, which may span several hosts.
 pub struct Printer {
     json: bool,
-    /// Whether events may name files and folders.
-    pub(super) shows_names: bool,
+    /// Whether the user has asked to see every name, even in a log or a long list.
+    pub(super) names_all: bool,
     pub(super) terminal: Terminal,
     /// The keys of what is printed only once.
     milestones: BTreeSet<String>,
@@ -21,11 +21,11 @@ pub struct Printer {
 }
 
 impl Printer {
-    /// Takes over standard output. Events name files on a terminal in any case.
-    pub fn new(json: bool, shows_names: bool) -> Self {
+    /// Takes over standard output.
+    pub fn new(json: bool, names_all: bool) -> Self {
         Self {
             json,
-            shows_names: shows_names || terminal::columns().is_some(),
+            names_all,
             terminal: Terminal::new(),
             milestones: BTreeSet::new(),
             printed: None,

@@ -3,7 +3,7 @@ use std::io;
 use cranny_api::{Answer, Confirmation, Question, Secret};
 use tokio::task::spawn_blocking;
 
-use super::Printer;
+use super::{Printer, listed};
 use crate::{terminal, words};
 
 impl Printer {
@@ -56,6 +56,32 @@ pub fn confirmation(what: Confirmation) -> String {
         Confirmation::ReplaceDevice { damage } => format!(
             "{} Replace it? Your files stay, and you join each space again.",
             words::sentence(&damage.to_string())
+        ),
+        Confirmation::Adopt(folder) => {
+            format!("{folder} is not empty. Share all of it with everyone in the space?")
+        }
+        Confirmation::Undo { changes, device, folder } => {
+            format!("Take back {} that {device} made in {folder}?", words::count(changes, "change"))
+        }
+        Confirmation::Lend => String::from(
+            "Other devices will then open older files that they do not hold only while a lender runs, \
+             and revocations will need one to finish. If every lender and the recovery kit are lost, \
+             so are those files. Make this device a lender?",
+        ),
+        Confirmation::EmptyVault { bytes } => {
+            format!("This is the last lender. Move {} out of the vault?", words::size(bytes))
+        }
+        Confirmation::SameWords => "Does the new device show the same six words?".into(),
+        Confirmation::Pair { device, offers } => format!(
+            "{device} will get these spaces, and every later one. --role chooses another role.\n{}\
+             Is {device} your own device, and does it show exactly these words?",
+            String::from_iter(offers.iter().map(super::pairing::offer))
+        ),
+        Confirmation::GiveBack { device, role, folders } => format!(
+            "Spaces can also go from here to {device}, as {role}:\n{}  \
+             every space that this device creates or joins later\n\
+             Is {device} your own device, and should it get them?",
+            listed(&folders)
         ),
         Confirmation::Untyped(text) => text,
     }

@@ -19,6 +19,23 @@ pub fn show(reply: Reply, out: &mut Printer) {
             };
             out.say(json!({"bytes_per_second": bytes_per_second}), text);
         }
+        Reply::Lending { folder, after, vault, is_running } => {
+            let mut line = json!({"folder": folder.to_string_lossy()});
+            super::vault::add_fields(&mut line, Some(&vault));
+            let Some(age) = after.map(humantime::format_duration) else {
+                return out.say(line, format!("In {folder}, this device does not lend."));
+            };
+            out.say(
+                line,
+                format!("In {folder}, this device lends, and vaults what is older than {age}."),
+            );
+            out.explain(match is_running {
+                true => "Keep `cranny run` running here, and put the recovery kit away again.",
+                false => {
+                    "Start `cranny run` here and keep it running. Put the recovery kit away again."
+                }
+            });
+        }
     }
 }
 

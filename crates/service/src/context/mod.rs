@@ -17,6 +17,7 @@ use anyhow::Result;
 use cranny_api::{Answer, Caller, Manner, Message, Request, Secret};
 use cranny_device::{Device, Error};
 use cranny_platform::memory::Swap;
+use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
     time::{Instant, timeout_at},
@@ -104,6 +105,17 @@ impl Context {
     /// One of the user's environment variables, if it is Cranny's or a store's credential.
     pub fn env(&self, name: &str) -> Option<String> {
         self.caller.env.get(name).cloned()
+    }
+
+    /// Seconds from 1970.
+    pub fn now(&self) -> u64 {
+        self.device().options().runtime.wall().as_secs()
+    }
+
+    /// A moment as this user reads it.
+    pub fn moment(&self, moment: u64) -> String {
+        let zone = self.zone().and_then(|name| DateTimeParser::new().parse_time_zone(name).ok());
+        crate::words::moment_in(zone.unwrap_or_else(TimeZone::system), moment)
     }
 
     /// The name of the user's time zone.

@@ -1,12 +1,9 @@
 //! Finding, opening and refreshing the spaces that a command names.
 
-use std::{
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{ops::Deref, path::Path, time::Duration};
 
 use anyhow::Result;
-use cranny_api::Progress;
+use cranny_api::{Confirmation, Progress};
 use cranny_device::{Session, Slot, resolve};
 use cranny_folder::Folder;
 use cranny_format::{DocPath, SpaceId};
@@ -60,13 +57,11 @@ impl Context {
         if !has_files || is_shared {
             return Ok(());
         }
-        let folder = words::path(folder);
-        self.confirm(&format!("{folder} is not empty. Share all of it with everyone in the space?"))
-            .await
+        self.confirm(Confirmation::Adopt(folder.into())).await
     }
 
     /// The spaces at these folders, or every space if there are none.
-    pub fn chosen_slots(&self, folders: &[PathBuf]) -> Result<Vec<Slot>> {
+    pub fn chosen_slots(&self, folders: &[impl Deref<Target = Path>]) -> Result<Vec<Slot>> {
         let chosen = folders.iter().map(|folder| Ok(self.whole_slot(folder)?.id));
         let chosen: Vec<_> = chosen.collect::<Result<_>>()?;
         let mut slots = self.device().slots()?;

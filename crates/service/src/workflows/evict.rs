@@ -7,7 +7,7 @@ use cranny_device::Session;
 use cranny_format::DocPath;
 
 use super::ls::warn_if_empty;
-use crate::{context::Context, failure::Failure, words};
+use crate::{context::Context, describe, failure::Failure, words};
 
 pub async fn run(args: Evict, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate(&args.path).await?;
@@ -18,7 +18,7 @@ pub async fn run(args: Evict, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let evicting = cx.retry(|| session.folder.unfollow(path.as_ref()));
     let evicted = cx.showing(|| Progress::CheckingFilesAreStored, evicting).await?;
-    let kept = evicted.kept.iter().map(Text::of).collect();
+    let kept = describe::texts(&evicted.kept);
     cx.reply(Reply::Evicted { removed: evicted.removed, kept });
     if let Some(path) = &path {
         refuse_if_moved(&session.folder.copies_moved_out(path, copies).await?, cx)?;

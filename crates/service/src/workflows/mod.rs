@@ -2,16 +2,25 @@
 
 mod check;
 mod compact;
+mod deletions;
+mod devices;
 mod events;
 mod evict;
+mod exposure;
+mod follow;
+mod get;
 mod history;
 mod init;
+mod lender;
 mod limit;
 mod lock;
 pub mod ls;
+mod pair;
+mod restore;
 mod role;
 mod run;
 pub mod signpost;
+mod undo;
 
 use anyhow::Result;
 use cranny_api::Request;
@@ -31,6 +40,16 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Limit(args) => limit::run(args, cx).boxed(),
         Request::Lock => lock::lock(cx).boxed(),
         Request::Ls(args) => ls::run(args, cx).boxed(),
+        Request::Get(args) => get::run(args, cx).boxed(),
+        Request::Follow(args) => follow::run(args, cx).boxed(),
+        Request::Deletions(args) => deletions::run(args, cx).boxed(),
+        Request::Restore(args) => restore::run(args, cx).boxed(),
+        Request::Undo(args) => undo::run(args, cx).boxed(),
+        Request::Exposure(args) => exposure::run(args, cx).boxed(),
+        Request::Devices(args) => devices::run(args, cx).boxed(),
+        Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
+        Request::LenderOff(args) => lender::turn_off(args, cx).boxed(),
+        Request::Pair(args) => pair::run(args, cx).boxed(),
         Request::Run => run::run(cx).boxed(),
         Request::SetRole(args) => role::run(args, cx).boxed(),
         Request::Signpost(args) => signpost::run(args, cx).boxed(),

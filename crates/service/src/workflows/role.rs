@@ -1,5 +1,8 @@
 use anyhow::Result;
-use cranny_api::people::{Reply, SetRole};
+use cranny_api::{
+    Progress,
+    people::{Reply, SetRole},
+};
 use cranny_device::Target;
 use cranny_engine::LinkStage;
 use cranny_format::enrolment::Role;
@@ -41,7 +44,7 @@ pub async fn run(args: SetRole, cx: &Context) -> Result<()> {
         session.space.set_role(device.id, role)?;
     }
     session.note_errands()?;
-    let tended = cx.showing(|| "Changing the keys".to_owned(), cx.retry(|| session.space.tend()));
+    let tended = cx.showing(|| Progress::ChangingKeys, cx.retry(|| session.space.tend()));
     tended.await.map_err(|failure| match devices.iter().any(|device| is_planned(device.id)) {
         true => failure.hint(REMEMBERED),
         false => failure,

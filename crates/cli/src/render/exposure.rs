@@ -1,0 +1,141 @@
+//! What a lost device held and changed.
+
+use std::collections::BTreeSet;
+
+use cranny_api::{
+    Text,
+    past::{Change, Exposed, Fate, Loan},
+};
+use serde_json::json;
+
+use super::{NAMED_MAX, Printer};
+use crate::words;
+
+pub const LIMITS: &str = "A device states what it fetches before it does. Whoever used it before its \
+    revocation was done could have fetched more.";
+
+pub fn show(it: &Exposed, out: &mut Printer) {
+    let list = out.names_all;
+    let mut lines = vec![format!("{} in {}", it.device, it.folder)];
+    lines.extend(held(it, list));
+    match &it.lent {
+        Some(loans) => lines.extend(lent(loans, list)),
+        None if !it.has_lenders => {}
+        None => lines.push("  Run this on a lender to see which older files it was lent.".into()),
+    }
+    lines.extend(
+        it.enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
+    );
+    match it.since {
+        Some(since) => lines.extend(changed(&it.changed, since, list)),
+        None => {
+            lines.push("  Add --since WHEN to see what it changed after it went missing.".into())
+        }
+    }
+    let loan = |it: &Loan| json!({"path": it.path, "at": it.at, "fetched": it.is_fetched});
+    let changes = it.changed.iter().map(|Change { before, after, claimed_at, seen_at, fate }| {
+        json!({"before": before, "after": after, "claimed_at": claimed_at, "seen_at": seen_at, "fate": fate_words(*fate).0})
+    });
+    let json = json!({
+        "folder": it.folder.to_string_lossy(),
+        "device": it.device.to_string(),
+        "followed": Vec::from_iter(it.followed.iter().map(|path| path.clone().unwrap_or_default())),
+        "could_hold": Vec::from_iter(it.could_hold.iter().map(|(path, _)| path)),
+        "could_hold_unnamed": it.could_hold_unnamed,
+        "within_reach": it.within_reach,
+        "lent": it.lent.as_ref().map(|all| Vec::from_iter(all.iter().map(loan))),
+        "limits": LIMITS,
+        "enrolled": super::shown(&it.enrolled),
+        "changed": Vec::from_iter(changes),
+    });
+    out.say(json, lines.join("\n"));
+}
+
+/// One change in words.
+pub fn change(one: &Change) -> String {
+    let what = match (&one.before, &one.after) {
+        (Some(old), Some(new)) if old != new => format!("moved {old} to {new}"),
+        (Some(old), None) => format!("deleted {old}"),
+        (Some(_), Some(new)) => format!("edited {new}"),
+        (None, Some(new)) => format!("wrote {new}"),
+        (None, None) => "wrote a file and deleted it".to_owned(),
+    };
+    format!("{}  {what} ({})", words::moment(one.claimed_at), fate_words(one.fate).1)
+}
+
+/// Every edit, and then the deletions in brief.
+fn changed(all: &[Change], since: u64, list: bool) -> Vec<String> {
+    let (kept, deleted): (Vec<_>, Vec<_>) = all.iter().partition(|one| one.after.is_some());
+    let shown = deleted.len().min(if list { usize::MAX } else { NAMED_MAX });
+    let mut lines = vec![format!(
+        "  It changed {} since {}: {} edited, added or moved, and {} deleted.",
+        words::count(all.len(), "file"),
+        words::moment(since),
+        kept.len(),
+        deleted.len()
+    )];
+    lines.extend(kept.iter().chain(&deleted[..shown]).map(|one| format!("    {}", change(one))));
+    let more = deleted.len() - shown;
+    lines.extend((more > 0).then(|| format!("    ...and {more} more deleted. --list names them.")));
+    lines
+}
+
+fn held(exposure: &Exposed, list: bool) -> Vec<String> {
+    let shown = if list { usize::MAX } else { NAMED_MAX };
+    let mut places: Vec<_> = exposure
+        .followed
+        .iter()
+        .take(shown)
+        .map(|path| path.as_ref().map_or("the whole space".to_owned(), Text::to_string))
+        .collect();
+    match exposure.followed.len() - places.len() {
+        0 if places.is_empty() => places.push("names only".to_owned()),
+        0 => {}
+        more => places.push(format!("and {more} more")),
+    }
+    let files = words::count(exposure.could_hold.len(), "file");
+    let size = words::size(exposure.could_hold.iter().map(|(_, size)| size).sum());
+    let mut lines = vec![
+        format!("  It followed or fetched: {}.", places.join(", ")),
+        format!(
+            "  Its disk could hold {files} ({size}){}",
+            if list { ":" } else { ". --list names them." }
+        ),
+    ];
+    let named = exposure.could_hold.iter().filter(|_| list);
+    lines.extend(named.map(|(path, _)| format!("    {path}")));
+    if exposure.could_hold_unnamed > 0 {
+        let files = words::count(exposure.could_hold_unnamed, "deleted file");
+        lines.push(format!("  It could also hold {files}, of which no name is kept any more."));
+    }
+    lines.push(format!(
+        "  It had the names of {}, and its keys opened them all.",
+        words::count(exposure.within_reach, "file")
+    ));
+    lines
+}
+
+/// What the lenders' records show, which no thief can add to or erase.
+fn lent(loans: &[Loan], list: bool) -> Vec<String> {
+    let files = words::count(BTreeSet::from_iter(loans.iter().map(|it| &it.path)).len(), "file");
+    let shown = loans.len().min(if list { usize::MAX } else { NAMED_MAX });
+    let mut lines = vec![format!("  From the vault it was lent {files}, and could open no other.")];
+    lines.extend(loans[..shown].iter().map(|Loan { path, at, is_fetched }| {
+        let fate = if *is_fetched { "fetched" } else { "perhaps fetched" };
+        format!("    {}  {path} ({fate})", words::moment(*at))
+    }));
+    let more = loans.len() - shown;
+    lines.extend((more > 0).then(|| format!("    ...and {more} more. --list names them.")));
+    lines
+}
+
+/// A fate as JSON spells it, and in words.
+fn fate_words(fate: Fate) -> (&'static str, &'static str) {
+    match fate {
+        Fate::Standing => ("standing", "`cranny undo` takes it back"),
+        Fate::Undone => ("undone", "undone"),
+        Fate::BuiltOn => ("built-on", "someone has changed it since; look at its history"),
+        Fate::InDoubt => ("in-doubt", "dated before the loss, but first seen here after it"),
+        Fate::Permanent => ("permanent", "the earlier version is no longer kept"),
+    }
+}

@@ -1,0 +1,97 @@
+//! A pass over a space's files: making one, its progress, and whether it has finished.
+
+use cranny_api::{Activity, Progress, Text};
+use cranny_device::Session;
+use cranny_engine::Space;
+use cranny_folder::{FolderStatus, SkipReason, Skipped};
+use cranny_format::{DocPath, enrolment::Role};
+
+use crate::{
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+    words::{self, count, safe},
+};
+
+/// One pass over a space, with progress.
+pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failure> {
+    let attempt = || async {
+        cx.device().hand_over_requests(session).await?;
+        session.sync().await
+    };
+    let slot = cx.device().slot_of(session.root()).ok();
+    cx.showing(|| progress(session), cx.retry_in(slot.as_ref(), attempt)).await.map_err(|failure| {
+        let staleness = session.staleness();
+        if cx.timeout().is_none_or(|timeout| timeout > staleness) {
+            return failure;
+        }
+        let least = words::span(staleness);
+        failure.hint(format!(
+            "These stores may be {least} behind, so a sync takes at least that long."
+        ))
+    })
+}
+
+/// What a space is doing.
+pub fn progress(session: &Session) -> Progress {
+    let (done, is_scanning) = session.folder.progress();
+    let cranny_folder::Progress { files_done, files_total, bytes_done, bytes_total } = done;
+    let activity = match session.space.status().moving {
+        _ if files_done < files_total => {
+            Activity::Transferring { files_done, files_total, bytes_done, bytes_total }
+        }
+        Some(moving) => Activity::Moving(describe::moving(moving)),
+        None if !session.space.is_caught_up() => Activity::CatchingUp,
+        None if is_scanning => Activity::LookingForChanges,
+        None => awaited_admin(&session.space).unwrap_or(Activity::Housekeeping),
+    };
+    Progress::Space(Text::of(session.root().file_name().unwrap_or_default().display()), activity)
+}
+
+/// The devices that wait for an admin to let them in.
+pub fn joiners(space: &Space) -> Vec<Text> {
+    let joiners = space.joiners().unwrap_or_default().into_iter();
+    joiners.map(|it| Text(format!("{}/{}", it.member, it.device))).collect()
+}
+
+/// What a device that is no admin waits for, while it cannot let a joiner in by itself.
+pub fn awaited_admin(space: &Space) -> Option<Activity> {
+    joiners(space).pop().filter(|_| space.status().role < Role::Admin).map(Activity::AwaitingAdmin)
+}
+
+/// Fails if a path that `is_asked_for` could sync, and waits or has failed. What never syncs, such as
+/// a link in nothing's way, is no failure.
+pub fn check_placed(
+    session: &Session,
+    files: &FolderStatus,
+    is_asked_for: impl Fn(&DocPath) -> bool,
+) -> Result<(), Failure> {
+    let has_failed = |Skipped { path, reason }: &&Skipped| {
+        let path = DocPath::new(path).ok();
+        let hides_documents = |path| session.has_anything_at(path).unwrap_or(true);
+        path.as_ref().is_none_or(&is_asked_for)
+            && match reason {
+                SkipReason::BehindLink | SkipReason::Supplanted | SkipReason::Outdated => true,
+                SkipReason::OtherDisk => path.as_ref().is_some_and(hides_documents),
+                reason => reason.is_failure(),
+            }
+    };
+    let failed = Vec::from_iter(files.skipped.iter().filter(has_failed));
+    // Waiting does not bring back content that the stores have lost.
+    let lost = failed.iter().find(|it| it.reason == SkipReason::Missing);
+    if let Some(Skipped { path, reason }) = lost.or(failed.first()) {
+        let kind = if lost.is_some() { Kind::Error } else { Kind::Unfinished };
+        let message = format!("{} could not be read or written", count(failed.len(), "file"));
+        let hint = format!("{path}: {reason}. Mend the cause, and run `cranny sync`.");
+        return Err(Failure::new(kind, message).hint(safe(hint)));
+    }
+    match files.waiting.iter().filter(|it| is_asked_for(&it.path)).count() {
+        0 => Ok(()),
+        files => Err(waiting(files)),
+    }
+}
+
+fn waiting(files: usize) -> Failure {
+    Failure::unfinished(format!("{} waiting", count(files, "file")))
+        .hint("Nothing is lost. `cranny status` says what each waits for.")
+}

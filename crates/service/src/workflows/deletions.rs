@@ -1,0 +1,42 @@
+use anyhow::Result;
+use cranny_api::{
+    Text,
+    files::{Deletions, Hold, Reply, Verdict},
+};
+use cranny_folder::{Answer, Answered, HeldChange};
+
+use crate::{
+    context::Context,
+    describe,
+    passes::{self, check_placed},
+};
+
+pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
+    let session = cx.whole_session(&args.folder).await?;
+    cx.catch_up(&session).await?;
+    let folder = &session.folder;
+    let status = folder.scan().await?;
+    if args.verdict == Some(Verdict::Confirm) {
+        let Answered { deletions: deleted, overwrites: overwritten } =
+            cx.retry(|| folder.answer(Answer::Confirm)).await?;
+        passes::pass(cx, &session).await?;
+        cx.reply(Reply::Confirmed { deleted, overwritten });
+    } else if args.verdict == Some(Verdict::Undo) {
+        let undone = cx.retry(|| folder.answer(Answer::Undo)).await?;
+        let files = undone.deletions + undone.overwrites;
+        let others =
+            Vec::from_iter(status.waiting.iter().filter(|it| it.reason.held_change().is_none()));
+        let after = passes::pass(cx, &session).await?;
+        check_placed(&session, &after, |path| others.iter().all(|it| it.path != *path))?;
+        cx.reply(Reply::BroughtBack { files });
+    } else {
+        let holds = status.holds().map(|it| Hold {
+            path: Text::of(&it.path),
+            is_deletion: it.change == HeldChange::Deletion,
+            reason: describe::reason(&it.reason),
+        });
+        let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
+        cx.reply(Reply::Held { deletions, overwrites, holds: holds.collect() });
+    }
+    Ok(())
+}

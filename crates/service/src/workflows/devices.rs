@@ -1,0 +1,52 @@
+use anyhow::Result;
+use cranny_api::people::{Devices, Listed, Reply, Roster};
+use cranny_device::Session;
+use cranny_engine::Stage;
+use futures::future::join_all;
+
+use crate::{context::Context, describe, failure::Failure, notices};
+
+pub async fn run(args: Devices, cx: &Context) -> Result<()> {
+    let slots = cx.slots(args.folder.as_deref())?;
+    let opened = join_all(slots.iter().map(|slot| async {
+        let session = cx.open(slot).await?;
+        // The user's word covers what they were shown, and nothing that arrives now.
+        if args.checked {
+            session.dismiss(&session.notices()?)?;
+        }
+        cx.catch_up(&session).await?;
+        anyhow::Ok(session)
+    }));
+    let mut failures = Vec::new();
+    for (slot, opened) in slots.iter().zip(opened.await) {
+        match opened.map_err(Failure::from) {
+            Ok(session) => cx.reply(Reply::Roster(roster(&session))),
+            Err(failure) => {
+                cx.reply(Reply::RosterUnknown(slot.folder().into(), failure.0.clone()));
+                failures.push(failure);
+            }
+        }
+    }
+    Ok(Failure::worst(failures).map_or(Ok(()), Err)?)
+}
+
+fn roster(session: &Session) -> Roster {
+    let roster = session.space.devices();
+    let namesakes = cranny_device::namesakes(&roster);
+    let devices = roster.iter().map(|device| {
+        let revocation = device.revoked.then(|| session.space.revocation(device.id)).flatten();
+        let stage = revocation.as_ref().map_or(Stage::Done, |it| it.stage);
+        Listed {
+            device: describe::device(device),
+            stage: device.revoked.then(|| describe::stage(stage)),
+            is_moved: revocation.map(|it| it.is_moved),
+            is_this_device: device.id == session.space.device(),
+            has_namesake: namesakes.contains(&device.member),
+        }
+    });
+    Roster {
+        folder: session.root().into(),
+        devices: devices.collect(),
+        notices: notices::of(session),
+    }
+}
