@@ -95,12 +95,11 @@ pub fn overwrite(file: &File, bytes: &[u8]) -> io::Result<()> {
 
 /// Starts writing part of a file to disk without waiting, so that a later flush has little to do.
 #[allow(unsafe_code, reason = "no safe binding has this call")]
-pub fn start_flush(_file: &File, _offset: u64, _length: usize) {
+pub fn start_flush(file: &File, offset: u64, length: usize) {
+    let descriptor = std::os::fd::AsRawFd::as_raw_fd(file);
     // SAFETY: the call takes no pointer, and the descriptor is open while it is borrowed.
-    #[cfg(target_os = "linux")]
     unsafe {
-        let descriptor = std::os::fd::AsRawFd::as_raw_fd(_file);
-        libc::sync_file_range(descriptor, _offset as _, _length as _, libc::SYNC_FILE_RANGE_WRITE);
+        libc::sync_file_range(descriptor, offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE);
     }
 }
 

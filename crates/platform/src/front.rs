@@ -120,11 +120,7 @@ pub fn ask_for_restart() {
 
 /// Sets what the kernel sends this process when the front ends. It needs no thread that can run.
 fn set_death_signal(signal: Option<Signal>) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    return Ok(rustix::process::set_parent_process_death_signal(signal)?);
-    // No other system lists a process's threads where `split` looks.
-    #[cfg(not(target_os = "linux"))]
-    signal.map_or(Ok(()), |_| Err(io::ErrorKind::Unsupported.into()))
+    Ok(rustix::process::set_parent_process_death_signal(signal)?)
 }
 
 /// Passes signals on until the worker sends its byte, or ends without.

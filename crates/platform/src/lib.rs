@@ -1,9 +1,16 @@
-//! What Cranny needs from one particular operating system.
+//! What Cranny needs from Linux, which is the only system that it builds for.
 //!
-//! Linux is the only system tested. A port supplies these modules. No other code of the product
-//! names a system.
+//! These modules answer questions on which its promises rest: whether memory can be swapped, whether
+//! a program is writing a file, how long the computer has slept. A stand-in would answer them wrongly
+//! and say nothing, so there is none.
+//!
+//! A port supplies each module, and has more to do outside this crate. Others use `std::os::unix`,
+//! `cranny-format` maps memory, the service is a systemd unit, the folder's index stores inode
+//! numbers and change times, and a document's path may hold `\` and `:`.
 
-#[cfg(target_os = "linux")]
+#[cfg(not(target_os = "linux"))]
+compile_error!("Cranny builds only for Linux. This crate's documentation says what a port needs.");
+
 mod allocator;
 pub mod clock;
 pub mod directory;

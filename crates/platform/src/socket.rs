@@ -70,7 +70,7 @@ fn bind(home: &Path) -> io::Result<UnixListener> {
 
 /// A name in Linux's abstract namespace. Any user may take it, so both ends check each other.
 fn spare_name(home: &Path) -> Option<String> {
-    let dir = fs::metadata(home).ok().filter(|_| cfg!(target_os = "linux"))?;
+    let dir = fs::metadata(home).ok()?;
     let born = dir.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
     Some(format!("\0cranny-{}-{}-{}", dir.dev(), dir.ino(), born.unwrap_or_default().as_nanos()))
 }
@@ -96,7 +96,7 @@ pub fn is_trusted(stream: &Stream) -> bool {
 /// A short enough path to the socket, valid while the directory returned with it is open.
 fn socket_path(home: &Path) -> io::Result<(PathBuf, File)> {
     let (path, dir) = (home.join(SOCKET), File::open(home)?);
-    if path.as_os_str().len() <= SOCKET_PATH_BYTES_MAX || !cfg!(target_os = "linux") {
+    if path.as_os_str().len() <= SOCKET_PATH_BYTES_MAX {
         return Ok((path, dir));
     }
     let descriptor = std::os::fd::AsRawFd::as_raw_fd(&dir);

@@ -97,17 +97,12 @@ impl Directory {
     }
 
     /// Opens a file for writes that pass the page cache by, and gives it its blocks: writes that must
-    /// find their own take turns. It fails on systems and disks that cannot do both.
-    pub fn open_direct(&self, _name: &str, _size: u64) -> io::Result<File> {
-        #[cfg(target_os = "linux")]
-        {
-            let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-            let file = fs::openat(&self.0, _name, flags, Mode::empty())?;
-            fs::fallocate(&file, fs::FallocateFlags::empty(), 0, _size)?;
-            Ok(file.into())
-        }
-        #[cfg(not(target_os = "linux"))]
-        Err(io::ErrorKind::Unsupported.into())
+    /// find their own take turns. It fails on disks that cannot do both.
+    pub fn open_direct(&self, name: &str, size: u64) -> io::Result<File> {
+        let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = fs::openat(&self.0, name, flags, Mode::empty())?;
+        fs::fallocate(&file, fs::FallocateFlags::empty(), 0, size)?;
+        Ok(file.into())
     }
 
     /// Opens a file for adding to its end, creating it if need be.
@@ -172,47 +167,34 @@ impl Directory {
 
     /// A number for its mount that no other has had since the boot, if the system gives one.
     pub fn mount(&self) -> Option<u64> {
-        #[cfg(target_os = "linux")]
-        {
-            const UNIQUE_MOUNT_ID: u32 = 0x4000;
-            let wanted = fs::StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID);
-            let found = fs::statx(&self.0, "", AtFlags::EMPTY_PATH, wanted).ok()?;
-            (found.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(found.stx_mnt_id)
-        }
-        #[cfg(not(target_os = "linux"))]
-        None
+        const UNIQUE_MOUNT_ID: u32 = 0x4000;
+        let wanted = fs::StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID);
+        let found = fs::statx(&self.0, "", AtFlags::EMPTY_PATH, wanted).ok()?;
+        (found.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(found.stx_mnt_id)
     }
 
     /// Whether it is on a kind of file system that the kernel itself is known to keep, unlike a
     /// network disk or one that a program serves.
     pub fn is_on_local_disk(&self) -> bool {
-        #[cfg(target_os = "linux")]
-        {
-            const BCACHEFS: u32 = 0xca45_1a4e;
-            const KINDS: [u32; 7] = [
-                libc::EXT4_SUPER_MAGIC as u32,
-                libc::XFS_SUPER_MAGIC as u32,
-                libc::BTRFS_SUPER_MAGIC as u32,
-                libc::F2FS_SUPER_MAGIC as u32,
-                libc::TMPFS_MAGIC as u32,
-                libc::OVERLAYFS_SUPER_MAGIC as u32,
-                BCACHEFS,
-            ];
-            !crate::quirks::is_served()
-                && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
-        }
-        #[cfg(not(target_os = "linux"))]
-        false
+        const BCACHEFS: u32 = 0xca45_1a4e;
+        const KINDS: [u32; 7] = [
+            libc::EXT4_SUPER_MAGIC as u32,
+            libc::XFS_SUPER_MAGIC as u32,
+            libc::BTRFS_SUPER_MAGIC as u32,
+            libc::F2FS_SUPER_MAGIC as u32,
+            libc::TMPFS_MAGIC as u32,
+            libc::OVERLAYFS_SUPER_MAGIC as u32,
+            BCACHEFS,
+        ];
+        !crate::quirks::is_served()
+            && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
     }
 
     /// Makes everything written to its file system durable, if [`Self::is_on_local_disk`].
     /// Elsewhere it may succeed and do nothing.
     pub fn flush_disk(&self) -> io::Result<()> {
         before(Act::FlushDisk, &self.0)?;
-        #[cfg(target_os = "linux")]
-        return Ok(fs::syncfs(&self.0)?);
-        #[cfg(not(target_os = "linux"))]
-        Err(io::ErrorKind::Unsupported.into())
+        Ok(fs::syncfs(&self.0)?)
     }
 
     /// The name on the disk for which text [stands](as_text). A file that has the very text for its

@@ -2,7 +2,7 @@
 
 use std::{ffi::OsStr, fs::File, io, os::fd::AsFd};
 
-use rustix::fs::{self, AtFlags, FileType};
+use rustix::fs::{self, AtFlags, FileType, StatxAttributes, StatxFlags, StatxTimestamp};
 
 /// A file, directory or link as it is now. Times are in nanoseconds from 1970.
 #[derive(Clone, Copy)]
@@ -61,10 +61,7 @@ impl Kind {
 }
 
 /// Describes `name` in `directory` without following a link. An empty name means the descriptor.
-#[cfg(target_os = "linux")]
 pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
-    use fs::{StatxAttributes, StatxFlags, StatxTimestamp};
-
     let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::EMPTY_PATH | AtFlags::NO_AUTOMOUNT;
     let found = fs::statx(directory, name, flags, StatxFlags::BASIC_STATS | StatxFlags::BTIME)?;
     let time = |time: StatxTimestamp| nanoseconds(time.tv_sec, time.tv_nsec.into());
@@ -80,27 +77,6 @@ pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
         changed_ns: time(found.stx_ctime),
         is_linked: found.stx_nlink > 1,
         mode: found.stx_mode & 0o777,
-    })
-}
-
-/// Describes `name` in `directory` without following a link. An empty name means the descriptor.
-#[cfg(not(target_os = "linux"))]
-pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
-    let found = match name.is_empty() {
-        true => fs::fstat(directory)?,
-        false => fs::statat(directory, name, AtFlags::SYMLINK_NOFOLLOW)?,
-    };
-    Ok(Node {
-        kind: Kind::of(FileType::from_raw_mode(found.st_mode)),
-        device: found.st_dev as u64,
-        is_mount: false,
-        inode: found.st_ino as u64,
-        born_ns: 0,
-        size: found.st_size as u64,
-        modified_ns: nanoseconds(found.st_mtime as i64, found.st_mtime_nsec as i64),
-        changed_ns: nanoseconds(found.st_ctime as i64, found.st_ctime_nsec as i64),
-        is_linked: found.st_nlink > 1,
-        mode: found.st_mode as u16 & 0o777,
     })
 }
 

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::Node;
 use crate::quirks::without_children;
 
-/// Answers for the programs of this computer. It sees none on a system other than Linux.
+/// Answers for the programs of this computer.
 #[derive(Default)]
 pub struct Writers {
     /// The device and inode of each file that is open for writing, once they have been listed.
@@ -41,7 +41,6 @@ impl Writers {
 }
 
 /// Takes a read lease and gives it back. `None` if the file cannot have one at all.
-#[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe binding has these calls")]
 fn is_lease_refused(file: &File) -> Option<bool> {
     /// The `libc` crate lacks it for glibc.
@@ -62,11 +61,6 @@ fn is_lease_refused(file: &File) -> Option<bool> {
     }
 }
 
-#[cfg(not(target_os = "linux"))]
-fn is_lease_refused(_file: &File) -> Option<bool> {
-    None
-}
-
 /// The files that the processes which this user may inspect have open for writing.
 fn list() -> HashSet<(u64, u64)> {
     use std::{fs, os::unix::fs::MetadataExt};
@@ -83,7 +77,7 @@ fn list() -> HashSet<(u64, u64)> {
         .collect()
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
 mod tests {
     use super::*;
 
