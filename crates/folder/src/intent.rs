@@ -140,17 +140,19 @@ pub fn prune<'a>(
 
 /// Gives a file that has arrived the time and permissions that were meant for it, unless the user
 /// has changed those since.
-fn finish_retouching(tree: &Tree, Edit { path, new, .. }: &mut Edit) {
+fn finish_retouching(tree: &Tree, Edit { path, old, new }: &mut Edit) {
     let (Some(copy), Local::File(now)) =
         (new.as_mut().and_then(|new| new.file.as_mut()), tree.look(path))
     else {
         return;
     };
-    let (before, meant) = (copy.stamp, vetting::attributes(path, copy.info.attributes));
+    let (before, shown) = (copy.stamp, vetting::attributes(path, copy.info.attributes));
+    let old = old.as_ref().and_then(|old| old.file).filter(|it| it.stamp.is_same_file(&before));
+    let meant = tree.fitted(path, &before, old.map(|it| it.synced_mode(path)), shown);
     let is_ours = now.is_same_file(&before)
         && now.size == before.size
         && [before.modified_ns, meant.modified_ns].contains(&now.modified_ns)
-        && [before.mode, meant.mode | 0o400].contains(&now.mode);
+        && [before.mode, meant.mode].contains(&now.mode);
     if is_ours {
         let retouched = (now.attributes() != meant).then(|| tree.retouch(path, &now, meant).ok());
         copy.stamp = retouched.flatten().unwrap_or(now);

@@ -190,7 +190,9 @@ impl Placing<'_> {
             }
             (Step::Fetch, ..) if case.has_new_log(self.tree) => return Err(Trouble::Changed),
             (Step::Retouch, _, Some((old, attributes))) => {
-                let stamp = self.tree.retouch(path, &old, attributes)?;
+                let synced = case.facts.copy().map(|copy| copy.synced_mode(path));
+                let new = self.tree.fitted(path, &old, synced, attributes);
+                let stamp = self.tree.retouch(path, &old, new)?;
                 // A write just before the new time was set would leave no trace in the stamp.
                 (self.record(case, Some(stamp), false), None)
             }
@@ -198,14 +200,16 @@ impl Placing<'_> {
                 let (stamp, displaced) = staged.place(path, old.as_ref())?;
                 let written = staged.stamp().unwrap_or_default();
                 let is_unwritten = stamp.is_unwritten_since(&written);
-                let (stamp, trusted) = match attributes {
-                    _ if !is_unwritten => (written, false),
-                    // Not before it has its name, or a kill would leave it looking edited.
-                    Some(new) if change.is_reused && new != stamp.attributes() => {
-                        (self.tree.retouch(path, &stamp, new).unwrap_or(stamp), false)
-                    }
-                    _ => (stamp, true),
-                };
+                let moved = attributes.filter(|_| change.is_reused);
+                let (stamp, trusted) =
+                    match moved.map(|it| self.tree.fitted(path, &stamp, None, it)) {
+                        _ if !is_unwritten => (written, false),
+                        // Not before it has its name, or a kill would leave it looking edited.
+                        Some(new) if new != stamp.attributes() => {
+                            (self.tree.retouch(path, &stamp, new).unwrap_or(stamp), false)
+                        }
+                        _ => (stamp, true),
+                    };
                 (self.record(case, Some(stamp), trusted), displaced)
             }
             _ => self.tree.make_folder(path).map(|()| (self.record(case, None, true), None))?,

@@ -11,6 +11,7 @@
 #[cfg(not(target_os = "linux"))]
 compile_error!("Cranny builds only for Linux. This crate's documentation says what a port needs.");
 
+pub mod access;
 mod allocator;
 pub mod clock;
 pub mod directory;

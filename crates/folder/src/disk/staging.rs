@@ -138,10 +138,12 @@ impl Tree {
         Ok(())
     }
 
-    /// Gives a file new attributes, and returns its new stamp.
+    /// Gives a file [fitted](Self::fitted) attributes, and returns its new stamp.
     pub fn retouch(&self, path: &DocPath, old: &Stamp, new: Attributes) -> Result<Stamp, Trouble> {
         let file = self.open_file(path, old)?;
-        set_attributes(&file, new);
+        // FAT and many network disks refuse permissions, which is no reason to go without the file.
+        let _ = files::set_mode(&file, new.mode);
+        set_time(&file, new);
         Ok(Node::of(&file)?.into())
     }
 
@@ -224,11 +226,8 @@ fn aside_name(name: &str, number: u32) -> String {
     format!("{}.local-{number}{extension}", &stem[..stem.floor_char_boundary(220)])
 }
 
-/// Sets what the disk can keep. FAT and many network disks refuse permissions, which is no reason
-/// to go without the file.
-pub(super) fn set_attributes(file: &File, attributes: Attributes) {
-    // A file that its owner cannot read could not sync any further.
-    let _ = files::set_mode(file, attributes.mode | 0o400);
+/// Sets the time of modification, if the disk can keep it.
+pub(super) fn set_time(file: &File, attributes: Attributes) {
     let distance = Duration::from_nanos(attributes.modified_ns.unsigned_abs());
     let _ = files::set_modified(
         file,

@@ -306,7 +306,8 @@ fn nothing_arrives_open_to_other_accounts_that_was_not() {
         set_mode(a, "sources/deep/names", 0o666);
         sync_all(&[a, b]).await;
         assert_eq!(["", "sources", "empty"].map(|name| mode(b, name)), [0o700; 3]);
-        assert_eq!(mode(b, "sources/deep/names"), 0o664);
+        b.write("own", "");
+        assert_eq!(mode(b, "sources/deep/names"), 0o664 & mode(b, "own"));
 
         set_mode(b, "", 0o2770);
         a.rename("sources", "moved");

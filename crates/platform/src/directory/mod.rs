@@ -13,7 +13,10 @@ use std::{
     ffi::{OsStr, OsString},
     fs::File,
     io,
-    os::{fd::OwnedFd, unix::ffi::OsStringExt},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::ffi::OsStringExt,
+    },
     path::Path,
 };
 
@@ -39,6 +42,12 @@ pub struct Entry {
     pub name: OsString,
     /// What it is, or [`Kind::Other`] on a disk whose listings do not say.
     pub kind: Kind,
+}
+
+impl AsFd for Directory {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
 }
 
 impl Directory {
@@ -115,12 +124,11 @@ impl Directory {
         self.create_with(name, OFlags::RDWR | OFlags::EXCL)
     }
 
-    /// Makes a directory that only this user can enter or, if this one is marked as a group's by
-    /// its set-group-id bit, also that group as far as the user usually allows.
+    /// Makes a directory that only this user can enter, unless this one has a default access list or
+    /// the set-group-id bit. Then it lets in whom those name.
     pub fn make_directory(&self, name: &str) -> io::Result<()> {
         before(Act::Change, &self.0)?;
-        let is_groups = Mode::from_raw_mode(fs::fstat(&self.0)?.st_mode).contains(Mode::SGID);
-        let mode = if is_groups { Mode::RWXU | Mode::RWXG } else { Mode::RWXU };
+        let mode = crate::access::mode_for_directory_in(self)?;
         Ok(fs::mkdirat(&self.0, &*self.spelled(&found_as(self, name)), mode)?)
     }
 

@@ -1,5 +1,7 @@
 //! One download, from its first byte to its place in the folder.
 
+mod fitting;
+
 use std::{
     fs::File,
     io::{self, ErrorKind},
@@ -21,10 +23,10 @@ use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
     direct::DirectWriter,
     partial::{self, RESUMED_BYTES_MIN},
-    staging::{Displaced, set_attributes},
+    staging::{Displaced, set_time},
     tree::expect,
 };
-use crate::{SkipReason, job::Meter, loans::Loan};
+use crate::{SkipReason, job::Meter, loans::Loan, pull::Fit};
 
 /// A write of this size goes on to the disk at once, while the next ones are being fetched.
 const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
@@ -49,6 +51,8 @@ pub struct Staged {
     /// Whether it may lie in a bay. One that will trade places with a user's file may not.
     is_new: bool,
     attributes: Attributes,
+    /// One that is only to be read has none, and stays private.
+    fit: Option<Fit>,
     /// Whether to make it durable by itself, rather than with the whole disk.
     flush: bool,
     old: Option<FileSource>,
@@ -73,6 +77,7 @@ impl Staged {
             writing: Mutex::default(),
             is_new: replaces.is_none(),
             attributes,
+            fit: None,
             flush: false,
             old: None,
             loan: None,
@@ -95,6 +100,12 @@ impl Staged {
         if let (Some(doc), Some(name)) = (self.doc, self.name.get_mut()) {
             *name = partial::marked(name, doc);
         }
+        self
+    }
+
+    /// Says where it is going.
+    pub fn fitting(mut self, fit: Fit) -> Self {
+        self.fit = Some(fit);
         self
     }
 
@@ -287,7 +298,10 @@ impl Sink for Staged {
     fn finish(&self) -> io::Result<()> {
         let finished = self.open().and_then(|file| {
             self.direct.lock().take().map(|direct| direct.finish()).transpose()?;
-            set_attributes(&file, self.attributes);
+            set_time(&file, self.attributes);
+            if let Some(fit) = &self.fit {
+                self.tree.fit(&file, fit, self.attributes.mode)?;
+            }
             if self.flush {
                 files::flush(&file)?;
             }

@@ -1,6 +1,8 @@
 //! Making the disk show what the space shows.
 //! This half fetches, and [`crate::placing`] changes the folder.
 
+mod models;
+
 use std::{
     collections::{HashMap, HashSet},
     sync::Arc,
@@ -9,6 +11,7 @@ use std::{
 use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
 use cranny_format::{DocId, DocPath};
 
+pub use self::models::Fit;
 use crate::{
     Error, Folder, Result, SkipReason, WaitReason, database,
     disk::{FileSource, Staged, Stamp, Tree, Trouble},
@@ -258,7 +261,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
         all.iter().flat_map(|one| one.moved_from.as_deref().into_iter().chain([&*one.case]));
     let (planned, paths) = (Planned::of(cases), all.iter().flat_map(Incoming::paths).collect());
     let (mut downloads, mut fetches, mut items) = (Vec::new(), Vec::new(), Vec::new());
-    for change in all {
+    for (fit, change) in models::fits(&all).into_iter().zip(all) {
         let Some((version, Some(file))) = change.download().map(|e| (e.version, e.file)) else {
             items.push((change, None));
             continue;
@@ -268,7 +271,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> R
             old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
         let attributes = vetting::attributes(&change.case.path, file.attributes);
         let staged = Staged::new(tree.clone(), attributes, change.case.facts.stamp().as_ref());
-        let staged = staged.of(version.doc, file.size).under(change.loan.clone());
+        let staged = staged.of(version.doc, file.size).under(change.loan.clone()).fitting(fit);
         let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
         fetches.push(Fetch { version, have, sink: staged.clone() });
         downloads.push((change, staged));
