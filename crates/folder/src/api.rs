@@ -67,10 +67,11 @@ impl FolderStatus {
             && self.paused.is_none()
     }
 
-    /// Links and pipes hold no work, so skipping them leaves nothing out.
+    /// Links, pipes and others' rules hold no work, so skipping them leaves nothing out.
     fn skips_documents(&self) -> bool {
-        let holds_nothing =
-            |why: &SkipReason| matches!(why, SkipReason::Link | SkipReason::Special);
+        let holds_nothing = |why: &SkipReason| {
+            matches!(why, SkipReason::Link | SkipReason::Special | SkipReason::ForeignRules)
+        };
         self.skipped.iter().any(|one| !holds_nothing(&one.reason))
     }
 }
@@ -228,6 +229,14 @@ pub enum SkipReason {
         "a rule in .crannyignore nearly names it; mend the rule to leave it out, or add one with `!` to sync it"
     )]
     NearlyIgnored,
+    #[error("it seems meant to hold ignore rules; rename it to .crannyignore")]
+    MisnamedRules,
+    #[error("a misnamed file of ignore rules names it; rename that file to .crannyignore")]
+    InMisnamedRules,
+    #[error(
+        "these ignore rules came from another device, and do not count; save the file again to make them yours, or delete it"
+    )]
+    ForeignRules,
 }
 
 impl SkipReason {

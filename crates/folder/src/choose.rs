@@ -6,7 +6,7 @@ use cranny_format::{DocId, DocPath};
 use crate::{
     Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
     disk::{Local, Stamp},
-    ignores::{IGNORE_FILE, Ignores},
+    ignores::IGNORE_FILE,
     plan::Wish,
     workers::offload,
 };
@@ -149,7 +149,9 @@ impl Folder {
     /// Whether the rules leave out what the space has at a path.
     pub fn ignores(&self, path: &DocPath) -> Result<bool> {
         let is_folder = self.0.space.entry(path)?.is_none_or(|entry| entry.file.is_none());
-        Ok(Ignores::load(&self.0.root)?.covers(path.as_str(), is_folder))
+        let known = self.0.state.lock().ignores.clone();
+        let changed = known.changed_for(&self.0.root, [path])?;
+        Ok(changed.as_ref().unwrap_or(&known).covers(path.as_str(), is_folder))
     }
 
     /// The synced files that the disk has at or below a path.

@@ -76,7 +76,9 @@ impl Folder {
         let dating = found.and_then(|tree| tree.dating().ok());
         let is_marked = was_attached && Tree::open(root, Some(&owner), 0).is_ok();
         if !is_marked {
+            let foreign = ignores::Foreign::read(root);
             disk::mark(root, &owner)?;
+            foreign.write(root)?;
         }
         tally::keep_as_former(root, former.unwrap_or_default());
         let is_copy = was_attached || dating.is_some_and(|it| it.copied_from_ns.is_some());

@@ -314,6 +314,19 @@ impl Index {
         self.get(&key(SHELVED, path.as_str()))
     }
 
+    /// The present and the shelved records of the paths that are wanted. It reads every row.
+    pub fn ever_recorded(&self, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Record>> {
+        let mut found = Vec::new();
+        for table in [RECORDS, SHELVED] {
+            self.scan(&[table], |(key, value)| {
+                let is_wanted = str::from_utf8(&key[1..]).is_ok_and(&is_wanted);
+                found.extend(is_wanted.then(|| parse::<Record>(&value)).transpose()?);
+                Ok(())
+            })?;
+        }
+        Ok(found)
+    }
+
     /// It becomes durable with the edit that drops the record.
     pub fn shelve(&self, path: &DocPath, record: &Record) -> Result<()> {
         Ok(self.0.write([(key(SHELVED, path.as_str()), Some(encode(record)))].into(), false)?)

@@ -28,9 +28,16 @@ impl Planned {
     /// So do rules that cannot be read. It does not call the space.
     pub fn is_overruled(&self, shared: &Shared) -> bool {
         let counted = shared.state.lock().ignores.clone();
-        self.yields_to(&counted)
-            || !self.rules.are_current(&shared.root)
-                && Ignores::load(&shared.root).map_or(true, |written| self.yields_to(&written))
+        if self.yields_to(&counted) {
+            return true;
+        }
+        let written = self.rules.changed_for(&shared.root, self.paths.iter().map(|(path, _)| path));
+        let yields = written.map_or(true, |written| written.is_some_and(|it| self.yields_to(&it)));
+        if yields {
+            // No watcher may have told of a new rule file.
+            shared.rescan();
+        }
+        yields
     }
 
     /// Waits until rules count that keep back one of the paths.

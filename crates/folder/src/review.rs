@@ -11,13 +11,14 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    Error, Event, Item, Result, SkipReason,
+    Event, Item, Result, SkipReason,
     adoption::Adoption,
     backup,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
+    ignores::{self, Foreign, Ignores},
     intent,
     job::Report,
     latecomers,
@@ -27,6 +28,9 @@ use crate::{
     tally,
     workers::map_all,
 };
+
+/// How many surveys in a row may find new rule files. Then the folder pauses for a moment.
+const RULE_SURVEYS_MAX: usize = 5;
 
 /// Opens the folder, and marks what differs in these subtrees.
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
@@ -59,19 +63,23 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     }
     // The watcher says nothing of rules that are behind a link.
     let ignores = shared.state.lock().ignores.clone();
-    if resumed || !loaded || scopes.contains(&None) || !ignores.are_current(&shared.root) {
-        survey_all(shared, &tree, acting)?;
+    let is_full =
+        resumed || !loaded || scopes.contains(&None) || !ignores.are_current(&shared.root);
+    let mut rule_files = Vec::new();
+    if !is_full && looks_again {
+        rule_files = survey_disk(shared, &tree)?;
+    }
+    if !is_full && rule_files.is_empty() {
+        rule_files = survey_some(shared, &tree, scopes)?;
+    }
+    if is_full || !rule_files.is_empty() {
+        survey_all(shared, &tree, rule_files, acting)?;
         if !shared.state.lock().is_mended && shared.space.is_caught_up() {
             if backup::mend(shared, &tree)? {
-                survey_all(shared, &tree, acting)?;
+                survey_all(shared, &tree, Vec::new(), acting)?;
             }
             shared.state.lock().is_mended = true;
         }
-    } else if looks_again {
-        survey_disk(shared, &tree)?;
-        survey_some(shared, &tree, scopes)?;
-    } else {
-        survey_some(shared, &tree, scopes)?;
     }
     list_unsaved(shared, scopes.contains(&None))?;
     let mut state = shared.state.lock();
@@ -120,29 +128,54 @@ fn list_unsaved(shared: &Shared, is_full: bool) -> Result<()> {
     Ok(())
 }
 
-fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
-    let started = shared.runtime.now();
+/// Surveys under the rules that the disk has now, and again if that finds more rule files than these
+/// and the known ones.
+fn survey_with_rules(
+    shared: &Shared,
+    tree: &Tree,
+    mut found: Vec<String>,
+    mut survey: impl FnMut(&Ignores) -> Result<Differences>,
+) -> Result<(Ignores, Differences)> {
     let before = shared.state.lock().ignores.clone();
-    let ignores = before.reload(&shared.root, || thread::sleep(GRACE));
-    let ignores = ignores.map_err(|error| Error::Paused(error.to_string()))?;
-    ignores.check_whole(&shared.index, tree, &shared.root)?;
+    let mut paths = ignores::last_paths(&shared.index)?;
+    for _ in 0..RULE_SURVEYS_MAX {
+        if !found.is_empty() {
+            Foreign::note(&shared.index, &shared.root)?;
+        }
+        paths.append(&mut found);
+        let ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
+        ignores.check_whole(&shared.index, tree, &shared.root)?;
+        let differences = survey(&ignores)?;
+        if differences.new_rule_files.is_empty() {
+            return Ok((ignores, differences));
+        }
+        found = differences.new_rule_files;
+    }
+    Err(ignores::keep_changing())
+}
+
+fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: bool) -> Result<()> {
+    let started = shared.runtime.now();
     let (selection, loaded, catching_up) = {
         let mut state = shared.state.lock();
         state.only_looked = (!acting).then_some(0);
         (state.selection.clone(), state.loaded, !acting && state.drivers > 0)
     };
     let remote = (!catching_up).then_some((&shared.space, &*selection));
-    let survey = Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote };
     let (mut holdings, mut fingerprints) = (Holdings::default(), Vec::new());
     let mut held = Vec::new();
-    let differences = survey.run(|path, record| {
-        if !loaded {
-            held.extend(record.to_state(path, &selection));
-            holdings.add(path, record, &selection);
-            fingerprints.extend(record.file.map(|copy| tally::fingerprint(path, &copy.stamp)));
-        } else if !selection.contains(path) {
-            holdings.unfollowed.insert(path.clone());
-        }
+    let (ignores, differences) = survey_with_rules(shared, tree, rule_files, |ignores| {
+        (holdings, fingerprints, held) = Default::default();
+        let survey = Survey { index: &shared.index, tree, ignores, scope: None, remote };
+        survey.run(|path, record| {
+            if !loaded {
+                held.extend(record.to_state(path, &selection));
+                holdings.add(path, record, &selection);
+                fingerprints.extend(record.file.map(|copy| tally::fingerprint(path, &copy.stamp)));
+            } else if !selection.contains(path) {
+                holdings.unfollowed.insert(path.clone());
+            }
+        })
     })?;
     if !loaded {
         // Earlier releases noted only what they fetched. A full disk must not stop the look.
@@ -191,11 +224,15 @@ fn survey_all(shared: &Shared, tree: &Tree, acting: bool) -> Result<()> {
 }
 
 /// Finds what changed on the disk, and leaves the paths that are known to be amiss as they are.
-fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
+/// If it finds new rule files, it only returns those.
+fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
     let ignores = shared.state.lock().ignores.clone();
     let survey =
         Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote: None };
     let found = survey.run(|_, _| {})?;
+    if !found.new_rule_files.is_empty() {
+        return Ok(found.new_rule_files);
+    }
     if found.left.is_empty() {
         shared.note_mount(tree);
     }
@@ -209,10 +246,15 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<()> {
     state.shuffles.note(found.left, found.arrived, shared.runtime.now());
     let paths = count_changes(&mut state, found.changed, found.new);
     state.queue.mark_in_order(paths.0, paths.1);
-    Ok(())
+    Ok(Vec::new())
 }
 
-fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>) -> Result<()> {
+/// Marks what differs in these subtrees. If it finds new rule files, it only returns those.
+fn survey_some(
+    shared: &Shared,
+    tree: &Tree,
+    scopes: &BTreeSet<Option<DocPath>>,
+) -> Result<Vec<String>> {
     let ignores = shared.state.lock().ignores.clone();
     let is_outermost =
         |path: &&DocPath| !ancestors(path).any(|above| scopes.contains(&Some(above)));
@@ -223,6 +265,9 @@ fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>)
     });
     let found = scopes.into_iter().zip(found).map(|(scope, found)| Ok((Some(scope), found?)));
     let found: Vec<_> = found.collect::<Result<_>>()?;
+    if found.iter().any(|(_, it)| !it.new_rule_files.is_empty()) {
+        return Ok(found.into_iter().flat_map(|(_, it)| it.new_rule_files).collect());
+    }
     found.iter().for_each(|(_, differences)| recall_changed(shared, tree, differences));
     let mut state = shared.state.lock();
     if found.iter().any(|(_, differences)| differences.has_hard_links) {
@@ -231,7 +276,7 @@ fn survey_some(shared: &Shared, tree: &Tree, scopes: &BTreeSet<Option<DocPath>>)
         state.looks_again |= state.survey_time <= QUICK_SURVEY;
     }
     mark(&mut state, found, shared.runtime.now());
-    Ok(())
+    Ok(Vec::new())
 }
 
 /// Takes back the lent paths that have changed since they were lent.

@@ -51,6 +51,8 @@ pub struct Differences {
     pub arrived: Vec<Sighting>,
     pub bad_names: Vec<Skipped>,
     pub has_hard_links: bool,
+    /// Rule files that the survey did not obey. If there is one, the rest does not count.
+    pub new_rule_files: Vec<String>,
 }
 
 /// A record, in brief.
@@ -121,6 +123,7 @@ impl Survey<'_> {
             Differences {
                 bad_names: found.bad_names,
                 has_hard_links: found.has_hard_links,
+                new_rule_files: found.new_rule_files,
                 ..Default::default()
             },
             differing.into_inner(),

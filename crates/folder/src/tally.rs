@@ -47,7 +47,7 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
         let is_same = saved.contains(&fingerprint(path, &stamp)) && !tree.is_being_written(path);
         if is_same { &same } else { &other }.fetch_add(1, Relaxed);
     };
-    let found = tree.walk(None, &Ignores::load(root)?, &|path, local| {
+    let found = tree.walk(None, &Ignores::find(&tree, root)?, &|path, local| {
         if let Local::File(stamp) = local {
             count(path, stamp);
         }

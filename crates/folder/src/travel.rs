@@ -177,7 +177,7 @@ fn remove_saved(root: &Path) -> Result<u64> {
     let (tree, saved, removed) =
         (Tree::open(root, None, 0)?, tally::saved(root), AtomicU64::new(0));
     let files = Mutex::new(Vec::new());
-    tree.walk(None, &Ignores::load(root)?, &|path, local| {
+    tree.walk(None, &Ignores::find(&tree, root)?, &|path, local| {
         if let Local::File(stamp) = local
             && saved.contains(&tally::fingerprint(path, &stamp))
         {

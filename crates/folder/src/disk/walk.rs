@@ -7,7 +7,7 @@ use cranny_platform::directory::{Directory, Kind, Node, as_text};
 use super::{CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe};
 use crate::{
     Error, Result, SkipReason, Skipped,
-    ignores::{IGNORE_FILE, Ignores},
+    ignores::{Ignores, holds_rules},
     workers::map_all,
 };
 
@@ -20,6 +20,8 @@ pub struct Oddities {
     pub has_hard_links: bool,
     /// Ignored files that are named like the logs of files which are not ignored.
     pub ignored_logs: Vec<(DocPath, Stamp)>,
+    /// Rule files that the walk did not obey. If there is one, it may have visited what is ignored.
+    pub new_rule_files: Vec<String>,
 }
 
 /// What one directory held, beside what was visited.
@@ -33,6 +35,9 @@ struct Listing {
 impl Listing {
     fn note_ignored(&mut self, path: &str, node: Node, beside: &Directory, ignores: &Ignores) {
         let has_sibling = |name: &str| !name.is_empty() && beside.stat(name).is_ok();
+        if node.kind != Kind::Directory && holds_rules(path) && !ignores.knows(path) {
+            self.oddities.new_rule_files.push(path.to_owned());
+        }
         if let Ok(log) = DocPath::new(path)
             && node.kind == Kind::File
             && database_of(&log).is_some_and(|(main, _)| !ignores.names(main.as_str(), false))
@@ -53,9 +58,12 @@ impl Listing {
 }
 
 impl Tree {
-    /// Whether a program has the ignore rules open for writing.
-    pub fn are_rules_being_written(&self) -> bool {
-        self.descend(None, false).is_ok_and(|top| self.has_writer(&top, IGNORE_FILE))
+    /// Whether a program has a rule file open for writing. One at the top has no document's path.
+    pub fn are_rules_being_written(&self, path: &str) -> bool {
+        match DocPath::new(path) {
+            Ok(path) => self.is_being_written(&path),
+            Err(_) => self.descend(None, false).is_ok_and(|top| self.has_writer(&top, path)),
+        }
     }
 
     /// Visits what is at and below `scope` and not ignored, from several threads.
@@ -86,6 +94,7 @@ impl Tree {
                 folders.extend(listing.folders);
                 oddities.bad_names.extend(listing.oddities.bad_names);
                 oddities.ignored_logs.extend(listing.oddities.ignored_logs);
+                oddities.new_rule_files.extend(listing.oddities.new_rule_files);
                 oddities.has_hard_links |= listing.oddities.has_hard_links;
             }
         }
@@ -101,7 +110,8 @@ impl Tree {
         let mut listing = Listing::default();
         let local = self.look(path);
         let is_folder = matches!(local, Local::Folder { .. });
-        let parent = self.parent(path).ok().filter(|_| matches!(local, Local::File(_)));
+        let is_file = matches!(local, Local::File(_)) || !is_folder && holds_rules(path.as_str());
+        let parent = self.parent(path).ok().filter(|_| is_file);
         let file = parent.and_then(|it| Some((it.stat(path.file_name()).ok()?, it)));
         if local == Local::Absent
             || path.parent().is_some_and(|it| ignores.covers(it.as_str(), true))
@@ -142,7 +152,7 @@ impl Tree {
             let found = directory.stat(&listed);
             let kind = found.as_ref().map_or(entry.kind, |node| node.kind);
             let is_folder = kind == Kind::Directory;
-            if [CLIENT_DIRECTORY, IGNORE_FILE].contains(&&*text) {
+            if text == CLIENT_DIRECTORY {
                 continue;
             } else if ignores.names(&text, is_folder) {
                 found

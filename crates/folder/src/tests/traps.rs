@@ -362,3 +362,19 @@ fn settings_that_name_a_program_arrive_only_when_asked_for() {
         assert_eq!(b.read(config), a.read(config));
     });
 }
+
+#[test]
+fn a_rule_file_counts_although_no_watcher_has_told_of_it() {
+    with_two(async |a, b| {
+        a.start(Watch::Nudges);
+        a.world.sleep(Duration::from_secs(5)).await;
+        a.write("story/.crannyignore", "names\n");
+        for name in ["story/deep/names", "story/deep/draft"] {
+            a.write(name, name);
+            a.touch(&path(name));
+        }
+        a.world.sleep(PATIENCE).await;
+        b.sync().await;
+        assert_eq!(b.names(), ["story/deep/draft"]);
+    });
+}

@@ -26,7 +26,7 @@ use rustix::{
 };
 
 pub use self::{
-    names::as_text,
+    names::{as_text, stood_for},
     node::{Kind, Node},
     renaming::{Spot, exchange, give_name, rename_new},
     writers::Writers,

@@ -24,7 +24,7 @@ pub fn as_text(name: &OsStr) -> Cow<'_, str> {
 }
 
 /// The name that is not UTF-8 for which this text stands, if there is one.
-pub(super) fn stood_for(text: &str) -> Option<OsString> {
+pub fn stood_for(text: &str) -> Option<OsString> {
     let byte =
         |c: char| u8::try_from(u32::from(c).checked_sub(STAND_INS)?).ok().filter(|b| *b > 127);
     if text.is_ascii() || !text.chars().any(|c| byte(c).is_some()) {
