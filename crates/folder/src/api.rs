@@ -240,6 +240,11 @@ pub enum SkipReason {
 }
 
 impl SkipReason {
+    /// For a name with one of the characters that stand for bytes which are not UTF-8.
+    pub(crate) fn stand_in() -> Self {
+        Self::BadName("the path has a private-use character from U+10FF80 up".into())
+    }
+
     /// Whether the file could sync, and reading, fetching or placing it failed.
     pub fn is_failure(&self) -> bool {
         use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash};

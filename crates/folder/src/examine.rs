@@ -183,6 +183,9 @@ impl Examiner<'_> {
                 Step::Skip(doubt)
             }
             Step::Save if is_ruled_out && main.is_none() => Step::Rest,
+            Step::Save if facts.record.is_none() && self.tree.has_stand_in(path) => {
+                Step::Skip(SkipReason::stand_in())
+            }
             Step::Save | Step::Fetch | Step::SetAside | Step::Skip(SkipReason::ReadOnly)
                 if self.is_index_of_log(path) =>
             {

@@ -2,7 +2,7 @@
 
 use cranny_engine::databases::database_of;
 use cranny_format::DocPath;
-use cranny_platform::directory::{Directory, Kind, Node, as_text};
+use cranny_platform::directory::{Directory, Kind, Node, as_text, stood_for};
 
 use super::{CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe};
 use crate::{
@@ -64,6 +64,16 @@ impl Tree {
             Ok(path) => self.is_being_written(&path),
             Err(_) => self.descend(None, false).is_ok_and(|top| self.has_writer(&top, path)),
         }
+    }
+
+    /// Whether a name in a path has a character here that other disks would make a stray byte of.
+    pub fn has_stand_in(&self, path: &DocPath) -> bool {
+        let mut parts = std::iter::successors(Some(path.clone()), DocPath::parent);
+        !path.as_str().is_ascii()
+            && parts.any(|part| {
+                stood_for(part.file_name()).is_some()
+                    && self.parent(&part).is_ok_and(|above| above.has_exactly(part.file_name()))
+            })
     }
 
     /// Visits what is at and below `scope` and not ignored, from several threads.
@@ -158,6 +168,9 @@ impl Tree {
                 found
                     .into_iter()
                     .for_each(|node| listing.note_ignored(&text, node, &directory, ignores));
+                continue;
+            } else if entry.name != *listed && stood_for(&listed).as_ref() != Some(&entry.name) {
+                listing.leave_out(&text, SkipReason::stand_in());
                 continue;
             } else if entry.name.to_str().is_none() && directory.has_exactly(&listed) {
                 listing.leave_out(&text, SkipReason::NameClash);
