@@ -10,8 +10,8 @@
 also draws about 64 MiB of files to read again. Reading all would make each `sync` of a large drive take hours.
 
 **Cost.** Those reads. In a larger folder that is not watched, the edit may take many passes to be found, but is not
-overwritten meanwhile. Damage by such a disk now passes for an edit, unless it leaves only zeros. A write through a
-memory map is still unnoticed until the kernel stamps it, which tmpfs may never do.
+overwritten meanwhile. Damage by such a disk now passes for an edit, unless it leaves only zeros. The draw has since become
+[a cursor, which also covers tmpfs](../unstamped-writes.md).
 
-**Tests.** In `tests/cases`: `edit-with-old-time-is-lost-on-exfat`. Open: `edit-with-old-time-shows-late-on-exfat` and
-`write-through-a-memory-map-is-not-saved`. The second passes on an ordinary disk, where a save's flush has the next write stamped.
+**Tests.** In `tests/cases`: `edit-with-old-time-is-lost-on-exfat`, `edit-with-old-time-shows-late-on-exfat` and
+`write-through-a-memory-map-is-not-saved`. The last always passed on an ordinary disk, where a save's flush has the next write stamped.

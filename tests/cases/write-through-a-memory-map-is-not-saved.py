@@ -2,7 +2,7 @@
 
 That disk stamps at most the first write to a page, so the second is never saved, and `sync` exits 0.
 
-Right: Ben gets the second. CONTROL=1: the program does not use the map for that.
+Right: Ben gets the second, and beside `cranny run` also a write to a map that stays open. CONTROL=1: the program does not use the map for that.
 """
 
 import contextlib
@@ -37,4 +37,12 @@ def check() -> str:
                 mapped[:] = b"later"
         world.settle(ana, ben)
         rig.expect(ben.tree() == {"ledger.bin": b"later"}, f"Ben has {ben.tree()}")
+        with open(ana.folder / "ledger.bin", "r+b") as file, mmap.mmap(file.fileno(), 0) as mapped:
+            mapped[:] = b"later"
+            ana.start()
+            ben.start()
+            rig.after(3)
+            ana.do("sync")
+            mapped[:] = b"third"
+            rig.wait_until(lambda: ben.tree() == {"ledger.bin": b"third"}, 30, "a write to a map that stays open")
         return "the second write is saved"

@@ -32,6 +32,8 @@ pub struct FolderStatus {
     pub scanning: bool,
     /// How many deleted files wait for the user to confirm or undo their deletion.
     pub held_deletions: u64,
+    /// The size of the files that the last pass did not read, on a disk whose stamps may hide a write.
+    pub unread_bytes: u64,
     /// The conflicts among the files on this device.
     pub conflicts: Vec<Conflict>,
     /// What does not sync, and why. Paths that the ignore rules cover are not listed.

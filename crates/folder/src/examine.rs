@@ -131,7 +131,7 @@ impl Examiner<'_> {
             if facts.is_as_stamped()
                 && !facts.ignored
                 && is_affordable
-                && !self.tree.keeps_change_times()
+                && !self.shared.trusts_stamps(self.tree)
             {
                 match self.hash(path, stamp) {
                     Ok(hash) => facts.hash = Some(hash),

@@ -19,6 +19,7 @@ use crate::{
     inexact::Comeback,
     latecomers::Restore,
     past::forerunners::Forerunners,
+    rereading::Cursor,
 };
 
 /// The first byte of each table's keys. This crate owns `0x80..0x90`.
@@ -374,6 +375,15 @@ impl Index {
     pub fn set_sighted(&self, sighted: &Sighted) -> Result<()> {
         let row = (!sighted.is_empty()).then(|| encode(sighted));
         Ok(self.0.write([(vec![SIGHTED], row)].into(), !sighted.is_empty())?)
+    }
+
+    /// How far files have been read again, on a disk whose stamps may hide a write.
+    pub fn cursor(&self) -> Result<Cursor> {
+        Ok(self.get(&[SELECTION, 1])?.unwrap_or_default())
+    }
+
+    pub fn set_cursor(&self, cursor: &Cursor) -> Result<()> {
+        Ok(self.0.write([(vec![SELECTION, 1], Some(encode(cursor)))].into(), true)?)
     }
 
     pub fn selection(&self) -> Result<Option<Selection>> {

@@ -59,6 +59,7 @@ mod push;
 mod queue;
 mod remnant;
 mod replaced;
+mod rereading;
 mod resolve;
 mod respelling;
 mod review;

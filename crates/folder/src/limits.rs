@@ -64,11 +64,6 @@ pub const SURVEY_INTERVAL: Duration = Duration::from_secs(600);
 /// The least time between full surveys while the folder cannot be watched or is missing.
 pub const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
-/// About how much a survey has read again on a disk whose stamps may hide a write, and the least that
-/// a file counts for.
-pub const REREAD_BYTES: u64 = 64 << 20;
-pub const REREAD_FILE_BYTES_MIN: u64 = 32 << 10;
-
 /// The largest file that is merged line by line. Comparing lines is quadratic at worst.
 pub const MERGE_BYTES_MAX: u64 = 1 << 20;
 

@@ -164,7 +164,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     let remote = (!catching_up).then_some((&shared.space, &*selection));
     let (mut holdings, mut fingerprints) = (Holdings::default(), Vec::new());
     let mut held = Vec::new();
-    let (ignores, differences) = survey_with_rules(shared, tree, rule_files, |ignores| {
+    let (ignores, mut differences) = survey_with_rules(shared, tree, rule_files, |ignores| {
         (holdings, fingerprints, held) = Default::default();
         let survey = Survey { index: &shared.index, tree, ignores, scope: None, remote };
         survey.run(|path, record| {
@@ -207,6 +207,8 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     if differences.left.is_empty() {
         shared.note_mount(tree);
     }
+    differences.stale.extend(shared.due_for_reading(tree, acting)?);
+    differences.stale.extend(shared.mapped_files(tree)?);
     recall_changed(shared, tree, &differences);
     let mut state = shared.state.lock();
     if loaded {
@@ -237,6 +239,7 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
         shared.note_mount(tree);
     }
     recall_changed(shared, tree, &found);
+    let mapped = shared.mapped_files(tree)?;
     let mut state = shared.state.lock();
     state.surveyed_at = shared.runtime.now();
     state.has_blind_spots = found.has_hard_links || !tree.is_on_local_disk();
@@ -246,6 +249,7 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
     state.shuffles.note(found.left, found.arrived, shared.runtime.now());
     let paths = count_changes(&mut state, found.changed, found.new);
     state.queue.mark_in_order(paths.0, paths.1);
+    state.queue.mark(mapped);
     Ok(Vec::new())
 }
 

@@ -127,6 +127,7 @@ impl Round<'_> {
             all.append(&mut cases);
         }
         self.examiner.brake_overwrites(&mut all)?;
+        all.iter_mut().for_each(|case| self.shared.note_hidden_edit(case));
         // It is only a hint, and a full disk must not keep the changes from being counted.
         let _ = self.shared.note_sighted(&all);
         Ok(all)

@@ -30,6 +30,7 @@ use crate::{
     overwrites::Overwrites,
     plan::Wish,
     queue::{Queue, Retry, Touches},
+    rereading::Rereading,
     setbacks::Setbacks,
     shuffles::Shuffles,
     succession::Arrivals,
@@ -112,6 +113,7 @@ pub struct State {
     pub troubled: Retry,
     pub patient: Retry,
     pub setbacks: Setbacks,
+    pub rereading: Rereading,
 
     /// Local changes that are not in the chain yet, each with whether a synced file was there.
     pub queued: BTreeMap<DocPath, bool>,
@@ -190,6 +192,7 @@ impl State {
             troubled: Retry::new(SKIPPED_WAIT_MAX),
             patient: Retry::new(PATIENT_WAIT_MAX),
             setbacks: Setbacks::default(),
+            rereading: Rereading::default(),
             queued: BTreeMap::new(),
             doubted: HashSet::new(),
             has_unlisted: true,

@@ -51,6 +51,7 @@ impl State {
                 + self.only_looked.unwrap_or(0),
             scanning: self.is_scanning(),
             held_deletions: held.len() as u64,
+            unread_bytes: self.rereading.unread_bytes,
             conflicts: self.holdings.conflicts(),
             skipped: self.skipped.iter().map(skipped).collect(),
             waiting: waiting.map(|(path, reason)| Waiting { path: path.clone(), reason }).collect(),

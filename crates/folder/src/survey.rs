@@ -19,7 +19,6 @@ use crate::{
     disk::{FileId, Local, Tree},
     ignores::Ignores,
     index::{Index, Record},
-    limits::{REREAD_BYTES, REREAD_FILE_BYTES_MIN},
     shuffles::Sighting,
 };
 
@@ -85,10 +84,9 @@ impl Survey<'_> {
             self.tree.rescue_unseen();
         }
         let hasher = RandomState::new();
-        let (mut known, mut bytes) = (HashMap::new(), 0);
+        let mut known = HashMap::new();
         self.index.each(self.scope, |path, record| {
             note(&path, &record);
-            bytes += record.file.map_or(0, |copy| copy.stamp.size.max(REREAD_FILE_BYTES_MIN));
             let trusted = record.file.is_none_or(|copy| copy.trusted);
             let brief = Known {
                 local: hasher.hash_one((trusted, record.file.map(|copy| copy.stamp))),
@@ -154,19 +152,16 @@ impl Survey<'_> {
         }
 
         let agreement = |k: &Known| (k.local_agrees.load(Relaxed), k.remote_agrees.load(Relaxed));
-        // A look at the disk alone comes every few seconds, and reads nothing.
-        let is_look = self.scope.is_none() && self.remote.is_none();
-        let rereads = bytes > 0 && !is_look && !self.tree.keeps_change_times();
-        // Each survey draws afresh, so every file has its turn.
-        let is_drawn = |path: &DocPath| {
-            rereads && (self.scope == Some(path) || hasher.hash_one(path) % bytes < REREAD_BYTES)
-        };
-        if rereads || known.values().any(|known| agreement(known) != (true, true)) {
+        // The watcher may have heard of a write that the stamp does not show.
+        let named = self.scope.filter(|it| find(it).is_some() && !self.tree.stamps_every_write());
+        if named.is_some() || known.values().any(|known| agreement(known) != (true, true)) {
             self.index.each(self.scope, |path, record| match find(&path).map(agreement) {
                 Some((false, _)) => {
                     differences.note_changed(differing.get(&path).copied(), path, &record)
                 }
-                Some((true, agrees)) if !agrees || is_drawn(&path) => differences.stale.push(path),
+                Some((true, agrees)) if !agrees || named == Some(&path) => {
+                    differences.stale.push(path)
+                }
                 _ => {}
             })?;
         }

@@ -40,6 +40,11 @@ mod plain {
         false
     }
 
+    /// Whether to take a file system in memory for an ordinary one.
+    pub(crate) fn memory_is_a_disk() -> bool {
+        false
+    }
+
     /// Counts a file that was flushed by itself.
     pub(crate) fn note_flush() {}
 
@@ -63,7 +68,10 @@ mod simulated {
         os::fd::{AsFd, AsRawFd},
         path::{Path, PathBuf},
         process::{Command, Output},
-        sync::{Arc, RwLock, Weak},
+        sync::{
+            Arc, RwLock, Weak,
+            atomic::{AtomicBool, Ordering::Relaxed},
+        },
     };
 
     use unicode_normalization::UnicodeNormalization;
@@ -135,6 +143,13 @@ mod simulated {
 
     pub(crate) fn is_served() -> bool {
         SERVED.get()
+    }
+
+    /// Whether a file system in memory stands in for an ordinary one, on every thread.
+    pub static MEMORY_IS_A_DISK: AtomicBool = AtomicBool::new(false);
+
+    pub(crate) fn memory_is_a_disk() -> bool {
+        MEMORY_IS_A_DISK.load(Relaxed)
     }
 
     pub(crate) fn note_flush() {

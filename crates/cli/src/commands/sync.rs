@@ -22,6 +22,9 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 pub struct Args {
     /// The space [default: all of them]
     folder: Option<PathBuf>,
+    /// Read every file, to find edits that kept its size and time, as they can on FAT or tmpfs
+    #[arg(long)]
+    verify: bool,
 }
 
 pub async fn run(args: Args, cx: &Context) -> Result<()> {
@@ -29,7 +32,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     if slots.is_empty() {
         cx.explain(crate::report::NO_SPACES);
     }
-    let passes = join_all(slots.iter().map(|slot| sync(cx, slot))).shared();
+    let passes = join_all(slots.iter().map(|slot| sync(cx, slot, args.verify))).shared();
     let ties = async {
         // Paired devices need not wait for the files, only for each space's list of devices.
         let is_ready = |slot: &Slot| {
@@ -69,9 +72,12 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     Ok(Failure::unless_all(outcomes)?)
 }
 
-async fn sync(cx: &Context, slot: &Slot) -> Result<(), Failure> {
+async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
     let synced = async {
         let session = cx.open(slot).await?;
+        if verify {
+            session.folder.distrust_stamps();
+        }
         pass(cx, &session).await.map(|files| (session, files))
     };
     let synced = synced.await;

@@ -66,6 +66,7 @@ impl Details {
             "bytes_to_move": null, "held_garbage": null, "queued_paths": [], "conflicts": [],
             "skipped": [], "warnings": [], "stores": [], "revocations": [], "links": [],
             "notices": [], "waiting": [], "held_overwrites": null, "joining": [],
+            "unread_bytes": null,
         })
     }
 
@@ -98,6 +99,7 @@ impl Details {
             "fetching": files.fetching,
             "held_deletions": files.held_deletions,
             "held_overwrites": files.held_overwrites(),
+            "unread_bytes": files.unread_bytes,
             "conflicts": conflicts.collect::<Value>(),
             "skipped": skipped.collect::<Value>(),
             "waiting": waiting.collect::<Value>(),
@@ -145,6 +147,13 @@ impl Details {
             lines.push(format!(
                 "{} held. {DELETIONS_HINT}",
                 count(files.held_deletions, "deletion")
+            ));
+        }
+        if files.unread_bytes > 0 {
+            lines.push(format!(
+                "Not read: {} of files that look unchanged. This disk can hide an edit that keeps a \
+                 file's size and time, and `cranny sync --verify` reads them all.",
+                words::size(files.unread_bytes)
             ));
         }
         let warnings = Vec::from_iter(space.warnings.iter().map(ToString::to_string));

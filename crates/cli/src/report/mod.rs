@@ -175,11 +175,13 @@ impl Report {
             Some(queued) => format!("{} queued, and only on this device.", count(queued, "change")),
             None => "Changes here may not be saved.".to_owned(),
         };
+        let saved = match self.open.as_ref().map_or(0, |open| open.files.unread_bytes) {
+            0 => "SAFE. All your work is saved",
+            _ => "PARTLY CHECKED. All work that shows is saved",
+        };
         match self.state {
-            State::InSync => "SAFE. All your work is saved.".to_owned(),
-            State::Fetching => {
-                "SAFE. All your work is saved, and others' is on its way.".to_owned()
-            }
+            State::InSync => format!("{saved}."),
+            State::Fetching => format!("{saved}, and others' is on its way."),
             State::Unchecked => {
                 "NOT CHECKED. It is large: `cranny status --look` looks for unsaved changes."
                     .to_owned()

@@ -13,6 +13,7 @@ use super::{Tree, spelling::PROBE_FILE};
 pub struct Keeping {
     modes: OnceLock<bool>,
     change_times: OnceLock<bool>,
+    all_writes: OnceLock<bool>,
 }
 
 impl Tree {
@@ -20,6 +21,12 @@ impl Tree {
     pub fn keeps_modes(&self) -> bool {
         let ask = || files::keeps_modes(&self.client.open_file(PROBE_FILE)?);
         *self.keeping.modes.get_or_init(|| ask().unwrap_or(true))
+    }
+
+    /// Whether an equal stamp proves equal bytes.
+    pub fn stamps_every_write(&self) -> bool {
+        let ask = || self.keeps_change_times() && !self.client.is_in_memory();
+        *self.keeping.all_writes.get_or_init(ask)
     }
 
     /// Whether a stamp shows a write after which the modification time was put back.

@@ -38,7 +38,7 @@ use cranny_format::{
     DeviceTag, DocId, DocPath,
     enrolment::{Profile, Role},
 };
-use cranny_platform::quirks::run;
+use cranny_platform::quirks::{MEMORY_IS_A_DISK, run};
 use cranny_sim::{Action, Machine, Process, Rule, StoreProfile, World, simulate};
 use tempfile::TempDir;
 
@@ -249,6 +249,8 @@ impl Deref for Desk {
 
 /// A directory in memory, if there is room: flushing a busy real disk would slow the tests.
 fn scratch() -> TempDir {
+    // Or every file would be read again, and no test would depend on its stamp.
+    MEMORY_IS_A_DISK.store(true, std::sync::atomic::Ordering::Relaxed);
     let memory = "/dev/shm";
     let has_room =
         rustix::fs::statvfs(memory).is_ok_and(|disk| disk.f_bavail * disk.f_frsize > 2 << 30);

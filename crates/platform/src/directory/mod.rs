@@ -198,6 +198,15 @@ impl Directory {
             && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
     }
 
+    /// Whether its files are only in memory. Nothing is written back there, so a write through a
+    /// memory map may never be stamped.
+    pub fn is_in_memory(&self) -> bool {
+        const RAMFS: u32 = 0x8584_58f6;
+        const KINDS: [u32; 3] = [libc::TMPFS_MAGIC as u32, libc::HUGETLBFS_MAGIC as u32, RAMFS];
+        !crate::quirks::memory_is_a_disk()
+            && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
+    }
+
     /// Makes everything written to its file system durable, if [`Self::is_on_local_disk`].
     /// Elsewhere it may succeed and do nothing.
     pub fn flush_disk(&self) -> io::Result<()> {
