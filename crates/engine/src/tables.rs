@@ -149,6 +149,8 @@ pub enum Table {
     Remark = 0x48,
     /// No key: how many records the chain had when this device's user asked for an upgrade.
     Upgrade = 0x49,
+    /// Upload: the device that holds it only by a claim made since format 1, although its id names another or none.
+    WeakClaim = 0x4a,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
     Superseded = 0x5e,

@@ -27,6 +27,7 @@ use crate::{
         chains::{ManifestRow, Withheld, is_report},
         facts::raise,
         forks::Comparison,
+        ownerless::is_false_claim,
         snapshot,
         uploads::UploadRow,
     },
@@ -261,6 +262,9 @@ impl Space {
         let (proven, mut facts): (Vec<_>, Vec<_>) =
             manifest.facts.into_iter().partition(Fact::is_membership);
         let withheld = Withheld::of(&*self.db, head.hash)?;
+        let are_false = facts.iter().map(|fact| is_false_claim(&*self.db, author, fact));
+        let mut are_false = are_false.collect::<Result<Vec<_>>>()?.into_iter();
+        facts.retain(|_| are_false.next() == Some(false));
         facts.retain(|fact| {
             !(row.late && is_report(fact)
                 || matches!(fact, Fact::Volunteer(_) | Fact::AtWork(_) | Fact::Swept(..))

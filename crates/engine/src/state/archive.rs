@@ -190,6 +190,7 @@ impl State {
         let is_own_word = layer.uploads.iter().any(|upload| upload.id.names(author));
         let witnessed = if is_own_word { recent } else { origin };
         vouched.try_for_each(|fact| {
+            self.weigh_claim(update, (author, fact), false)?;
             self.apply(update, witnessed, fact)?;
             // A rewritten archive leaves out what superseded these, if that is dropped too.
             let (Fact::Drop { versions, .. }, true) = (fact, is_restated(record)) else {

@@ -17,6 +17,7 @@ pub(crate) mod forks;
 pub(crate) mod jobs;
 pub(crate) mod links;
 pub(crate) mod local;
+pub(crate) mod ownerless;
 pub(crate) mod remarks;
 pub(crate) mod repacks;
 pub(crate) mod roll;

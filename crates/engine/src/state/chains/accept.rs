@@ -209,11 +209,12 @@ impl State {
         }
         let heard = |fact: &&Fact| !(row.late && is_report(fact) || withheld.contains(fact));
         let known = self.extent(update);
-        manifest
-            .facts
-            .iter()
-            .filter(heard)
-            .try_for_each(|fact| self.apply_signed(update, (origin, manifest.epoch), fact))?;
+        // A thief can date a carried manifest back, so what counts is the log that it was found in.
+        let is_weak = !self.awaits_upgrade() && !self.is_former_epoch(row.epoch);
+        for fact in manifest.facts.iter().filter(heard) {
+            self.weigh_claim(update, (author, fact), is_weak)?;
+            self.apply_signed(update, (origin, manifest.epoch), fact)?;
+        }
         // An archive that had this manifest would have brought the same.
         if sequence <= chain.archived && self.extent(update) != known {
             self.chains.note_fork(update, author, sequence);

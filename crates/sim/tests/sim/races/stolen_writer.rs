@@ -1,10 +1,13 @@
 //! A thief signs, with a stolen writer's keys, what the stock client never would.
 
-use cranny_engine::Stage;
+use cranny_engine::{
+    Stage,
+    tables::{self, Table, UploadRow},
+};
 use cranny_format::{
     Signed,
     document::{UploadId, Version},
-    enrolment::Role::{Admin, Writer},
+    enrolment::Role::{Admin, ReadOnly, Writer},
     epoch::{StoreSpec, StoreState},
     limits::UPLOAD_BLOBS_MAX,
     manifest::{Fact, Job, LogEntry, Manifest, Vector},
@@ -89,6 +92,47 @@ fn a_stolen_writer_cannot_sign_another_version_under_a_colleagues_id() {
         assert!(forge(cluster, &stolen, &admin, vec![Fact::Version(blank)]).await);
         let joiner = cluster.join(&admin, Writer).await;
         assert_eq!(joiner.read("plan").await.unwrap(), b"true");
+    });
+}
+
+#[test]
+fn a_stolen_writer_cannot_claim_an_upload_whose_id_names_no_owner() {
+    play(setup(), async |cluster| {
+        let (admin, [owner, stolen, sleeper, other]) = team(cluster, [Writer; 4]).await;
+        let upload = UploadId::random(22, &mut StdRng::seed_from_u64(3));
+        let claim = |node: &Node| {
+            let row = tables::get::<UploadRow>(&*node.space().db(), &Table::Upload.key(upload));
+            row.unwrap().map(|row| (row.reserved.unwrap().0, row.released))
+        };
+        sleeper.go_away();
+        stolen.go_away();
+        // As the first release drew its ids.
+        let reserve = Fact::Reserve { upload, blobs: 1, epoch: epoch(&admin) };
+        assert!(forge(cluster, &owner, &admin, vec![reserve]).await);
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        cluster.world().sleep(secs(60)).await;
+        stolen.revive();
+        stolen.opened().await.unwrap();
+        assert!(forge(cluster, &stolen, &admin, vec![Fact::Release(upload)]).await);
+
+        // The thief hides the closing for a while, so that the sleeper comes to its word first.
+        let mut hidden = log_of(&admin);
+        hidden.push(epoch_key(&admin).spare_closing().name);
+        let kept = Vec::from_iter(hidden.iter().map(|name| (*name, cluster.store(0).peek(*name))));
+        admin.machine().pause();
+        lose(cluster, &hidden).await;
+        sleeper.revive();
+        sleeper.opened().await.unwrap();
+        until(cluster, "the false claim is read", || claim(&sleeper).is_some()).await;
+        assert_eq!(claim(&sleeper), Some((stolen.id(), true)));
+        for store in cluster.world().stores() {
+            kept.iter().for_each(|(name, bytes)| store.poke(*name, bytes.clone()));
+        }
+        admin.machine().resume();
+        cluster.world().sleep(STALENESS).await;
+        sleeper.sync().await.unwrap();
+        let joiner = cluster.join(&admin, Writer).await;
+        assert_eq!([&admin, &sleeper, &joiner].map(claim), [Some((owner.id(), false)); 3]);
     });
 }
 
