@@ -31,6 +31,7 @@ pub enum Request {
     LenderOn(upkeep::LenderOn),
     LenderOff(upkeep::LenderOff),
     Pair(pairing::Pair),
+    Upgrade(upkeep::Upgrade),
     CommandLine(untyped::CommandLine),
 }
 
@@ -55,9 +56,8 @@ impl Request {
             Init(_) | Ls(_) | Limit(_) | Pair(_) | Devices(_) | Undo(_) | Restore(_)
             | Deletions(_) => Manner::Once,
             Events(_) | Evict(_) | History(_) | SetRole(_) | Signpost(_) | Check(_)
-            | Compact(_) | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_) => {
-                Manner::Resumable
-            }
+            | Compact(_) | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_)
+            | Upgrade(_) => Manner::Resumable,
             Lock | Unlock => Manner::Keyless,
             Run => Manner::Daemon,
         }

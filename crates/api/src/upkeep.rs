@@ -19,6 +19,12 @@ pub struct Compact {
     pub folder: LocalPath,
 }
 
+/// Raises a space to the newest stored format.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub folder: LocalPath,
+}
+
 /// Tells how fast this device moves old data, after any change to that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Limit {
@@ -58,6 +64,12 @@ pub enum Reply {
     SavedAgain(Text),
     Checked(Checked),
     Compacted(Compacted),
+    /// The stored format of a space, and whether this request has raised it.
+    Format {
+        folder: LocalPath,
+        format: u8,
+        is_new: bool,
+    },
     Limit {
         bytes_per_second: Option<NonZeroU64>,
     },

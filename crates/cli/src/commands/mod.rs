@@ -173,7 +173,7 @@ commands! {
         Limit => limit;
         Compact => compact;
         Check => check;
-        Upgrade => upgrade, Resumable;
+        Upgrade => upgrade;
         Recover => recover, Once;
         Signpost => signpost;
     }

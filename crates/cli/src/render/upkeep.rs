@@ -12,6 +12,17 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Reply::SavedAgain(path) => out.explain(format!("Saved again from this device: {path}")),
         Reply::Checked(found) => checked(found, out),
         Reply::Compacted(done) => compacted(done, out),
+        Reply::Format { folder, format, is_new } => {
+            let text = match is_new {
+                true => format!(
+                    "{folder} is now in format {format}. A device with an earlier version keeps its \
+                     changes until you install this one there."
+                ),
+                false => format!("{folder} is in format {format} already."),
+            };
+            let folder = folder.to_string_lossy();
+            out.say(json!({"folder": folder, "format": format, "upgraded": is_new}), text);
+        }
         Reply::Limit { bytes_per_second } => {
             let text = match bytes_per_second {
                 Some(limit) => format!("Old data moves at up to {} a second.", size(limit.get())),

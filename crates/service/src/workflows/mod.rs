@@ -21,6 +21,7 @@ mod role;
 mod run;
 pub mod signpost;
 mod undo;
+mod upgrade;
 
 use anyhow::Result;
 use cranny_api::Request;
@@ -53,6 +54,7 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Run => run::run(cx).boxed(),
         Request::SetRole(args) => role::run(args, cx).boxed(),
         Request::Signpost(args) => signpost::run(args, cx).boxed(),
+        Request::Upgrade(args) => upgrade::run(args, cx).boxed(),
         Request::Unlock => lock::unlock(cx).boxed(),
     }
 }
