@@ -213,8 +213,10 @@ pub trait Store: Send + Sync {
     }
 }
 
-/// Something that a store may allow beyond put, get and delete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Something that a store may allow beyond put, get and delete. Notes store it by position.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub enum Power {
     /// The credential can find out objects' names.
     List,

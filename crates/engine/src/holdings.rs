@@ -3,15 +3,13 @@
 //! The statements only accumulate, so a thief cannot take one back. Each is saved before the
 //! first byte that it covers is fetched, so a device that is lost a moment later has left its word.
 
-use cranny_format::{DeviceId, DocId, DocPath, Hash, encode, manifest::Fact};
+use cranny_format::{DeviceId, DocId, DocPath, Format, Hash, encode, manifest::Fact};
 
 use crate::{
     Batch, Error, Fetch, Result, Space,
-    state::{
-        Update,
-        store_notes::{self, Note},
-    },
+    state::{Update, store_notes::Note},
     tables::{self, Key, Table},
+    upgrade::NOTE_PREFIX,
 };
 
 /// The most paths stated in one manifest, which keeps an ordinary save small.
@@ -68,10 +66,11 @@ impl Space {
         self.save_holdings().await
     }
 
-    /// Has this device's next manifest carry a note, unless an earlier one has.
+    /// Has this device's next manifest carry a note, unless an earlier one has. It waits among the
+    /// holdings, since the format of that manifest is not known yet.
     pub(crate) fn note_of_store(&self, note: Note) -> Result<()> {
         let path = Some(note.path());
-        if self.has(stated(self.me, &path))? || self.has(unstated(&path))? {
+        if self.has(unstated(&path))? || self.with(|state| state.store_notes.has(self.me, note)) {
             return Ok(());
         }
         Ok(self.db.write([(unstated(&path).0, Some(encode(&path)))].into(), true)?)
@@ -83,14 +82,14 @@ impl Space {
     }
 
     pub(crate) fn has_unstated_notes(&self) -> Result<bool> {
-        tables::any(&*self.db, &Table::UnstatedHolding.key(store_notes::PREFIX))
+        tables::any(&*self.db, &Table::UnstatedHolding.key(NOTE_PREFIX))
     }
 
     /// Returns once this device's notes are saved. That usually takes no request.
     #[boxed]
     pub(crate) async fn save_notes(&self) -> Result<()> {
         let is_unsaved = self.has_unstated_notes()?
-            || tables::any(&*self.db, &Table::UnconfirmedHolding.key(store_notes::PREFIX))?;
+            || tables::any(&*self.db, &Table::UnconfirmedHolding.key(NOTE_PREFIX))?;
         if is_unsaved { self.save_holdings().await } else { Ok(()) }
     }
 
@@ -161,19 +160,26 @@ impl Space {
         tables::any(&*self.db, &Table::UnstatedHolding.key(()))
     }
 
-    /// Takes the statement for the manifest of this `sequence`, if there is one to make.
+    /// Takes the statements for the manifest of this `sequence`, if there are any to make.
     pub(crate) fn state_holdings(
         &self,
         update: &mut Update,
         sequence: u64,
-    ) -> Result<Option<Fact>> {
+        format: Format,
+    ) -> Result<Vec<Fact>> {
         let noted = tables::values(&self.db, Table::UnstatedHolding.key(()));
         let paths: Vec<_> = noted.take(STATED_PATHS_MAX).collect::<Result<_>>()?;
-        for path in &paths {
-            update.tx.remove(unstated(path));
-            update.tx.put(unconfirmed(path), &sequence);
+        let (mut held, mut facts) = (Vec::new(), Vec::new());
+        for path in paths {
+            update.tx.remove(unstated(&path));
+            update.tx.put(unconfirmed(&path), &sequence);
+            match Note::at(&path).filter(|_| format >= Format::Three) {
+                Some(note) => facts.push(Fact::remark(&note)),
+                None => held.push(path),
+            }
         }
-        Ok((!paths.is_empty()).then_some(Fact::Holds(paths)))
+        facts.extend((!held.is_empty()).then_some(Fact::Holds(held)));
+        Ok(facts)
     }
 }
 

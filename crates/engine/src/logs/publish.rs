@@ -290,7 +290,7 @@ impl Space {
         }
         // A manifest with no facts is one that even a clone or a device out of standing may write.
         if !draft.facts.is_empty() {
-            draft.facts.extend(self.state_holdings(update, sequence)?);
+            draft.facts.extend(self.state_holdings(update, sequence, state.format())?);
         }
         let manifest = Manifest {
             author: self.me,

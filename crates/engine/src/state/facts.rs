@@ -7,7 +7,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, catalogue};
+use super::{State, Update, catalogue, store_notes::Note};
 use crate::{Result, VersionRef, holdings, tables::Table};
 
 /// The manifest that a fact comes from.
@@ -109,11 +109,12 @@ impl State {
             Fact::Decided(records) => self.hear_records(update, records)?,
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);
-                self.store_notes.apply(update, author, paths);
+                paths.iter().for_each(|it| self.store_notes.apply(update, author, Note::at(it)));
                 return Ok(());
             }
             Fact::Remark(remark) => {
                 self.remarks.apply(update, origin, remark);
+                self.store_notes.apply(update, author, remark.open());
                 return Ok(());
             }
             Fact::Volunteer(epoch) => {

@@ -115,6 +115,7 @@ impl State {
         let roster = Roster::load(db)?;
         let archive = Archive::load(db)?;
         let jobs = Jobs::load(db)?;
+        let remarks = Remarks::load(db)?;
         authority.presume(&epochs, &roster);
         let mut state = Self {
             space,
@@ -126,8 +127,8 @@ impl State {
             unstated_marks: UnstatedMarks::load(&**db)?,
             upgrade_asked_at: tables::get(&**db, &Table::Upgrade.key(()))?,
             chains: Chains::load(db)?,
-            remarks: Remarks::load(db)?,
-            store_notes: StoreNotes::load(db, &roster)?,
+            store_notes: StoreNotes::load(db, &roster, &remarks)?,
+            remarks,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,

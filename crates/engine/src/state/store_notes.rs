@@ -1,7 +1,4 @@
 //! What devices have said in their logs about logins and stores.
-//!
-//! A note travels as a holding whose path no folder has. Earlier releases would stop at a new kind of
-//! fact, while they read and archive these as they do any holding.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -9,26 +6,27 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocPath, Hash, StoreId, encode,
+    DeviceId, Hash, StoreId, encode,
     enrolment::Role,
     epoch::{StoreSpec, StoreState, StrongCredential},
+    remark::{Keep, Kind, Remark},
 };
+use serde::{Deserialize, Serialize};
 
-use super::{State, Update, roster::Roster};
+use super::{State, Update, remarks::Remarks, roster::Roster};
 use crate::{
     Db, Power, Result,
     tables::{self, Table},
+    upgrade::NOTE_PREFIX,
 };
-
-/// How the path of every note begins.
-pub(crate) const PREFIX: &str = "\u{1}cranny store/";
 
 /// One statement about one store. Nothing takes it back, but for a trial that was left open and a
 /// spare login that is shown to be a shared one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Note(pub StoreId, pub Word);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// What a note says. Variants are stored by position, so a new one goes last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Word {
     /// The author has a login of its own.
     HasLogin,
@@ -62,69 +60,12 @@ pub(crate) fn seal(salt: Hash, credential: &str) -> Hash {
     Hash::of(&encode(&(salt, credential)))
 }
 
-impl Note {
-    pub fn path(self) -> DocPath {
-        let word = match self.1 {
-            Word::HasLogin => "has login".to_owned(),
-            Word::LoginLists => "login lists".to_owned(),
-            Word::LoginUndeletes => "login undeletes".to_owned(),
-            Word::JoinersLogin(device, None) => format!("has login {device}"),
-            Word::JoinersLogin(device, Some(Power::Undelete)) => {
-                format!("login undeletes {device}")
-            }
-            Word::JoinersLogin(device, Some(_)) => format!("login lists {device}"),
-            Word::Untried(device, tag, Power::Undelete) => format!("may undelete {tag} {device}"),
-            Word::Untried(device, tag, _) => format!("may list {tag} {device}"),
-            Word::Tried(tag) => format!("tried {tag}"),
-            Word::Spare(device, seal, None) => format!("spare {seal} {device}"),
-            Word::Spare(device, seal, Some(Power::Undelete)) => {
-                format!("spare undeletes {seal} {device}")
-            }
-            Word::Spare(device, seal, Some(_)) => format!("spare lists {seal} {device}"),
-            Word::Salt(device, salt) => format!("salt {salt} {device}"),
-            Word::Shared(device, seal) => format!("shared {seal} {device}"),
-            Word::Cancelled(device) => format!("cancelled {device}"),
-            Word::Undeletes => "undeletes".to_owned(),
-            Word::Vacated => "vacated".to_owned(),
-        };
-        DocPath::new(&format!("{PREFIX}{}/{word}", self.0)).expect("its parts are short and plain")
-    }
+impl Remark for Note {
+    const KIND: Kind = Kind::new(1, Role::ReadOnly, Keep::All);
+    type Subject = StoreId;
 
-    pub fn at(path: &Option<DocPath>) -> Option<Self> {
-        let (store, word) = path.as_ref()?.as_str().strip_prefix(PREFIX)?.split_once('/')?;
-        let word = match word {
-            "has login" => Word::HasLogin,
-            "login lists" => Word::LoginLists,
-            "login undeletes" => Word::LoginUndeletes,
-            "undeletes" => Word::Undeletes,
-            _ if word.starts_with("tried ") => Word::Tried(word.split_once(' ')?.1.parse().ok()?),
-            "vacated" => Word::Vacated,
-            _ => {
-                let (word, device) = word.rsplit_once(' ')?;
-                let device = device.parse().ok()?;
-                match word {
-                    "cancelled" => Word::Cancelled(device),
-                    "has login" => Word::JoinersLogin(device, None),
-                    "login lists" => Word::JoinersLogin(device, Some(Power::List)),
-                    "login undeletes" => Word::JoinersLogin(device, Some(Power::Undelete)),
-                    _ => {
-                        let (word, tag) = word.rsplit_once(' ')?;
-                        let tag = tag.parse().ok()?;
-                        match word {
-                            "may list" => Word::Untried(device, tag, Power::List),
-                            "may undelete" => Word::Untried(device, tag, Power::Undelete),
-                            "spare" => Word::Spare(device, tag, None),
-                            "spare lists" => Word::Spare(device, tag, Some(Power::List)),
-                            "spare undeletes" => Word::Spare(device, tag, Some(Power::Undelete)),
-                            "salt" => Word::Salt(device, tag),
-                            "shared" => Word::Shared(device, tag),
-                            _ => return None,
-                        }
-                    }
-                }
-            }
-        };
-        Some(Self(store.parse().ok()?, word))
+    fn subject(&self) -> StoreId {
+        self.0
     }
 }
 
@@ -133,27 +74,28 @@ impl Note {
 pub(crate) struct StoreNotes(BTreeMap<Note, BTreeSet<DeviceId>>);
 
 impl StoreNotes {
-    pub fn load(db: &Arc<dyn Db>, roster: &Roster) -> Result<Self> {
+    pub fn load(db: &Arc<dyn Db>, roster: &Roster, remarks: &Remarks) -> Result<Self> {
         let mut notes = Self::default();
         for device in roster.devices.keys() {
-            for path in tables::values(db, Table::Holding.key((*device, PREFIX))) {
-                notes.add(*device, &path?);
+            for path in tables::values(db, Table::Holding.key((*device, NOTE_PREFIX))) {
+                notes.add(*device, Note::at(&path?));
             }
         }
+        remarks.all().for_each(|said| _ = notes.add(said.author, Some(said.value)));
         Ok(notes)
     }
 
-    /// Takes in the notes among a device's holdings.
-    pub fn apply(&mut self, update: &mut Update, author: DeviceId, paths: &[Option<DocPath>]) {
-        paths.iter().for_each(|path| update.standing_changed |= self.add(author, path));
+    /// Takes in what a remark or a holding has turned out to be.
+    pub fn apply(&mut self, update: &mut Update, author: DeviceId, note: Option<Note>) {
+        update.standing_changed |= self.add(author, note);
     }
 
     pub fn has(&self, author: DeviceId, note: Note) -> bool {
         self.0.get(&note).is_some_and(|authors| authors.contains(&author))
     }
 
-    fn add(&mut self, author: DeviceId, path: &Option<DocPath>) -> bool {
-        Note::at(path).is_some_and(|note| self.0.entry(note).or_default().insert(author))
+    fn add(&mut self, author: DeviceId, note: Option<Note>) -> bool {
+        note.is_some_and(|note| self.0.entry(note).or_default().insert(author))
     }
 }
 
@@ -281,45 +223,5 @@ impl State {
     fn admins_that_noted(&self, note: Note) -> impl Iterator<Item = DeviceId> {
         let authors = self.store_notes.0.get(&note).into_iter().flatten().copied();
         authors.filter(|author| self.ever_was(*author, Role::Admin))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn every_note_is_read_back_and_no_folder_is_taken_for_one() {
-        let cancelled = Word::Cancelled(DeviceId([7; 16]));
-        for word in [
-            Word::HasLogin,
-            Word::LoginLists,
-            Word::LoginUndeletes,
-            Word::Undeletes,
-            Word::Vacated,
-            cancelled,
-        ] {
-            let note = Note(StoreId([1; 4]), word);
-            assert_eq!(Note::at(&Some(note.path())), Some(note));
-        }
-        for power in [None, Some(Power::List), Some(Power::Undelete)] {
-            let note = Note(StoreId([1; 4]), Word::JoinersLogin(DeviceId([7; 16]), power));
-            assert_eq!(Note::at(&Some(note.path())), Some(note));
-        }
-        let (device, hash) = (DeviceId([7; 16]), Hash::of(b"seal"));
-        let spares = [None, Some(Power::List), Some(Power::Undelete)];
-        let spares = spares.map(|power| Word::Spare(device, hash, power));
-        for word in spares.into_iter().chain([Word::Salt(device, hash), Word::Shared(device, hash)])
-        {
-            let note = Note(StoreId([1; 4]), word);
-            assert_eq!(Note::at(&Some(note.path())), Some(note));
-        }
-        let untried = |power| Word::Untried(DeviceId([7; 16]), Hash::of(b"tag"), power);
-        for word in [untried(Power::List), untried(Power::Undelete), Word::Tried(Hash::of(b"tag"))]
-        {
-            let note = Note(StoreId([1; 4]), word);
-            assert_eq!(Note::at(&Some(note.path())), Some(note));
-        }
-        assert_eq!(Note::at(&DocPath::new("cranny store/01010101/undeletes").ok()), None);
     }
 }

@@ -15,6 +15,7 @@
 mod format;
 mod former;
 mod home;
+mod note_paths;
 mod rivals;
 mod stop;
 mod walk;
@@ -22,6 +23,7 @@ mod walk;
 pub(crate) use self::{
     former::Former,
     home::{convert_database, initialise},
+    note_paths::NOTE_PREFIX,
     rivals::is_disputed,
     walk::walk,
 };

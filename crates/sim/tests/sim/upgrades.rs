@@ -1,7 +1,11 @@
 //! Raising a space from format 2. The command's tests do that beside the older programs.
 
 use cranny_engine::Error;
-use cranny_format::{Format, enrolment::Role::*};
+use cranny_format::{
+    Format,
+    enrolment::Role::*,
+    manifest::{Fact, LogEntry},
+};
 use cranny_sim::{Action, Cluster, Node, Setup, Verb};
 use rand::{SeedableRng, rngs::StdRng};
 
@@ -87,5 +91,40 @@ fn a_stolen_admin_cannot_lower_the_format() {
         writer.write("plan", "").await.unwrap();
         assert_eq!((epoch(&writer), writer.space().format()), (before, Format::Three));
         revoke(&ana, &stolen).await;
+    });
+}
+
+#[test]
+fn a_note_on_a_store_is_a_holding_before_the_upgrade_and_a_remark_after_it() {
+    play(format_2(), async |cluster| {
+        let (ana, []) = team(cluster, []).await;
+        let stores = Vec::from_iter(ana.space().stores().iter().map(|store| store.id));
+        let kinds_in_note_on = async |store| {
+            let start = log_end(cluster, &ana) as u64;
+            ana.space().declare_undelete(store).unwrap();
+            ana.write("plan", "").await.unwrap();
+            cluster.settle().await;
+            let places = (start..).map(|position| epoch_key(&ana).log(ana.id(), position));
+            let entries =
+                places.map_while(|it| it.open::<LogEntry>(cluster.store(0).peek(it.name)?).ok());
+            let facts =
+                Vec::from_iter(entries.flat_map(|it| it.manifest.unverified().unwrap().facts));
+            let has_holding =
+                facts.iter().any(|it| matches!(it, Fact::Holds(paths) if !paths.is_empty()));
+            (has_holding, facts.iter().any(|it| matches!(it, Fact::Remark(_))))
+        };
+        assert_eq!(kinds_in_note_on(stores[0]).await, (true, false));
+        ana.space().upgrade().unwrap();
+        sees_upgrade(cluster, &ana).await;
+        assert_eq!(kinds_in_note_on(stores[1]).await, (false, true));
+
+        let joiner = cluster.join(&ana, Writer).await;
+        joiner.sync().await.unwrap();
+        joiner.crash();
+        joiner.start();
+        for space in [ana.space(), joiner.opened().await.unwrap()] {
+            let declared = stores.iter().map(|it| space.is_declared_to_undelete(*it).unwrap());
+            assert_eq!(Vec::from_iter(declared), [true, true, false]);
+        }
     });
 }
