@@ -237,7 +237,6 @@ These remain. The numbers are those of the five things that [such stores make im
 
 | hole | what comes of it | why it stays |
 |---|---|---|
-| An upload that the first release reserved belongs to whoever is read first, until a closing archives it. | a thief can claim it | 1: its id names no owner |
 | A write is left only on a home that is out, and its restored author has forgotten it. | It shows only once that author runs or the epoch is closed. | 3 |
 | The kit is used a second time while one home is out and another has gone back to a backup. ([A lost disk is noticed](bugs/second-recovery-reuses-a-number.md).) It misses its own first rotation, and puts another under that number. | An admin that slept through both may never hear of the first recovered one, whose `done` leaves the second commit. | 3. Refusing would make the last resort wait for a store that may be gone. |
 | A revoked admin's last letters are erased or lost, and every admin of that time is lost before its last look. [With no such loss it is fixed](bugs/new-admin-misses-revoked-admins-rotation.md). | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
