@@ -104,8 +104,9 @@ pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(
         }
         outcome
     });
-    // A prompt that nobody answered still blocks its thread.
-    runtime.shutdown_background();
+    // A prompt that nobody answered still blocks its thread. The others get time to end, since glibc
+    // can crash if a thread is detached just as it does.
+    runtime.shutdown_timeout(std::time::Duration::from_millis(100));
     outcome
 }
 
