@@ -8,8 +8,9 @@ import os
 
 import rig
 from folders import put, use_program
+from releases import old_device
 from rig import CONTROL, after
-from vaults import await_vaulted, fetches, join, lend
+from vaults import await_vaulted, fetches, lend
 from world import Device, World, thread
 
 BLOB = 1_048_614  # the size on a store of each of the file's two blobs
@@ -19,9 +20,14 @@ BLOB = 1_048_614  # the size on a store of each of the file's two blobs
 def check() -> str:
     with World(3) as world:
         world.degrade(0.04, 0, False)
-        ana = world.found("ana", 0)
-        ben = join(world, ana, "ben", "--names-only", role=["--admin"])
-        readers = [join(world, ana, name, "--names-only") for name in ("cy", "dee")]
+        ana, ben, *readers = (old_device(world, rig.release(2), name) for name in ("ana", "ben", "cy", "dee"))
+        stores = [f"--store={store.url}" for store in world.stores]
+        world.kit = ana.do("create", ana.folder, *stores, "--staleness", "0s")[0]["recovery_kit"]
+        ana.start()
+        for device in ben, *readers:
+            invite = ana.do("invite", ana.folder, *["--admin"] * (device is ben))[0]["invite"]
+            device.do("join", invite, device.folder, "--names-only", timeout=120)
+            device.start()
 
         def restart(device: Device, program: str) -> None:
             device.kill()
@@ -30,6 +36,8 @@ def check() -> str:
             device.do("sync")
 
         commands = []
+        for device in readers:
+            restart(device, rig.program("cranny"))
         for device in (ana, ben):
             restart(device, rig.release(2))
         for device in (ana, ben):
