@@ -2,7 +2,7 @@
 
 Both are word-processor files, and one sync finds both changes. The edited file is taken for the deleted one.
 
-Right: a link follows an edit.
+Right: a link with `--follow` shows an edit.
 CONTROL=1 leaves out the deletion.
 """
 
@@ -22,7 +22,7 @@ def check() -> str:
         ana.write("office/lunch.docx", document(prose("lunch", 50)))
         ana.write("office/notes.txt", b"notes\n")
         ana.do("sync")
-        link = ana.field("link", "share", report)
+        link = ana.field("link", "share", "--follow", report)
         save(report, text := "Correction: it was in 2026. " + text)
         time.sleep(1)
         if not CONTROL:

@@ -2,7 +2,7 @@
 
 Nothing was moved, and the drive stayed mounted. The report has grown to about the size of the deleted file.
 
-Right: a link follows an edit.
+Right: a link with `--follow` shows an edit.
 CONTROL=1 leaves out the deletion.
 """
 
@@ -21,7 +21,7 @@ def check() -> str:
         ana.write("public/report.txt", b"Draft to come.\n")
         ana.write("office/lunch.txt", prose("lunch", 300).encode())
         ana.write("office/notes.txt", b"notes\n")
-        link = ana.field("link", "share", ana.folder / "public/report.txt")
+        link = ana.field("link", "share", "--follow", ana.folder / "public/report.txt")
         ben = drives.join_on(drive, ana, "ben")
         ben.do("sync")
         time.sleep(3)

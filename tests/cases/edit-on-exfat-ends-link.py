@@ -3,7 +3,7 @@
 exFAT gives the time of modification as that of change too. So the new file seems older than the one that it replaces,
 and passes for another file that was moved over it.
 
-Right: a link follows an edit, and "clocks never decide".
+Right: a link with `--follow` shows an edit, and "clocks never decide".
 CONTROL=1: the file has the present time.
 """
 
@@ -22,7 +22,7 @@ def check() -> str:
         ana.write("report.txt", b"the harbour contract was rigged\n")
         os.utime(ana.folder / "report.txt", (time.time() + (0 if CONTROL else 3600),) * 2)
         ana.do("sync")
-        link = ana.field("link", "share", ana.folder / "report.txt")
+        link = ana.field("link", "share", "--follow", ana.folder / "report.txt")
         ben = drives.join_on(drive, ana, "ben")
         ben.do("sync")
         time.sleep(3)

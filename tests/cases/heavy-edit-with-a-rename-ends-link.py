@@ -1,10 +1,12 @@
 """Between two syncs Ana rewrites most of a shared report in an editor, and renames it. Its link says that the file is deleted.
 
-Right: the link goes on, or keeps the last version until she shares the file again.
+Right: that looks like a deletion and a new file, so the link stops, and `status` says so. Once the file is restored, the
+same link can be given the edit, and outlasts a rename.
 CONTROL=1: she changes little.
 """
 
 import rig
+from movers import expect_link_recovers
 from offices import prose
 from rig import CONTROL
 
@@ -22,7 +24,4 @@ def check() -> str:
         saved.rename(report)
         report.rename(report.with_name("final.txt"))
         world.settle(ana)
-        outsider = world.device("outsider", init=False)
-        status, _ = outsider.attempt("open", link, world.root / "opened")
-        rig.expect(status == 0, f"`open` exits {status}: {outsider.stderr.strip()}")
-        return "the link still opens"
+        return expect_link_recovers(world, ana, link, text.encode(), (report, report.with_name("final.txt")))

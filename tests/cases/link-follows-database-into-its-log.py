@@ -14,7 +14,7 @@ def check() -> str:
     with rig.Rig() as world:
         ana, outsider = world.found("ana"), world.device("outsider", init=False)
         commit(ana, "notes.db", "first")
-        link = ana.field("link", "share", ana.folder / "notes.db")
+        link = ana.field("link", "share", "--follow", ana.folder / "notes.db")
         commit(ana, "notes.db", "second")
         commit(ana, "notes.db", "third", closes=CONTROL)
         world.settle(ana)

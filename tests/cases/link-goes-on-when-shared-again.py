@@ -1,6 +1,6 @@
 """A link keeps its last version through a replacement, later edits and a compaction, and goes on once it is shared again.
 
-Right: every device says that it is held, and after `share` the same link follows edits, whichever keeper is online.
+Right: every device says that the file has changed, and `share` updates the same link, whichever keeper runs it.
 """
 
 import rig
@@ -10,7 +10,7 @@ from world import Device, World
 
 
 def is_held(device: Device) -> bool:
-    return bool(device.attempt("status")[1][0]["links"][0]["in_doubt"])
+    return bool(device.attempt("status")[1][0]["links"][0]["changed"])
 
 
 def replace(device: Device, data: bytes) -> None:
@@ -43,6 +43,6 @@ def check() -> str:
         rig.expect(opened(world, link) == other + b" more", "`share` does not let the link go on")
         ben.do("sync")
         replace(ben, other + b" and yet more")
-        settle(ben)
+        rig.expect(ben.do("share", ben.folder / "story")[0]["link"] == link, "another keeper's `share` gives another link")
         rig.expect(opened(world, link) == other + b" and yet more" and not is_held(ben), "another keeper does not go on")
         return "the link waits for `share`, and then goes on"

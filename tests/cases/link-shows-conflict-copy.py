@@ -24,7 +24,7 @@ def check() -> str:
         ben = world.join(ana, "ben")
         put(ana, "report.bin", b"\0first draft")
         settle(ana, ben)
-        link = ana.do("share", ana.folder / "report.bin")[0]["link"]
+        link = ana.do("share", "--follow", ana.folder / "report.bin")[0]["link"]
         ben.kill()
         put(ana, "report.bin", b"\0ana's draft")
         ana.do("sync")

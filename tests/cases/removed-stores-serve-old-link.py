@@ -22,7 +22,7 @@ def check() -> str:
         ana = world.found("ana", 0)
         old, new = b"with the source's name", b"with the name taken out"
         put(ana, "report.txt", old)
-        shared = ana.do("share", ana.folder / "report.txt", "--redundant")[0]
+        shared = ana.do("share", "--follow", ana.folder / "report.txt", "--redundant")[0]
         link, urls = shared["link"], shared["credentials_for"]
         rig.expect(len(urls) == 3, "setting up: the link is not on three stores")
         for url in [] if CONTROL else urls[:2]:

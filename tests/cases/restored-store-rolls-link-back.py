@@ -23,7 +23,7 @@ def check() -> str:
         old = b"with the source's name"
         put(ana, "edited.txt", old)
         put(ana, "deleted.txt", old)
-        shares = {name: ana.do("share", ana.folder / name)[0] for name in ("edited.txt", "deleted.txt")}
+        shares = {name: ana.do("share", "--follow", ana.folder / name)[0] for name in ("edited.txt", "deleted.txt")}
         store = next(store for store in world.stores if store.url in shares["edited.txt"]["credentials_for"])
         backup = store.disk()
         put(ana, "edited.txt", b"with the name taken out")

@@ -1,14 +1,14 @@
 """An editor saves a shared file and its user renames it, just as the store goes out under `run`. The old name's deletion is queued.
 
-Right: the link keeps its last version, since another file might look the same, and says so. It goes on once the file is
-shared under its old name, and then follows the rename.
+Right: that looks like a deletion and a new file, so the link stops, and `status` says so. Once the file is restored, the
+same link can be given the edit, and outlasts a rename.
 CONTROL=1 leaves the store up.
 """
 
 import time
 
 import rig
-from movers import REPORT, edit, is_in_doubt
+from movers import REPORT, edit, expect_link_recovers
 from offices import prose
 from rig import CONTROL
 
@@ -27,20 +27,4 @@ def check() -> str:
         time.sleep(45)
         world.store.down = False
         world.settle(ana)
-        outsider, opened = world.device("outsider", init=False), world.root / "opened"
-        outsider.do("open", link, opened)
-        rig.expect(opened.read_bytes() == prose("report", 200).encode(), "the link does not keep its last version")
-        rig.expect(is_in_doubt(ana), "`status` does not say that the link is in doubt")
-        final.rename(ana.folder / REPORT)
-        world.settle(ana)
-        rig.expect(ana.field("link", "share", ana.folder / REPORT) == link, "`share` gives another link")
-        (ana.folder / REPORT).rename(final)
-        world.settle(ana)
-        rig.expect(not is_in_doubt(ana), "the link is still in doubt")
-
-        def shows_edit() -> bool:
-            opened.unlink(missing_ok=True)
-            return outsider.attempt("open", link, opened)[0] == 0 and opened.read_bytes() == final.read_bytes()
-
-        rig.wait_until(shows_edit, 60, "the link does not show the edit")
-        return "the link shows the edit"
+        return expect_link_recovers(world, ana, link, prose("report", 200).encode(), (ana.folder / REPORT, final))

@@ -20,7 +20,7 @@ def check() -> str:
         ben = world.found("ben")
         ana, outsider = world.join(ben, "ana"), world.device("outsider", init=False)
         ana.write("story.txt", b"a\n")
-        link = ana.field("link", "share", ana.folder / "story.txt")
+        link = ana.field("link", "share", "--follow", ana.folder / "story.txt")
 
         def opened() -> bytes:
             outsider.do("open", link, outsider.folder / "story.txt")

@@ -1,6 +1,7 @@
 """A private file that is moved over a shared one, in a `Rig`."""
 
 import time
+from pathlib import Path
 
 import rig
 from rig import Device
@@ -38,7 +39,35 @@ def expect_no_leak(world: rig.Rig, link: str) -> str:
     return f"`open` exits {status}, and does not give the private file"
 
 
-def is_in_doubt(device: rig.Device) -> bool:
-    """What `status` says of the space's only link."""
+def link_is(state: str, device: rig.Device) -> bool:
+    """Whether `status` calls the file of the space's only link `changed`, or `deleted`."""
     [link] = device.attempt("status")[1][0]["links"]
-    return bool(link["in_doubt"])
+    return bool(link[state])
+
+
+def shown(outsider: Device, link: str) -> bytes | None:
+    """What a link gives, if it opens."""
+    file = outsider.folder / "opened"
+    return None if outsider.attempt("open", link, file)[0] else file.read_bytes()
+
+
+def expect_link_recovers(world: rig.Rig, ana: Device, link: str, shared: bytes, paths: tuple[Path, Path]) -> str:
+    """After a save and a rename that passed for a deletion, the link is stopped, and its sharer can have it go on."""
+    (old, new), outsider = paths, world.device("outsider", init=False)
+    edited = new.read_bytes()
+    rig.expect(link_is("deleted", ana), "`status` does not say that the link has stopped")
+    rig.wait_until(lambda: shown(outsider, link) != shared, 60, "the link to a deleted file opens")
+    rig.expect(shown(outsider, link) is None, "the link shows a file that nobody shared")
+    ana.do("restore", old)
+    world.settle(ana)
+    rig.wait_until(lambda: shown(outsider, link) == shared, 60, "the link has not kept its version")
+    old.write_bytes(edited)
+    new.unlink()
+    world.settle(ana)
+    rig.expect(link_is("changed", ana) and shown(outsider, link) == shared, "an edit alone changes the link")
+    rig.expect(ana.field("link", "share", old) == link, "`share` gives another link")
+    old.rename(new)
+    world.settle(ana)
+    rig.expect(not link_is("changed", ana) and not link_is("deleted", ana), "`status` does not call the link up to date")
+    rig.expect(shown(outsider, link) == edited, "the link does not show the edit")
+    return "the link stops, and shows the edit once that is shared"

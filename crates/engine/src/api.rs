@@ -4,7 +4,7 @@ use std::{fmt, io, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, MemberId, VersionId,
-    document::{Attributes, Descent},
+    document::Attributes,
     enrolment::{Profile, Role},
     epoch::{EpochId, StoreSpec},
     link::LinkId,
@@ -93,22 +93,6 @@ pub struct Revision {
     pub seen_at: u64,
     /// Whether nothing supersedes it.
     pub live: bool,
-    /// Whether its bytes are known to come from its parents'.
-    pub descent: Descent,
-}
-
-/// The largest file that is compared with another.
-pub const COMPARED_BYTES_MAX: u64 = 128 << 20;
-
-/// How much a file has in common with a version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Likeness {
-    /// Nothing shows that it was made from that.
-    Unlike,
-    /// Most of the shorter is in the longer.
-    Kindred,
-    /// Nearly all of each is in the other.
-    Close,
 }
 
 /// One change to save.
@@ -327,32 +311,46 @@ impl fmt::Display for Awaited {
 /// How much a link gives away. The default is the least.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkTerms {
-    /// Whether it shows later edits even after the document has moved to another folder.
-    pub follows_moves: bool,
+    /// Whether it shows whatever is saved at the file's path, and not only the version that is shared.
+    pub follows: bool,
     /// Whether it is on up to three stores, and so holds their credentials, or on one.
     pub is_redundant: bool,
 }
 
 /// A link to one document.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkInfo {
     /// The id of the keys that sign it.
     pub id: LinkId,
-    /// The document that it follows.
+    /// The document that was shared.
     pub doc: DocId,
     /// Who made it.
     pub sharer: DeviceId,
     /// Whether it can be opened.
     pub stage: LinkStage,
-    /// Whether the document has left the folder to which the link is confined. It then goes on
-    /// showing the last version from there.
-    pub is_left_behind: bool,
-    /// Whether the document may now be another file. The link then goes on showing the last version
-    /// from before, until it is shared again.
-    pub is_in_doubt: bool,
-    /// Whether the document is a database that is now saved with a log. The link then goes on showing
-    /// the last version that was whole by itself.
-    pub needs_log: bool,
+    /// Whether it shows whatever is saved at its path.
+    pub follows: bool,
+    /// Where its file is, or last was. It is `None` once the link has ended.
+    pub path: Option<DocPath>,
+    /// The path under which it was last shared.
+    pub shared_as: Option<DocPath>,
+    /// What it shows, once a keeper has renewed it.
+    pub showing: Showing,
+}
+
+/// How what a link shows compares with its file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Showing {
+    /// The file as it is.
+    Present,
+    /// The version that was shared. The file has changed since.
+    Earlier,
+    /// The last version that was whole by itself, of a database that is now saved with a log.
+    LastWhole,
+    /// That the file is deleted.
+    Nothing,
+    /// What it last showed. It has no pin yet, so only its keepers know which version that is.
+    Unknown,
 }
 
 /// Whether a link can be opened. One that is ending never opens again.

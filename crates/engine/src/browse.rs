@@ -3,10 +3,7 @@
 
 use std::cmp::Reverse;
 
-use cranny_format::{
-    DocId, DocPath,
-    document::{Body, Descent},
-};
+use cranny_format::{DocId, DocPath};
 
 use crate::{
     Batch, Db, Entry, Result, Revision, Space, VersionRef,
@@ -159,19 +156,16 @@ fn describe_kept(
     version: VersionRef,
     row: VersionRow,
 ) -> Result<Option<(u32, Revision)>> {
-    let has_lapsed = row.superseded.is_some() && db.get(&Table::Lapsed.key(version).0)?.is_some();
-    Ok(describe(version, row).filter(|_| !has_lapsed))
+    let is_in = |table: Table| db.get(&table.key(version).0).map(|row| row.is_some());
+    let is_unlisted =
+        row.superseded.is_some() && (is_in(Table::Lapsed)? || is_in(Table::Outlived)?);
+    Ok(describe(version, row).filter(|_| !is_unlisted))
 }
 
 fn describe(version: VersionRef, row: VersionRow) -> Option<(u32, Revision)> {
     let live = row.is_live();
     let body = row.body?;
-    let descent = match body.node.as_ref().map(|node| &node.body) {
-        Some(Body::File(_, attributes)) => attributes.descent(),
-        _ => Descent::Shown,
-    };
     let revision = Revision {
-        descent,
         version,
         parents: body.parents,
         file: body.node.as_ref().and_then(file_info),

@@ -100,6 +100,10 @@ impl Space {
                 let node = match change.target {
                     Target::File { path, attributes, .. } => {
                         let content = contents.next().expect("each planned file was stored")?;
+                        let attributes = match change.base.is_empty() {
+                            true => attributes,
+                            false => self.unfollowed(attributes),
+                        };
                         Some(Node { path, body: Body::File(content, attributes) })
                     }
                     Target::Folder(path) => Some(Node { path, body: Body::Folder }),

@@ -284,6 +284,7 @@ impl Space {
             self.reach.set_vacated(&state.vacated_stores());
         }
         assert!(state.chains.surely_saved() >= saved, "what was called saved stays saved");
+        let is_followed = state.follows_any(&update.paths);
         let Update { mut tx, heads, versions, paths, rare, .. } = update;
         rare.into_iter().for_each(|path| self.reach.rare(path));
         if tx.batch.is_empty() {
@@ -313,7 +314,7 @@ impl Space {
             // If this fails, the duty that keeps the pickup tries again and reports it.
             let _ = self.reach.restate_anchor();
         }
-        if update.standing_changed {
+        if update.standing_changed || is_followed {
             self.reach.announce_change();
         }
         result

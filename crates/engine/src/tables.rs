@@ -160,6 +160,8 @@ pub enum Table {
     Orphan,
     /// No key: the signs that the stores have forgotten a revocation or a recovery.
     Misgivings,
+    /// Document, version: nothing, for one that is kept although a later one is dropped.
+    Outlived = 0x5c,
     /// Blob: one that a read has found in no store, and the documents that need it.
     Loss = 0x60,
     /// Name of a grant: the hashes of what this admin has put there.

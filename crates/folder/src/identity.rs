@@ -5,8 +5,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cranny_engine::{Change, LinkStage, Outcome, Revision, Target, VersionRef};
-use cranny_format::{DocId, DocPath, Hash, document::Descent};
+use cranny_engine::{Change, LinkInfo, LinkStage, Outcome, Revision, Target, VersionRef};
+use cranny_format::{DocId, DocPath, Hash};
 
 use crate::{
     Folder, Result, content,
@@ -62,13 +62,18 @@ impl Shared {
     }
 
     /// The versions that this device is to give documents of their own. Only their author does, so
-    /// that one device acts. A linked document stays whole, since its link may follow either side.
+    /// that one device acts. A linked document stays with the file that was shared, or whole if that
+    /// may be either.
     pub fn own_strays<'a>(&self, history: &'a [Revision]) -> Result<Vec<&'a Revision>> {
         let mut strays = sides::strays(history);
-        strays.retain(|one| one.author == self.device);
         let Some(doc) = strays.first().map(|one| one.version.doc) else { return Ok(strays) };
-        let is_free = self.linked_path(doc).is_none() && !self.space.lacks_versions(doc)?;
-        Ok(if is_free { strays } else { Vec::new() })
+        if let Some(link) = self.link_to(doc) {
+            let mut sides = sides::by_path(history);
+            let shared = link.shared_as.and_then(|path| sides.remove(&path));
+            strays = sides.into_values().flatten().filter(|_| shared.is_some()).collect();
+        }
+        strays.retain(|one| one.author == self.device);
+        Ok(if self.space.lacks_versions(doc)? { Vec::new() } else { strays })
     }
 
     /// The changes that make each of these file versions the start of its own document.
@@ -95,20 +100,10 @@ impl Shared {
         self.save_in_turn(due, &[]).await
     }
 
-    /// If a document has an open link, the path that it follows as far as that is known.
-    fn linked_path(&self, doc: DocId) -> Option<Option<DocPath>> {
+    /// An open link that shows a version of this document.
+    fn link_to(&self, doc: DocId) -> Option<LinkInfo> {
         let mut links = self.space.links().into_iter();
-        let link = links.find(|link| link.doc == doc && link.stage == LinkStage::Open)?;
-        Some(self.space.path_of_link(link.id).ok().flatten())
-    }
-
-    /// Whether a document has open links, and all were made for what may be another file.
-    fn has_left_its_links(&self, doc: DocId) -> Result<bool> {
-        let links = self.space.links().into_iter();
-        let open = links.filter(|link| link.doc == doc && link.stage == LinkStage::Open);
-        let former = open.map(|link| self.space.former_path_of_link(link.id));
-        let former = former.collect::<Result<Vec<_>, _>>()?;
-        Ok(!former.is_empty() && former.iter().all(Option::is_some))
+        links.find(|link| link.doc == doc && link.stage == LinkStage::Open && !link.follows)
     }
 }
 
@@ -127,17 +122,13 @@ impl Folder {
         offload(&*self.0.runtime, move || Ok(source.hash(&key).ok())).await
     }
 
-    /// Whether a version has this content, or is shown to come from the last one that had it.
+    /// Whether a version has this content, or was saved over the last one that had it.
     pub fn has_grown_from(&self, version: VersionRef, hash: Hash) -> Result<bool> {
         let history = self.0.space.history(version.doc)?;
         let has_it = |one: &&Revision| one.file.is_some_and(|file| file.hash == hash);
         let present = history.iter().find(|one| one.version == version);
         Ok(present.zip(history.iter().find(has_it)).is_some_and(|(present, last)| {
-            let line = lineage(&history, &[present]);
-            let since = &line - &lineage(&history, &[last]);
-            let mut since = history.iter().filter(|one| since.contains(&one.version.id));
-            has_it(&present)
-                || line.contains(&last.version.id) && since.all(|it| it.descent == Descent::Shown)
+            has_it(&present) || lineage(&history, &[present]).contains(&last.version.id)
         }))
     }
 
@@ -161,19 +152,18 @@ impl Folder {
     }
 
     /// Sees to it that the file at a path shares its document with no file elsewhere, as those of
-    /// earlier releases may, nor with a linked file that it only resembles.
+    /// earlier releases may.
     #[boxed]
     pub async fn set_apart(&self, path: &DocPath) -> Result<()> {
         let Some(doc) = self.0.space.entry(path)?.map(|it| it.version.doc) else { return Ok(()) };
         let history = self.0.space.history(doc)?;
         let mut sides = sides::by_path(&history);
         let named = sides.remove(path).unwrap_or_default();
-        let has_left = self.0.has_left_its_links(doc)?;
-        if named.is_empty() || sides.is_empty() && !has_left {
+        if named.is_empty() || sides.is_empty() {
             return Ok(());
         }
-        let strays = match self.0.linked_path(doc) {
-            Some(followed) if has_left || followed.as_ref() != Some(path) => named,
+        let strays = match self.0.link_to(doc) {
+            Some(link) if link.path.as_ref() != Some(path) => named,
             _ => sides.into_values().flatten().collect(),
         };
         let _driver = self.0.driver();

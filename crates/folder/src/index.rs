@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, VersionRef};
-use cranny_format::{DeviceId, DocPath, Hash, decode, encode};
+use cranny_format::{DeviceId, DocPath, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -299,15 +299,6 @@ impl Index {
 
     pub fn set_ages(&self, ages: &[Age], durable: bool) -> Result<()> {
         Ok(self.0.write([(vec![AGES], Some(encode(ages)))].into(), durable)?)
-    }
-
-    /// The mount for which the recorded inodes hold, on a disk that numbers its files afresh at each.
-    pub fn mount(&self) -> Result<Option<Hash>> {
-        self.get(&[AGES, 1])
-    }
-
-    pub fn set_mount(&self, mount: Hash) -> Result<()> {
-        Ok(self.0.write([(vec![AGES, 1], Some(encode(&mount)))].into(), false)?)
     }
 
     /// The record that a path had when an ignore rule last came to cover it.

@@ -25,7 +25,6 @@ mod clashes;
 mod content;
 mod contests;
 mod database;
-mod descent;
 mod disk;
 mod disputes;
 mod doubles;

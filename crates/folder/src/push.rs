@@ -3,7 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use cranny_engine::{Batch, Change, Outcome, Target, Written};
-use cranny_format::{DocPath, document::Descent, enrolment::Role};
+use cranny_format::{DocPath, enrolment::Role};
 use futures::future::{Either, select};
 
 use crate::{
@@ -29,22 +29,11 @@ pub struct Outgoing {
     pub is_newcomer: bool,
     /// The time that it is saved with, if it is one of a database's several files.
     pub bond: Option<i64>,
-    /// Whether it is shown to come from the version that it replaces.
-    pub descent: Descent,
-    /// The vanished file that it continues under a new name, to judge by its content.
-    pub succeeds: Option<(DocPath, Record)>,
 }
 
 impl Outgoing {
     pub fn new(case: Box<Case>, moved_from: Option<Box<Case>>) -> Self {
-        Self {
-            case,
-            moved_from,
-            is_newcomer: false,
-            bond: None,
-            descent: Descent::Shown,
-            succeeds: None,
-        }
+        Self { case, moved_from, is_newcomer: false, bond: None }
     }
 
     /// The paths that it changes.
@@ -90,11 +79,10 @@ impl Outgoing {
                 if let Some(copy) = before.copy().filter(is_as_before) {
                     attributes.mode = copy.info.attributes.mode;
                 }
-                Target::File { path, attributes: attributes.marked(self.descent), source }
+                Target::File { path, attributes, source }
             }
         };
-        let succeeded = self.succeeds.iter().map(|(_, record)| record.base(None));
-        Change { base: base.chain(succeeded).flatten().collect(), target }
+        Change { base: base.flatten().collect(), target }
     }
 
     fn edits(&self, written: &Written) -> impl Iterator<Item = Edit> {
@@ -135,8 +123,7 @@ impl Outgoing {
 
 /// Saves changes in one manifest, and records them in the same write.
 #[boxed]
-pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) -> Result<Report> {
-    shared.trace_descent(&tree, &mut all).await?;
+pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> Result<Report> {
     let paths = Vec::from_iter(all.iter().flat_map(Outgoing::paths));
     let (folder, disk, secured) = (shared.clone(), tree.clone(), paths.clone());
     offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&secured))).await?;
@@ -202,7 +189,6 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, mut all: Vec<Outgoing>) 
                     change.moved_from.iter().map(|it| (written.version.doc, it.path.clone())),
                 );
                 report.settled.extend(change.paths());
-                report.again.extend(change.succeeds.iter().map(|(from, _)| from.clone()));
                 if !change.is_uncontested() {
                     report.again.extend(change.paths());
                 }

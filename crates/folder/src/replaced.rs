@@ -1,8 +1,7 @@
 //! Files that take the place of another.
 //!
 //! One that the disk shows to have been moved there keeps or starts its own document, and the one that
-//! it replaced is deleted. Any other continues the document, as an editor's save must. Whether a link
-//! follows it is a [question of its own](crate::descent).
+//! it replaced is deleted. Any other continues the document, as an editor's save must.
 
 use cranny_format::DocPath;
 
@@ -38,7 +37,7 @@ impl Shared {
     }
 
     /// Whether this is another file than the recorded one, and was there before that last changed.
-    pub fn is_older_than(&self, tree: &Tree, stamp: Stamp, record: &Record) -> bool {
+    fn is_older_than(&self, tree: &Tree, stamp: Stamp, record: &Record) -> bool {
         let Some(mut old) = record.file.map(|copy| copy.stamp) else { return false };
         if stamp.is_same_file(&old) || !stamp.predates(&old) {
             return false;

@@ -204,9 +204,6 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
         latecomers::end_if_over(&shared.index)?;
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
-    if differences.left.is_empty() {
-        shared.note_mount(tree);
-    }
     differences.stale.extend(shared.due_for_reading(tree, acting)?);
     differences.stale.extend(shared.mapped_files(tree)?);
     recall_changed(shared, tree, &differences);
@@ -234,9 +231,6 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
     let found = survey.run(|_, _| {})?;
     if !found.new_rule_files.is_empty() {
         return Ok(found.new_rule_files);
-    }
-    if found.left.is_empty() {
-        shared.note_mount(tree);
     }
     recall_changed(shared, tree, &found);
     let mapped = shared.mapped_files(tree)?;

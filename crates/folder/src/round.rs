@@ -514,7 +514,6 @@ impl Round<'_> {
     ) -> Result<Vec<Outgoing>> {
         let mut pushes = Vec::new();
         let mut moves = HashMap::new();
-        let linked = self.shared.vanished_linked()?;
         let mut state = self.shared.state.lock();
         for case in saves {
             let arrival = match case.facts.copy().zip(case.facts.stamp()) {
@@ -530,9 +529,7 @@ impl Round<'_> {
         let mut gone: Vec<_> = moves.keys().cloned().collect();
         if is_last && state.vanished.has_ripe() {
             let held = state.vanished.held_files();
-            let mut due =
-                state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
-            linked.iter().for_each(|(path, _)| state.wait_for_heir(path, &mut due));
+            let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
             gone.extend(state.without_successors(due));
             let now_held = state.vanished.held_files();
             self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));

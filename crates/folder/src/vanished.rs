@@ -274,11 +274,6 @@ impl Vanished {
         self.held.iter().filter(|path| self.paths[*path].stamp.is_some())
     }
 
-    /// The files that have vanished, each with its last stamp.
-    pub fn files(&self) -> impl Iterator<Item = (&DocPath, Stamp)> {
-        self.paths.iter().filter_map(|(path, gone)| Some((path, gone.stamp?)))
-    }
-
     /// Whether some deletions are ready to be judged.
     pub fn has_ripe(&self) -> bool {
         !self.ripe.is_empty()

@@ -54,20 +54,8 @@ pub enum Body {
 pub struct Attributes {
     /// The modification time, in nanoseconds from 1970. It never decides order.
     pub modified_ns: i64,
-    /// The Unix permission bits, and above them the version's [`Descent`].
+    /// The Unix permission bits. Before format 3, the two highest bits may be set too.
     pub mode: u16,
-}
-
-/// What a version's author knew of where its bytes came from. Only links heed it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Descent {
-    /// From its parents.
-    #[default]
-    Shown = 0,
-    /// A new file took their place, and was not compared with them.
-    Unchecked = 0x4000,
-    /// A new file took their place, and is not like them.
-    Doubted = 0x8000,
 }
 
 /// A file's bytes, by reference.
@@ -136,16 +124,9 @@ impl Version {
 }
 
 impl Attributes {
-    /// The mark that [`Self::marked`] has left.
-    pub fn descent(self) -> Descent {
-        let mut marks = [Descent::Doubted, Descent::Unchecked].into_iter();
-        marks.find(|mark| self.mode & *mark as u16 != 0).unwrap_or_default()
-    }
-
-    /// The same with this mark, in bits that no release gives to a file.
-    pub fn marked(self, descent: Descent) -> Self {
-        let marks = Descent::Doubted as u16 | Descent::Unchecked as u16;
-        Self { mode: self.mode & !marks | descent as u16, ..self }
+    /// The same without the two bits that release 0.2.0 uses for links.
+    pub fn unmarked(self) -> Self {
+        Self { mode: self.mode & 0x3fff, ..self }
     }
 }
 

@@ -21,6 +21,7 @@ pub mod names;
 pub mod news;
 pub mod parity;
 pub mod pickup;
+pub mod pin;
 pub mod remark;
 pub mod vault;
 pub mod warden;

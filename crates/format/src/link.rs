@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DocId, DocPath, FormatError, Hash, Signable, Signed, SpaceId, VersionId, encode,
+    DeviceId, DocId, FormatError, Hash, Signable, Signed, SpaceId, VersionId,
     envelope::Place,
     epoch::StoreSpec,
     keys::{DeviceKeys, Identity, Secret},
@@ -48,12 +48,12 @@ pub struct LinkKey(pub Secret);
 pub struct Shared {
     /// The link.
     pub id: LinkId,
-    /// The document that it follows.
+    /// The document that was shared. A [`Pin`](crate::pin::Pin) says what the link shows.
     pub doc: DocId,
     /// Its ticket, sealed to its keepers.
     pub ticket: SealedTicket,
     /// The devices that could open such a ticket, and were shut out before this one was made.
-    /// It may also hold two ids that no device has: see [`Self::confine`].
+    /// Before format 3 it may also hold ids that no device has.
     pub postdates: BTreeSet<DeviceId>,
 }
 
@@ -66,44 +66,6 @@ pub struct Edition {
     pub version: VersionId,
     /// The plain hash of each part of the file, or `None` if there is now no file to show.
     pub parts: Option<Vec<Hash>>,
-}
-
-impl Shared {
-    /// Has the link follow its document only while that is in the same folder as `path`.
-    ///
-    /// The record has no field for this, so it lists its own id and one derived from the folder.
-    pub fn confine(&mut self, path: &DocPath) {
-        self.postdates.extend([self.id, self.folder_id(path)]);
-    }
-
-    /// Whether the link follows its document to any folder.
-    pub fn follows_moves(&self) -> bool {
-        !self.postdates.contains(&self.id)
-    }
-
-    /// Whether the link may show a version that has this path.
-    pub fn follows_to(&self, path: &DocPath) -> bool {
-        self.follows_moves() || self.postdates.contains(&self.folder_id(path))
-    }
-
-    fn folder_id(&self, path: &DocPath) -> DeviceId {
-        let hash = blake3::hash(&encode(&("link folder", self.id, path.parent())));
-        DeviceId::from_digest(hash.as_bytes())
-    }
-}
-
-/// Stands for the word that a link may show this content and what is made from it, or that it may not.
-///
-/// No fact has a field for this, so it is stated as the end of a link with this id, which none has.
-pub fn verdict_id(link: LinkId, content: Hash, passes: bool) -> LinkId {
-    DeviceId::from_digest(
-        blake3::hash(&encode(&("link verdict", link, content, passes))).as_bytes(),
-    )
-}
-
-/// Stands for the word that this version was shared by a link. It is stated as a [verdict](verdict_id) is.
-pub fn origin_id(link: LinkId, version: VersionId) -> LinkId {
-    DeviceId::from_digest(blake3::hash(&encode(&("link origin", link, version))).as_bytes())
 }
 
 impl Ticket {

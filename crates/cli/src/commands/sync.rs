@@ -9,7 +9,7 @@ use serde_json::json;
 use crate::{
     context::Context,
     failure::Failure,
-    report::{Notices, Report, check_in_step, doubted_links},
+    report::{Notices, Report, check_in_step, links},
     words,
 };
 
@@ -64,7 +64,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
     // One space's pass may have found a revocation that concerns another, so these come last.
     cx.device().compare_rosters();
     for session in cx.slots(None)?.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
-        let lines = [Notices::of(&session).lines(), doubted_links(&session.space)].concat();
+        let lines = Notices::of(&session).lines();
         if !lines.is_empty() {
             cx.warn(format!("{}:\n  {}", words::path(session.root()), lines.join("\n  ")));
         }
@@ -78,7 +78,12 @@ async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
         if verify {
             session.folder.distrust_stamps();
         }
-        pass(cx, &session).await.map(|files| (session, files))
+        let changed = links::changed(&session.space);
+        let files = pass(cx, &session).await;
+        for path in links::changed(&session.space).difference(&changed) {
+            cx.warn(links::reminder(path));
+        }
+        files.map(|files| (session, files))
     };
     let synced = synced.await;
     let report = match (cx.device().open_session(slot.id), &synced) {

@@ -141,13 +141,14 @@ fn say_pending(cx: &Context) {
     cx.say_once("pending", json!({"state": "pending"}), "Pending: the link may still open.");
 }
 
-/// The documents with a link that are at `path` in the space or on the disk, or were there last.
+/// The documents with a link that are at `path` in the space or on the disk, were there last, or
+/// were shared there.
 fn linked(folder: &Folder, path: &DocPath) -> Result<BTreeSet<DocId>> {
     let space = folder.space();
     let shown = space.entry(path)?.map(|entry| entry.version.doc);
     let mut docs = BTreeSet::new();
     for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
-        let paths = [space.path_of_link(link.id)?, space.former_path_of_link(link.id)?];
+        let paths = [link.path, link.shared_as];
         if shown == Some(link.doc)
             || paths.iter().flatten().any(|it| it == path)
             || folder.holds_at(path, link.doc)?

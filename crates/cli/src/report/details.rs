@@ -1,7 +1,7 @@
 //! What lies behind the verdict on an open space.
 
 use cranny_device::Session;
-use cranny_engine::{DeviceInfo, LinkInfo, LinkStage, Space, Stage, Status, VaultStatus, Witness};
+use cranny_engine::{DeviceInfo, LinkInfo, Space, Stage, Status, VaultStatus, Witness};
 use cranny_folder::{Conflict, ConflictKind, FolderStatus, Waiting};
 use cranny_format::{DeviceId, DocPath, enrolment::Role};
 use serde_json::{Value, json};
@@ -28,8 +28,6 @@ pub(super) struct Details {
     authors: Vec<Option<DeviceId>>,
     /// The files that a link may open, each with that link.
     links: Vec<(DocPath, LinkInfo)>,
-    /// What is said of those that are in doubt.
-    doubted: Vec<String>,
     /// The devices that wait for an admin to let them in.
     joining: Vec<String>,
 }
@@ -37,7 +35,7 @@ pub(super) struct Details {
 impl Details {
     pub fn of(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Self {
         let space = &session.space;
-        let (notices, links) = (Notices::of(session), links(space));
+        let (notices, links) = (Notices::of(session), super::links::listed(space));
         let author = |conflict: &Conflict| match &conflict.kind {
             ConflictKind::CopyOf(_) => Some(space.entry(&conflict.path).ok()??.author),
             ConflictKind::DeletedElsewhere | ConflictKind::PartedFrom(_) => None,
@@ -53,7 +51,6 @@ impl Details {
             roster: space.devices(),
             held,
             links,
-            doubted: doubted_links(space),
             joining: joining(space),
         }
     }
@@ -108,7 +105,7 @@ impl Details {
             "joining": self.joining,
             "stores": space.stores,
             "revocations": revocations.collect::<Value>(),
-            "links": Vec::from_iter(links.iter().map(|(path, link)| json!({"path": path, "ending": link.stage == LinkStage::Ending, "left_behind": link.is_left_behind, "in_doubt": link.is_in_doubt, "needs_log": link.needs_log}))),
+            "links": Vec::from_iter(links.iter().map(|(path, link)| super::links::json(path, link))),
             "bytes_to_move": space.moving.map(|moving| moving.bytes_left),
             "held_garbage": held.as_ref().map(|held| held.iter().map(holder).collect::<Value>()),
         })
@@ -182,7 +179,7 @@ impl Details {
 
     /// What is worth knowing, and needs nothing done.
     pub fn background(&self) -> Vec<String> {
-        let Self { files, space, roster, held, links, doubted, .. } = self;
+        let Self { files, space, roster, held, links, .. } = self;
         let fetching = (files.fetching > 0).then(|| format!(", {} to fetch", files.fetching));
         let mut lines = vec![format!(
             "{} here{}. {}. {}. This device: {}.",
@@ -195,16 +192,7 @@ impl Details {
         lines.extend(few(space.stores.iter().filter_map(|store| {
             Some(safe(format!("Store {}: {}.", store.url, store.trouble.as_ref()?)))
         })));
-        lines.extend(few(links.iter().map(|(path, link)| {
-            let remark = match link.stage {
-                LinkStage::Ending => " (being ended; it may still open)",
-                _ if link.is_left_behind => " (as it was before it moved to this folder)",
-                _ if link.needs_log => " (as it was when its program last closed it)",
-                _ => "",
-            };
-            format!("Shared by link: {}{remark}", safe(path))
-        })));
-        lines.extend(doubted.iter().cloned());
+        lines.extend(few(links.iter().map(|(path, link)| super::links::line(path, link))));
         lines.extend(space.moving.map(|moving| words::sentence(&words::moving(&moving))));
         let done = space.revocations.iter().filter(|revocation| revocation.stage == Stage::Done);
         lines.extend(few(done.map(|r| {
@@ -227,28 +215,6 @@ fn joining(space: &Space) -> Vec<String> {
 pub fn awaited_admin(space: &Space) -> Option<String> {
     let name = joining(space).pop().filter(|_| space.status().role < Role::Admin)?;
     Some(format!("waiting for an admin's device to let {name} in"))
-}
-
-/// Says which links stay as they are until their files are shared again.
-pub fn doubted_links(space: &Space) -> Vec<String> {
-    let doubted = links(space).into_iter().filter(|(_, link)| link.is_in_doubt);
-    few(doubted.map(|(path, link)| {
-        let (file, step) = match space.path_of_link(link.id) {
-            Ok(Some(now)) if now != path => (safe(now), "gives it the old name and "),
-            _ => ("the file".into(), ""),
-        };
-        format!(
-            "The link to {} keeps its last version, since {file} may now be another. To show it, \
-             its sharer {step}runs `cranny share` again.",
-            safe(path)
-        )
-    }))
-}
-
-fn links(space: &Space) -> Vec<(DocPath, LinkInfo)> {
-    let path = |id| space.former_path_of_link(id).ok()?.or_else(|| space.path_of_link(id).ok()?);
-    let live = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
-    live.filter_map(|link| Some((path(link.id)?, link))).collect()
 }
 
 /// Which devices hold back how much garbage, the most first.

@@ -1,6 +1,7 @@
 //! One space at a glance, as `status` and `sync` print it.
 
 mod details;
+pub mod links;
 mod notices;
 mod outcome;
 mod requests;
@@ -17,7 +18,7 @@ use serde_json::{Value, json};
 
 use self::details::{DELETIONS_HINT, Details};
 pub use self::{
-    details::{awaited_admin, doubted_links, held_garbage},
+    details::{awaited_admin, held_garbage},
     notices::{Notices, SIGNPOST_OWED, cause_name, notice_in_words},
     outcome::{check_in_step, check_placed},
     requests::{request_in_words, warn_of_requests},

@@ -7,7 +7,7 @@ fn share(device: &Device, file: &str) -> String {
 }
 
 #[test]
-fn a_link_opens_with_no_account_follows_edits_and_ends() {
+fn a_link_opens_with_no_account_shows_what_was_last_shared_and_ends() {
     let world = World::new();
     let (desk, lawyer) = (world.founder(), world.unnamed("lawyer"));
     desk.write("news/draft.txt", "an edit that is not saved yet");
@@ -18,7 +18,13 @@ fn a_link_opens_with_no_account_follows_edits_and_ends() {
     assert_eq!(lawyer.read("copy.txt").unwrap(), "an edit that is not saved yet");
 
     desk.write("news/draft.txt", "shorter");
-    desk.ok("sync");
+    assert!(desk.exits(0, "sync").err.contains("keeps its last version"));
+    assert!(!desk.exits(0, "sync").err.contains("link"));
+    assert!(desk.ok("status").contains("changed since it was shared"));
+    lawyer.ok(&open);
+    assert_eq!(lawyer.read("copy.txt").unwrap(), "an edit that is not saved yet");
+    assert_eq!(share(&desk, "news/draft.txt"), link);
+    assert_eq!(desk.json("status")[0]["links"][0]["changed"], false);
     lawyer.ok(&open);
     assert_eq!(lawyer.read("copy.txt").unwrap(), "shorter");
 
@@ -50,6 +56,7 @@ fn what_cannot_be_shared_or_opened_is_refused() {
     desk.admit(&reader, "news", "--read-only", "");
     assert!(reader.exits(1, "share news/draft.txt").err.contains("read-only"));
     desk.exits(2, "share news");
+    assert!(desk.exits(2, "share news/draft.txt --follow-moves").err.contains("With --follow"));
     desk.exits(1, "share news/absent.txt");
     desk.exits(1, "unshare news/absent.txt");
     let link = share(&desk, "news/draft.txt");
@@ -100,25 +107,26 @@ fn a_link_ends_by_a_name_that_is_not_saved_yet() {
 }
 
 #[test]
-fn a_link_holds_one_stores_credential_and_shows_nothing_from_another_folder_unless_asked() {
+fn a_link_holds_one_stores_credential_and_shows_no_later_save_unless_asked() {
     let world = World::new();
     let (desk, laptop, outsider) =
         (world.founder(), world.device("ben/laptop"), world.unnamed("outsider"));
     desk.admit(&laptop, "news", "", "");
     laptop.ok("sync");
     let narrow = share(&laptop, "news/draft.txt");
-    let wide = share(&laptop, "news/draft.txt --follow-moves --redundant");
+    let wide = share(&laptop, "news/draft.txt --follow --redundant");
     let stores = |link: &str| link.parse::<cranny_format::link::Link>().unwrap().stores.len();
     assert_eq!((stores(&narrow), stores(&wide)), (1, 3));
-    assert!(laptop.ok("share news/draft.txt").contains("until it is moved"));
+    assert!(laptop.ok("share news/draft.txt").contains("as it is now"));
 
     // The admin keeps the links, and has only their records to go by.
     desk.ok("sync");
     let mut path = "news/draft.txt";
-    for (next, text, shown) in [
-        ("news/renamed.txt", "second words", "second words"),
-        ("news/private/renamed.txt", "names of sources", "second words"),
-        ("news/back.txt", "third words", "third words"),
+    let first = laptop.read(path).unwrap();
+    for (next, text) in [
+        ("news/renamed.txt", "second words"),
+        ("news/private/renamed.txt", "names of sources"),
+        ("news/draft.txt", "third words"),
     ] {
         std::fs::create_dir_all(desk.dir.join(next).parent().unwrap()).unwrap();
         std::fs::rename(desk.dir.join(path), desk.dir.join(next)).unwrap();
@@ -126,11 +134,12 @@ fn a_link_holds_one_stores_credential_and_shows_nothing_from_another_folder_unle
         desk.write(next, text);
         desk.ok("sync");
         laptop.ok("sync");
-        for (link, text) in [(&narrow, shown), (&wide, text)] {
-            outsider.ok(&format!("open {link} copy"));
-            assert_eq!(outsider.read("copy").unwrap(), text);
-        }
-        assert_eq!(desk.ok("status").contains("before it moved"), shown != text);
+        outsider.ok(&format!("open {narrow} copy"));
+        assert_eq!(outsider.read("copy").unwrap(), first);
+        let is_back = next == "news/draft.txt";
+        outsider.exits((!is_back).into(), &format!("open {wide} followed"));
+        assert_eq!(outsider.read("followed").as_deref(), is_back.then_some(text));
+        assert_eq!(desk.ok("status").contains("no file now"), !is_back);
         path = next;
     }
 }

@@ -62,6 +62,9 @@ fn an_old_program_saves_nothing_after_the_upgrade_and_loses_nothing() {
     assert_eq!(laptop.read("news/draft.txt").unwrap(), "second words");
     let lawyer = world.unnamed("lawyer");
     lawyer.ok(&format!("open {link} copy.txt"));
+    assert_eq!(lawyer.read("copy.txt").unwrap(), "first words");
+    assert_eq!(desk.json("share news/draft.txt --redundant")[0]["link"], link);
+    lawyer.ok(&format!("open {link} copy.txt"));
     assert_eq!(lawyer.read("copy.txt").unwrap(), "second words");
     desk.ok("check news");
 }

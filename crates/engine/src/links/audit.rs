@@ -1,4 +1,4 @@
-//! Reading a link back after a put of it has failed.
+//! Reading a link back: in a repair, and after a put of it has failed.
 //!
 //! Such a put may land at any later time, over a part or the head of a newer edition.
 
@@ -68,6 +68,26 @@ impl Space {
             return Ok(Next::Again);
         }
         Ok(waits.into_iter().min().map_or(Next::Idle, Next::After))
+    }
+
+    /// Reads back every open link that this device keeps, and puts again those that do not open.
+    /// What cannot be done now is left to the keeper's duty, which reports it.
+    #[boxed]
+    pub(crate) async fn mend_links(&self) -> Result<()> {
+        for kept in self.kept_links() {
+            let alone = self.keeper.putting.lock().await;
+            let is_spoiled = match self.is_spoiled(&kept).await {
+                Err(error) if error.is_transient() => self.doubt_link(kept.id).map(|()| false)?,
+                answer => answer?,
+            };
+            if is_spoiled {
+                self.edit_link(kept.id, |row| row.unswept = true)?;
+                drop(alone);
+                self.reach.wake_duties();
+                let _ = self.keep_links().await;
+            }
+        }
+        Ok(())
     }
 
     /// Whether a holder would get no edition, or one from before this device's last.

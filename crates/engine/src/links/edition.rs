@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use cranny_format::{
-    DocId, Hash, Name, VersionId,
+    Hash, Name,
     document::{Chunk, Content},
     limits::LINK_PART_BYTES,
     link::{Edition, LinkId},
@@ -13,7 +13,7 @@ use cranny_format::{
 
 use super::{Kept, open::parse_head};
 use crate::{
-    Error, LinkStage, Result, Space, Traffic,
+    Error, LinkStage, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
     content::{self, Wanted},
     reach::{Cover, Need},
@@ -29,49 +29,44 @@ impl Space {
     #[boxed]
     pub(super) async fn renew_link(&self, kept: &Kept) -> Result<()> {
         let ticket = self.link_ticket(kept).filter(|ticket| !self.link_stores(ticket).is_empty());
-        let last = kept.row.shown.map(|(version, _)| version);
-        let is_gone = self.is_gone_for_good(kept.doc)?;
+        let is_gone = self.is_gone_for_good(kept)?;
         let Some(ticket) = ticket.filter(|_| !is_gone) else { return self.give_link_up(kept.id) };
-        if let Some(version) = self.unchecked_version(kept)? {
-            return self.check_descent(kept.id, &version).await;
+        if self.owes_pin(kept) {
+            return self.inherit_pin(kept, &ticket).await;
         }
-        let Some(own_choice) = self.version_to_show(kept.id, kept.doc, last)? else {
-            return self.give_link_up(kept.id);
-        };
         let known = kept.row.shown.map_or(0, |(_, number)| number);
         // A head that this device has just overwritten can still be served.
         let visible = self.writer.quiet_at().max(*self.keeper.visible_at.lock());
         let may_be_stale = self.now() < visible;
         // An edition that is no later than this device's may have had its parts overwritten by it.
         let later = self.read_head(&ticket).await?.filter(|head| head.number > known);
-        let last = later.as_ref().map(|head| head.version).or(last);
-        let present = self.version_to_show(kept.id, kept.doc, last)?.unwrap_or(own_choice);
+        let last = later.as_ref().map(|head| head.version).or(kept.last_shown());
+        if later.is_some() && self.version_to_show(kept, last)?.map(|it| it.id) != last {
+            // Its keeper may know more than this one, and had saved that before it put anything.
+            self.read_saved().await?;
+            let number = |head: Option<&Edition>| head.map(|it| it.number);
+            if number(self.read_head(&ticket).await?.as_ref()) > number(later.as_ref()) {
+                return Ok(());
+            }
+        }
+        let version = self.version_to_show(kept, last)?.ok_or(Error::Missing)?;
         if let Some(head) = later.filter(|_| !kept.row.unswept) {
             if may_be_stale {
                 self.clock().sleep_until(visible).await;
                 return Ok(());
             }
-            let is_ahead = self.is_ahead(kept.doc, head.version)?;
-            if head.version == present.version.id || is_ahead {
-                // The edition that is ahead must still count as news when its version arrives.
-                let shown = (present.version.id, head.number - u64::from(is_ahead));
-                return self.edit_link(kept.id, |row| row.shown = Some(shown));
+            if head.version == version.id {
+                return self.edit_link(kept.id, |row| row.shown = Some((version.id, head.number)));
             }
         }
-        self.put_edition(kept.doc, &ticket, last).await
+        self.put_edition(&ticket, version).await
     }
 
-    /// Puts the version that a link should show: its parts, and then the head that lists them.
+    /// Has a link show a version: puts its parts, and then the head that lists them.
     #[boxed]
-    pub(super) async fn put_edition(
-        &self,
-        doc: DocId,
-        ticket: &Ticket,
-        last: Option<VersionId>,
-    ) -> Result<()> {
+    pub(super) async fn put_edition(&self, ticket: &Ticket, version: VersionRef) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
-        let version = self.version_to_show(id, doc, last)?.ok_or(Error::Missing)?.version;
-        // A queued version can be lost with this disk, and other keepers would wait for it for ever.
+        // A queued version or pin can be lost with this disk, and other keepers would wait for it for ever.
         self.flush().await?;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
         let latest = self.read_head(ticket).await?.map(|head| head.number);

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_format::{
-    DocId, StoreId, VersionId, limits::SMALL_RECORD_BYTES_MAX, link::Edition, pickup::Ticket,
-};
+use cranny_format::{StoreId, limits::SMALL_RECORD_BYTES_MAX, link::Edition, pickup::Ticket};
 
 use super::{Kept, open::parse_head, suits_links};
-use crate::{Error, LinkStage, Result, Space, Traffic, VersionRef};
+use crate::{Error, LinkStage, Result, Space, Traffic};
 
 /// A removed store may be switched off, and a link's next edition does not wait longer for it.
 const REMOVED_STORE_PATIENCE: Duration = Duration::from_secs(5);
@@ -58,20 +56,13 @@ impl Space {
         self.reach.spec(store).is_some_and(|spec| suits_links(&spec))
     }
 
-    /// Whether a version has yet to reach this device, which makes it newer than any that has.
-    pub(super) fn is_ahead(&self, doc: DocId, id: VersionId) -> Result<bool> {
-        let row = self.version_row(VersionRef { doc, id })?;
-        Ok(row.body.is_none() && !row.dropped)
-    }
-
-    /// Whether a link's head is gone, or from before this device's last edition. Two keepers can give
-    /// their editions one number, and so can a put that failed and the one that made up for it.
+    /// Whether a link's head is gone, or is not what this device last left and knows no reason for.
+    /// Two keepers can give their editions one number, and a slow one can put the higher.
     pub(super) fn has_gone_back(&self, kept: &Kept, head: Option<Edition>) -> Result<bool> {
         let Some((version, number)) = kept.row.shown else { return Ok(false) };
         let Some(head) = head.filter(|head| head.number >= number) else { return Ok(true) };
-        Ok(head.number == number
-            && head.version != version
-            && !self.is_ahead(kept.doc, head.version)?)
+        Ok(head.version != version
+            && (head.number == number || kept.pin.is_some() && !self.is_outdated(kept)?))
     }
 
     async fn is_behind(&self, kept: &Kept, ticket: &Ticket, store: StoreId) -> Result<bool> {

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, VersionId,
-    document::{Body, Content, Descent, Node, Version},
+    document::{Body, Content, Node, Version},
     encode,
 };
 use serde::{Deserialize, Serialize};
@@ -82,7 +82,7 @@ impl VersionRow {
 pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
     match &node.body {
         Body::File(content, attributes) => {
-            let attributes = attributes.marked(Descent::Shown);
+            let attributes = attributes.unmarked();
             Some(FileInfo { size: content.size(), hash: content.hash, attributes })
         }
         Body::Folder => None,
@@ -114,6 +114,8 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         update.tx.put(Table::Version.key(this), &row);
         superseded::note(&mut update.tx, this, &row, None);
         update.versions.push(this);
+    } else {
+        note_outlived(update, version.doc, &version.parents)?;
     }
     for parent in &version.parents {
         let parent = VersionRef { doc: version.doc, id: *parent };
@@ -208,6 +210,22 @@ pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<()> {
     }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
+    note_outlived(update, version.doc, &row.body.map(|body| body.parents).unwrap_or_default())
+}
+
+/// Takes the kept ancestors of a dropped version out of the history, where nothing would show when
+/// they were replaced. Their content stays, for the links that show it.
+fn note_outlived(update: &mut Update, doc: DocId, parents: &[VersionId]) -> Result<()> {
+    let mut next = parents.to_vec();
+    while let Some(version) = next.pop().map(|id| VersionRef { doc, id }) {
+        let key = Table::Outlived.key(version);
+        if let Some(body) = read(update, version)?.body
+            && update.tx.get::<()>(&key)?.is_none()
+        {
+            update.tx.put(key, &());
+            next.extend(body.parents);
+        }
+    }
     Ok(())
 }
 

@@ -6,9 +6,10 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId, VersionId,
+    DeviceId, DocId, DocPath, VersionId,
     enrolment::Role,
     link::{LinkId, Shared},
+    pin::Pin,
 };
 use serde::{Deserialize, Serialize};
 
@@ -110,6 +111,23 @@ impl State {
             LinkStage::Ended if row.unswept || self.doubts_end(row) => LinkStage::Ending,
             stage => stage,
         }
+    }
+
+    /// The pin that counts for a link. Only its keepers choose what it shows.
+    pub fn pin_of(&self, row: &LinkRow) -> Option<Pin> {
+        let (sharer, shared) = row.shared.as_ref()?;
+        let said = self.remarks.about::<Pin>(&shared.id);
+        let pins = said.filter(|it| self.is_confidant(it.author, *sharer)).map(|it| it.value);
+        pins.max_by_key(|pin| (pin.rank, pin.version))
+    }
+
+    /// Whether a link that is not known to be ending follows one of these paths.
+    pub fn follows_any(&self, paths: &BTreeSet<DocPath>) -> bool {
+        let follows = |pin: Pin| {
+            pin.followed().is_some_and(|path| paths.contains(path))
+                && self.links.all.get(&pin.link).is_some_and(|row| row.stage == LinkStage::Open)
+        };
+        !paths.is_empty() && self.remarks.all::<Pin>().any(|it| follows(it.value))
     }
 
     /// Whether this device can and should renew and end the links of `sharer`.

@@ -12,6 +12,7 @@ use cranny_format::{
 
 use crate::{
     VersionRef,
+    links::Linked,
     state::{
         catalogue::VersionRow,
         facts::{Origin, raise},
@@ -33,25 +34,22 @@ pub(super) struct Census {
 #[derive(Default)]
 pub(super) struct Demand {
     pub bytes: u64,
-    /// Whether any of them is young, superseded or in conflict, and so must stay where it is.
+    /// Whether any of them is young, superseded, linked or in conflict, and so must stay where it is.
     pub is_pinned: bool,
 }
 
 impl Census {
     /// Counts a document. Every device has seen `floor`, and `cutoff` ends the history period.
-    pub fn count(&mut self, versions: &Document, floor: &Vector, cutoff: u64) {
-        let mut kept: BTreeSet<VersionId> = versions.iter().map(|(it, _)| it.id).collect();
+    pub fn count(&mut self, versions: &Document, floor: &Vector, cutoff: u64, linked: &Linked) {
+        let kept = history(versions, floor, cutoff);
+        // A link ends with the last version from which its file could be restored.
+        let has_file =
+            versions.iter().any(|(it, row)| kept.contains(&it.id) && row.content().is_some());
         let is_alone = live_files(versions).count() == 1;
         let mut counted = BTreeSet::new();
         for (version, row) in versions {
-            let old = row.superseded.filter(|by| by.seen_at <= cutoff);
-            let seen_by_all =
-                |by: &Origin| floor.get(&by.author).is_some_and(|seen| *seen >= by.sequence);
-            // An archive that had the parent and not this version would show the parent as live.
-            let parents_gone =
-                row.body.iter().flat_map(|body| &body.parents).all(|parent| !kept.contains(parent));
-            if old.as_ref().is_some_and(seen_by_all) && parents_gone {
-                kept.remove(&version.id);
+            let is_linked = has_file && row.content().is_some() && linked.contains(*version);
+            if !kept.contains(&version.id) && !is_linked {
                 self.garbage.push(*version);
                 continue;
             }
@@ -61,11 +59,27 @@ impl Census {
                 for blob in chunk.blobs() {
                     let demand = self.needed.entry(blob).or_default();
                     demand.bytes += if is_new { bytes_in(blob, chunk) } else { 0 };
-                    demand.is_pinned |= !(row.is_live() && is_alone && is_old);
+                    demand.is_pinned |= is_linked || !(row.is_live() && is_alone && is_old);
                 }
             }
         }
     }
+}
+
+/// The versions that stay in a document's history.
+fn history(versions: &Document, floor: &Vector, cutoff: u64) -> BTreeSet<VersionId> {
+    let mut kept: BTreeSet<VersionId> = versions.iter().map(|(it, _)| it.id).collect();
+    let seen_by_all = |by: &Origin| floor.get(&by.author).is_some_and(|seen| *seen >= by.sequence);
+    for (version, row) in versions {
+        let old = row.superseded.filter(|by| by.seen_at <= cutoff);
+        // An archive that had the parent and not this version would show the parent as live.
+        let parents_gone =
+            row.body.iter().flat_map(|body| &body.parents).all(|parent| !kept.contains(parent));
+        if old.as_ref().is_some_and(seen_by_all) && parents_gone {
+            kept.remove(&version.id);
+        }
+    }
+    kept
 }
 
 /// The bytes that are past the history period, by what every device must see before they can go.

@@ -68,6 +68,9 @@ impl Space {
         check.damaged.extend(self.note_damage(&lost)?);
         check.damaged.extend(self.wrongly_freed()?);
         check.lapsed = self.count_lapsed()?;
+        if repair {
+            self.mend_links().await?;
+        }
         if repair && check.unchecked == 0 && self.with(State::is_admin_at_rest) {
             let parities = self.mend_homes().await?;
             check.add(Check { bad_copies: parities, repaired: parities, ..Check::default() });

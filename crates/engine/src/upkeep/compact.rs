@@ -331,11 +331,10 @@ impl Space {
             .with(|state| state.check_compactable(&others_saw).map(|()| state.archive_uploads()))?;
         uploads.retain(|row| !archived.contains(&row.id));
         let (mut census, cutoff) = (Census::default(), self.history_cutoff());
-        let (doubted, nothing) = (self.doubted_docs(), Vector::new());
+        // A pin is in its author's chain before any view that lets go of its version.
+        let linked = self.linked_versions();
         for document in self.documents(Table::Version.key(())) {
-            let document = document?;
-            let stays = document.first().is_some_and(|(it, _)| doubted.contains(&it.doc));
-            census.count(&document, if stays { &nothing } else { &floor }, cutoff);
+            census.count(&document?, &floor, cutoff, &linked);
         }
         if drop_seen()? != others_saw {
             return Err(Error::Waiting("another device is compacting"));

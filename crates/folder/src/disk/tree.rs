@@ -8,9 +8,8 @@ use std::{
     path::Path,
 };
 
-use cranny_format::{DocPath, Hash, encode};
+use cranny_format::DocPath;
 use cranny_platform::{
-    clock::boot_id,
     directory::{Directory, Kind, Node, Writers},
     files,
 };
@@ -88,14 +87,6 @@ impl Tree {
     /// Which directory this is.
     pub fn identity(&self) -> Option<Identity> {
         self.root.node().ok().map(|root| (root.device, root.inode, root.born_ns))
-    }
-
-    /// Names this mount of a disk that has no inodes, as FAT has none, so that its driver counts them up.
-    pub fn counting_mount(&self) -> Option<Hash> {
-        let is_counted =
-            !self.is_on_local_disk && !self.keeps_change_times() && !self.keeps_modes();
-        let mount = is_counted.then(|| boot_id().zip(self.root.mount())).flatten()?;
-        Some(Hash::of(&encode(&mount)))
     }
 
     /// What is at a path now.

@@ -1,6 +1,23 @@
 //! Files that take one another's places, and the links to them.
 
+use cranny_engine::{LinkTerms, Showing};
+use cranny_format::link::Link;
+
 use super::*;
+
+async fn share(desk: &Desk, name: &str) -> Link {
+    let version = desk.space().entry(&path(name)).unwrap().unwrap().version;
+    desk.space().share(version, LinkTerms::default()).await.unwrap()
+}
+
+/// What a link gives once this keeper has renewed it.
+async fn open(desk: &Desk, link: &Link) -> Option<Vec<u8>> {
+    desk.space().tend().await.unwrap();
+    desk.world.sleep(PATIENCE).await;
+    let (env, opened) = (desk.process.env(), Opened::default());
+    cranny_engine::open_link(env.runtime, &*env.connector, link, &opened).await.ok()?;
+    Some(opened.0.into_inner())
+}
 
 /// Saves files that hold their own names, and returns their documents by name.
 async fn save_named(desk: &Desk, names: &[&str]) -> BTreeMap<String, DocId> {
@@ -68,13 +85,13 @@ fn a_new_file_under_a_moved_files_name_is_a_new_document() {
 }
 
 #[test]
-fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
+fn a_link_outlasts_an_editors_save_and_no_other_file_that_replaces_its_own() {
     for newcomer in ["synced", "../older", "editor's"] {
         with_two(async |a, _| {
             a.write("../older", "../older");
             std::thread::sleep(Duration::from_millis(20));
             let before = save_named(a, &["shared", "synced"]).await;
-            a.space().share(before["shared"]).await.unwrap();
+            let link = share(a, "shared").await;
             if newcomer == "editor's" {
                 a.write(newcomer, "edited");
             }
@@ -82,6 +99,7 @@ fn a_link_follows_an_editors_save_and_no_other_file_that_replaces_its_own() {
             assert!(a.sync().await.is_in_sync());
             let present = a.space().history(before["shared"]).unwrap().remove(0);
             assert_eq!(present.path.is_some(), newcomer == "editor's", "{newcomer}");
+            assert_eq!(open(a, &link).await, present.path.map(|_| b"shared".to_vec()));
             assert!(a.status().conflicts.is_empty());
         });
     }
@@ -99,7 +117,7 @@ impl cranny_engine::Sink for Opened {
 }
 
 #[test]
-fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
+fn a_link_shows_an_edit_or_a_file_that_was_moved_over_it_only_once_that_is_shared() {
     for is_moved in [false, true] {
         with_two(async |a, _| {
             let (shared, private) = (noise(1, 1000), noise(2, 2000));
@@ -107,25 +125,26 @@ fn a_link_tells_an_edit_from_an_edited_file_that_was_moved_over_it() {
             a.write("private", &private);
             a.sync().await;
             let doc = a.doc("shared");
-            let link = a.space().share(doc).await.unwrap();
+            let link = share(a, "shared").await;
             a.remove("private");
             let longer = [&shared[..], &noise(3, 1000)].concat();
             a.write("editor's", if is_moved { &private[..1000] } else { &longer });
             a.rename("editor's", "shared");
             assert!(a.sync().await.is_in_sync());
             assert_eq!((a.names(), a.doc("shared")), (vec!["shared".into()], doc));
-            assert_eq!(a.space().links()[0].is_in_doubt, is_moved);
-            a.space().tend().await.unwrap();
-            a.world.sleep(PATIENCE).await;
-            let (env, opened) = (a.process.env(), Opened::default());
-            cranny_engine::open_link(env.runtime, &*env.connector, &link, &opened).await.unwrap();
-            assert_eq!(opened.0.into_inner(), if is_moved { shared } else { longer });
+            assert_eq!(a.space().links()[0].showing, Showing::Earlier);
+            assert_eq!(open(a, &link).await, Some(shared));
+            assert_eq!(share(a, "shared").await, link);
+            assert_eq!(
+                open(a, &link).await.unwrap(),
+                if is_moved { &private[..1000] } else { &longer }
+            );
         });
     }
 }
 
 #[test]
-fn a_keeper_compares_a_save_whose_author_knew_of_no_link() {
+fn a_link_shows_no_save_whose_author_knew_of_no_link() {
     for is_edit in [true, false] {
         with_two(async |a, b| {
             a.write("shared", noise(1, 1000));
@@ -133,12 +152,10 @@ fn a_keeper_compares_a_save_whose_author_knew_of_no_link() {
             b.write("editor's", [noise(if is_edit { 1 } else { 2 }, 1000), noise(3, 9)].concat());
             b.rename("editor's", "shared");
             b.sync().await;
-            a.space().share(a.doc("shared")).await.unwrap();
-            a.sync().await;
-            assert!(a.space().links()[0].is_in_doubt);
-            a.space().tend().await.unwrap();
-            b.sync().await;
-            assert_eq!([a, b].map(|it| it.space().links()[0].is_in_doubt), [!is_edit; 2]);
+            let link = share(a, "shared").await;
+            sync_all(&[a, b]).await;
+            assert_eq!(open(a, &link).await, Some(noise(1, 1000)));
+            assert_eq!([a, b].map(|it| it.space().links()[0].showing), [Showing::Earlier; 2]);
         });
     }
 }
@@ -189,7 +206,7 @@ fn a_link_keeps_to_its_own_file_of_a_pair_from_an_earlier_release() {
     with_two(async |a, b| {
         a.write("story", "\0first");
         a.sync().await;
-        let link = a.space().share(a.doc("story")).await.unwrap().signer.id();
+        let link = share(a, "story").await;
         parting::pair_of_an_earlier_release(a, b).await;
         for text in ["\0private", "\0more", "\0yet more"] {
             b.write("notes", text);
@@ -198,8 +215,8 @@ fn a_link_keeps_to_its_own_file_of_a_pair_from_an_earlier_release() {
         for is_deleted in [false, true] {
             is_deleted.then(|| a.remove("story"));
             a.sync().await;
-            a.space().tend().await.unwrap();
-            assert_eq!(a.space().path_of_link(link).unwrap(), Some(path("story")));
+            assert_eq!(open(a, &link).await, (!is_deleted).then(|| b"\0first".to_vec()));
+            assert_eq!(a.space().links()[0].path, Some(path("story")));
         }
     });
 }

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use cranny_device::{Device, Options, Session, SystemRuntime};
-use cranny_engine::{InviteTerms, NewSpace};
+use cranny_engine::{InviteTerms, LinkTerms, NewSpace};
 use cranny_folder::{Event, Folder, Item, Selection};
 use cranny_format::{
     code::{Invite, Kit},
@@ -204,7 +204,8 @@ impl Tenant {
             Request::TendVault => retry(async || Ok(space.tend_vault().await?)).await?,
             Request::Share(path) => {
                 let version = space.entry(&path)?.context("there is no such file")?.version;
-                let link = space.share(version.doc).await?;
+                let terms = LinkTerms { follows: true, is_redundant: true };
+                let link = space.share(version, terms).await?;
                 return Ok(json!((
                     Shared { path, doc: Some(version.doc) },
                     record::id(&version.id.0),

@@ -173,14 +173,6 @@ impl Directory {
         Some(blocks.saturating_mul(disk.f_frsize))
     }
 
-    /// A number for its mount that no other has had since the boot, if the system gives one.
-    pub fn mount(&self) -> Option<u64> {
-        const UNIQUE_MOUNT_ID: u32 = 0x4000;
-        let wanted = fs::StatxFlags::from_bits_retain(UNIQUE_MOUNT_ID);
-        let found = fs::statx(&self.0, "", AtFlags::EMPTY_PATH, wanted).ok()?;
-        (found.stx_mask & UNIQUE_MOUNT_ID != 0).then_some(found.stx_mnt_id)
-    }
-
     /// Whether it is on a kind of file system that the kernel itself is known to keep, unlike a
     /// network disk or one that a program serves.
     pub fn is_on_local_disk(&self) -> bool {

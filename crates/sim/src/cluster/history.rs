@@ -19,6 +19,7 @@ use cranny_format::{
 };
 use parking_lot::Mutex;
 
+use super::links::Sharing;
 use crate::{
     MachineId,
     promises::Harm,
@@ -55,9 +56,10 @@ pub(crate) struct History {
     pub ghosts: BTreeSet<DeviceId>,
     /// The devices that any has listed as revoked.
     pub listed_revoked: BTreeSet<DeviceId>,
-    /// The links that sharers were given, each with the version that its sharer last chose, until a
-    /// device reports them ended.
-    pub links: BTreeMap<LinkId, (VersionRef, Link)>,
+    /// The links that sharers were given, each with its last request, until a device reports them ended.
+    pub links: BTreeMap<LinkId, (Sharing, Link)>,
+    /// Every request to share.
+    pub sharings: Vec<Sharing>,
     /// The link that each of these names belongs to.
     pub link_names: BTreeMap<Name, LinkId>,
     /// The devices at which a user has asked for a compaction.

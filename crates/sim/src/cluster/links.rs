@@ -1,22 +1,50 @@
 //! What sharers and holders do with links.
 
-use std::io;
+use std::{io, time::Duration};
 
-use cranny_engine::{Error, Result, Sink, open_link};
-use cranny_format::link::Link;
+use cranny_engine::{Error, LinkTerms, Result, Sink, VersionRef, open_link};
+use cranny_format::{
+    DocPath,
+    link::{Link, LinkId},
+};
 use parking_lot::Mutex;
 
 use super::{Cluster, Node};
 use crate::promises;
 
+/// One request to share. If it fails, it may still take effect at any later time.
+#[derive(Clone, Debug)]
+pub(crate) struct Sharing {
+    pub version: VersionRef,
+    /// The path that the link is to follow.
+    pub followed: Option<DocPath>,
+    pub began_at: Duration,
+    /// The link that it gave, and when.
+    pub answer: Option<(LinkId, Duration)>,
+}
+
 impl Node {
-    /// Makes a link to what the device shows at `path`. Like `cranny share`, it refuses a conflict copy.
+    /// Shares the version that the device shows at `path`. Like `cranny share`, it refuses a conflict copy.
     pub async fn share(&self, path: &str) -> Result<Link> {
+        self.share_on(path, LinkTerms { follows: false, is_redundant: true }).await
+    }
+
+    /// Makes a link to whatever is saved at `path`.
+    pub async fn share_following(&self, path: &str) -> Result<Link> {
+        self.share_on(path, LinkTerms { follows: true, is_redundant: true }).await
+    }
+
+    async fn share_on(&self, path: &str, terms: LinkTerms) -> Result<Link> {
         let entry = self.entry(path).filter(|entry| entry.conflict_of.is_none());
-        let shared = entry.ok_or(Error::Missing)?.version;
-        let link = self.call(async |space| space.share(shared.doc).await).await?;
+        let entry = entry.ok_or(Error::Missing)?;
+        let (version, followed) = (entry.version, terms.follows.then_some(entry.path));
+        let sharing = Sharing { version, followed, began_at: self.world().now(), answer: None };
+        let index = self.history().sharings.len();
+        self.history().sharings.push(sharing.clone());
+        let link = self.call(async |space| space.share(version, terms).await).await?;
         let (id, mut history) = (link.signer.id(), self.history());
-        history.links.insert(id, (shared, link.clone()));
+        history.sharings[index].answer = Some((id, self.world().now()));
+        history.links.insert(id, (sharing, link.clone()));
         history.link_names.extend(link.key.places().map(|place| (place.name, id)));
         Ok(link)
     }

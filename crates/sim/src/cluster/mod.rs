@@ -3,7 +3,7 @@
 mod forger;
 pub(crate) mod history;
 mod lending;
-mod links;
+pub(crate) mod links;
 mod node;
 mod past;
 mod repacks;

@@ -1,17 +1,21 @@
-//! A link shows only its own document, follows it, and is gone when it is reported ended.
+//! A link shows only what was shared, comes to show the last of that, and is gone when it is reported ended.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use cranny_crack::{Kind, Served};
-use cranny_engine::{Error, LinkInfo, LinkStage, Result, Revision, Space, VersionRef};
-use cranny_format::{VersionId, link::Link};
+use cranny_engine::{LinkInfo, LinkStage, Result, Space, VersionRef};
+use cranny_format::link::{Link, LinkId};
 
 use super::{
     Excuse, demand, judge,
     leftovers::{Moment, excuse_for},
     limits::may_be_destroyed,
 };
-use crate::{Cluster, Node, cluster::history::History, records::Claim};
+use crate::{
+    Cluster, Node,
+    cluster::{history::History, links::Sharing},
+    records::Claim,
+};
 
 /// Far longer than the last keeper in a healthy world waits for its turn.
 const RENEWAL_TIME_MAX: Duration = Duration::from_secs(300);
@@ -48,18 +52,54 @@ pub(crate) fn check_reports(node: &Node, space: &Space) {
     }
 }
 
-/// Checks that what a link gave is some version of its document.
+/// Checks that what a link gave was shared through it, or saved at the path that it follows.
 pub(crate) fn check_opened(cluster: &Cluster, link: &Link, answer: &Result<Vec<u8>>) {
-    let history = cluster.history();
-    let (Some((VersionRef { doc, .. }, _)), Ok(bytes)) =
-        (history.links.get(&link.signer.id()), answer)
-    else {
-        return;
-    };
-    let mut versions = history.writes.iter().filter(|(version, _)| version.doc == *doc);
-    let is_one = versions.any(|(_, write)| write.bytes.as_deref() == Some(bytes));
-    let is_forged = history.forged.iter().any(|version| version.doc == *doc);
-    demand!(Views, is_one || is_forged, "a link shows bytes that its document never had");
+    let (history, id) = (cluster.history(), link.signer.id());
+    let (Some((shared, _)), Ok(bytes)) = (history.links.get(&id), answer) else { return };
+    let has_bytes =
+        |it| history.writes.get(it).is_some_and(|it| it.bytes.as_deref() == Some(bytes));
+    let versions = showable(&history, id, shared);
+    let is_forged = history.forged.iter().any(|forged| match shared.followed {
+        Some(_) => versions.iter().any(|it| it.doc == forged.doc),
+        None => versions.contains(forged),
+    });
+    demand!(
+        Views,
+        versions.iter().any(has_bytes) || is_forged,
+        "a link shows bytes that nobody shared"
+    );
+}
+
+/// The versions that a link may ever show.
+fn showable(history: &History, id: LinkId, shared: &Sharing) -> Vec<VersionRef> {
+    match &shared.followed {
+        Some(path) => {
+            let saved = history.writes.iter().filter(|(_, it)| it.path.as_ref() == Some(path));
+            saved.map(|(version, _)| *version).chain([shared.version]).collect()
+        }
+        None => requests(history, id, shared).map(|it| it.version).collect(),
+    }
+}
+
+/// The requests that may have pinned a link.
+fn requests<'a>(
+    history: &'a History,
+    id: LinkId,
+    shared: &'a Sharing,
+) -> impl Iterator<Item = &'a Sharing> {
+    history.sharings.iter().filter(move |it| {
+        it.followed.is_none()
+            && it.version.doc == shared.version.doc
+            && it.answer.is_none_or(|(link, _)| link == id)
+    })
+}
+
+/// The versions of the requests that no later one is known to have replaced.
+fn last_shared(history: &History, id: LinkId, shared: &Sharing) -> Vec<VersionRef> {
+    let all = || requests(history, id, shared);
+    let latest = all().filter(|it| it.answer.is_some()).map(|it| it.began_at).max();
+    let last = all().filter(|it| it.answer.is_none_or(|(_, at)| Some(at) > latest));
+    last.map(|it| it.version).collect()
 }
 
 /// Checks that, in a healthy world, each link comes to show its document or to end.
@@ -67,7 +107,7 @@ pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
     let deadline = cluster.world().now() + RENEWAL_TIME_MAX;
     let links: Vec<_> = cluster.history().links.values().cloned().collect();
     for (shared, link) in links {
-        while !is_settled(cluster, witness, shared, &link).await {
+        while !is_settled(cluster, witness, &shared, &link).await {
             let (links, excuse) = (witness.space().links(), may_be_spoiled(witness, &link));
             let is_ending =
                 |it: &LinkInfo| it.id == link.signer.id() && it.stage == LinkStage::Ending;
@@ -84,84 +124,42 @@ pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
 /// What spoiled a link's copy, hid its record, or destroyed the content that it is to show.
 fn may_be_spoiled(witness: &Node, link: &Link) -> Option<Excuse> {
     let (history, id) = (witness.history(), link.signer.id());
-    let (harm, doc) = (history.harm(witness.world()), history.links.get(&id)?.0.doc);
+    let (harm, shared) = (history.harm(witness.world()), &history.links.get(&id)?.0);
     let mut names = link.key.places().map(|place| place.name);
-    let mut versions = history.writes.keys().filter(|version| version.doc == doc);
+    let mut versions = showable(&history, id, shared).into_iter();
     (names.any(|name| harm.is_touched(name)).then_some(Excuse::ThiefTouched))
         .or_else(|| harm.claim(|_, claim| *claim == Claim::Link(id)).map(|it| it.excuse))
         .or_else(|| {
-            versions.find_map(|version| may_be_destroyed(witness.world(), &history, *version))
+            versions.find_map(|version| may_be_destroyed(witness.world(), &history, version))
         })
 }
 
-async fn is_settled(cluster: &Cluster, witness: &Node, shared: VersionRef, link: &Link) -> bool {
-    let space = witness.space();
-    let stage =
-        space.links().into_iter().find(|info| info.id == link.signer.id()).map(|it| it.stage);
-    match stage {
+async fn is_settled(cluster: &Cluster, witness: &Node, shared: &Sharing, link: &Link) -> bool {
+    let id = link.signer.id();
+    match witness.space().links().into_iter().find(|info| info.id == id).map(|it| it.stage) {
         Some(LinkStage::Ended) => true,
-        Some(LinkStage::Ending) => false,
-        None => false,
-        Some(LinkStage::Open) => {
-            let history = space.history(shared.doc).unwrap_or_default();
-            let files = history.iter().filter(|revision| revision.live && revision.file.is_some());
-            let files: Vec<_> = files.filter_map(|file| witness.bytes_of(file.version)).collect();
-            let opened = cluster.open_link(link).await;
-            let is_held = |it: &LinkInfo| it.id == link.signer.id() && it.is_in_doubt;
-            let sound = space.links().iter().any(is_held).then(|| bypassed(&history, shared));
-            let sound = sound.unwrap_or_default();
-            let shows = |bytes: &[u8], id| {
-                let version = VersionRef { id, ..shared };
-                witness.bytes_of(version).is_some_and(|it| *it == *bytes)
-            };
-            match &opened {
-                Ok(bytes) if sound.iter().any(|id| shows(bytes, *id)) => true,
-                Ok(bytes) => files.iter().any(|file| **file == **bytes),
-                Err(Error::Invalid(why)) if why.contains("has been deleted") => {
-                    files.is_empty()
-                        || history
-                            .iter()
-                            .any(|it| it.path.is_none() && sound.contains(&it.version.id))
-                        || has_deleted_file(&cluster.history(), &history, shared)
-                }
-                Err(_) => files.is_empty(),
-            }
+        Some(LinkStage::Ending) | None => false,
+        Some(LinkStage::Open) => match (due(witness, id, shared), cluster.open_link(link).await) {
+            (Some(files), Ok(bytes)) => files.iter().any(|file| **file == bytes),
+            // Only a thief wrote what it is to show.
+            (Some(files), Err(_)) => files.is_empty(),
+            (None, opened) => opened.is_err(),
+        },
+    }
+}
+
+/// The contents of which a link must come to show one, or `None` if it must show nothing.
+fn due(witness: &Node, id: LinkId, shared: &Sharing) -> Option<Vec<Arc<Vec<u8>>>> {
+    let versions = match &shared.followed {
+        Some(path) => {
+            let entry = witness.entry(path.as_str());
+            vec![entry.filter(|it| it.file.is_some() && it.conflict_of.is_none())?.version]
         }
-    }
-}
-
-/// The newest versions that come from what was shared, if a live file does not. A link must stay with
-/// these, since that file may hold what its sharer took out.
-fn bypassed(history: &[Revision], shared: VersionRef) -> BTreeSet<VersionId> {
-    let line = with_heirs(history, BTreeSet::from([shared.id]));
-    let mut files = history.iter().filter(|it| it.live && it.file.is_some());
-    if files.all(|it| line.contains(&it.version.id)) {
-        return BTreeSet::new();
-    }
-    &line - &history.iter().flat_map(|it| it.parents.iter().copied()).collect()
-}
-
-/// Whether the file that was shared is deleted, and those of its document that are left neither have
-/// its name nor were made from it. Its link must not show them.
-fn has_deleted_file(record: &History, history: &[Revision], shared: VersionRef) -> bool {
-    // Compaction may have taken the versions in between.
-    let later = record.writes.contains_key(&shared).then(|| record.descendants(shared));
-    let later = later.into_iter().flatten().filter(|it| it.doc == shared.doc);
-    let followed = with_heirs(history, later.chain([shared]).map(|it| it.id).collect());
-    let ends = history.iter().filter(|it| it.live && it.path.is_none()).flat_map(|it| &it.parents);
-    let ends = ends.filter(|id| followed.contains(id));
-    ends.filter_map(|id| history.iter().find(|it| it.version.id == *id)).any(|last| {
-        let line = with_heirs(history, BTreeSet::from([last.version.id]));
-        let mut left = history.iter().filter(|it| it.live && it.file.is_some());
-        last.file.is_some() && left.all(|it| it.path != last.path && !line.contains(&it.version.id))
-    })
-}
-
-/// These versions, and all that descend from them.
-fn with_heirs(history: &[Revision], mut line: BTreeSet<VersionId>) -> BTreeSet<VersionId> {
-    // A history lists each version before its parents.
-    for heir in history.iter().rev() {
-        line.extend(heir.parents.iter().any(|it| line.contains(it)).then_some(heir.version.id));
-    }
-    line
+        None => {
+            let history = witness.space().history(shared.version.doc).unwrap_or_default();
+            history.iter().find(|it| it.live && it.file.is_some())?;
+            last_shared(&witness.history(), id, shared)
+        }
+    };
+    Some(versions.into_iter().filter_map(|version| witness.bytes_of(version)).collect())
 }

@@ -85,6 +85,7 @@ impl Run {
                     match (act, link) {
                         (0, Some((_, link))) => cluster.open_link(&link).await.map(drop),
                         (1, Some(_)) => node.unshare(path.as_str()).await,
+                        (2, _) => node.share_following(path.as_str()).await.map(drop),
                         _ => node.share(path.as_str()).await.map(drop),
                     }
                 });

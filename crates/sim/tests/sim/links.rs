@@ -21,7 +21,7 @@ const PATH: &str = "stories/the-mayors-accounts.txt";
 /// Long enough for any keeper to take its turn.
 const A_WHILE: Duration = Duration::from_secs(40);
 
-/// An admin, a reporter who has shared a document, and a colleague.
+/// An admin, a reporter whose link follows a path, and a colleague.
 struct Scene {
     world: World,
     cluster: Cluster,
@@ -38,7 +38,7 @@ fn with_link(test: impl AsyncFnOnce(&Scene)) {
         let sharer = cluster.join(&admin, Role::Writer).await;
         let colleague = cluster.join(&admin, Role::Writer).await;
         sharer.write(PATH, "first draft").await.unwrap();
-        let link = sharer.share(PATH).await.unwrap();
+        let link = sharer.share_following(PATH).await.unwrap();
         colleague.sync().await.unwrap();
         admin.sync().await.unwrap();
         let scene = Scene { world, cluster, admin, sharer, colleague, link };
@@ -71,7 +71,7 @@ impl Scene {
 }
 
 #[test]
-fn a_link_follows_edits_renames_and_deletion() {
+fn a_link_that_follows_shows_whatever_is_saved_at_its_path() {
     with_link(async |scene| {
         assert_eq!(scene.open().await.unwrap(), "first draft");
         for text in ["second draft", "", "third draft"] {
@@ -81,11 +81,13 @@ fn a_link_follows_edits_renames_and_deletion() {
         }
         scene.colleague.rename(PATH, "final.txt").await.unwrap();
         scene.colleague.write("final.txt", "final").await.unwrap();
-        scene.colleague.write(PATH, "another document at the old path").await.unwrap();
         scene.world.sleep(A_WHILE).await;
-        assert_eq!(scene.open().await.unwrap(), "final");
+        assert!(scene.open().await.unwrap_err().to_string().contains("deleted"));
+        scene.colleague.write(PATH, "another document").await.unwrap();
+        scene.world.sleep(A_WHILE).await;
+        assert_eq!(scene.open().await.unwrap(), "another document");
 
-        scene.colleague.delete("final.txt").await.unwrap();
+        scene.colleague.delete(PATH).await.unwrap();
         scene.world.sleep(A_WHILE).await;
         assert!(scene.open().await.unwrap_err().to_string().contains("deleted"));
     });
@@ -136,7 +138,7 @@ fn a_file_of_several_parts_arrives_whole_with_a_store_out() {
         let mut bytes = vec![0; 2 * LINK_PART_BYTES + 5];
         StdRng::seed_from_u64(1).fill(&mut bytes[..]);
         scene.sharer.write(PATH, bytes.clone()).await.unwrap();
-        assert_eq!(scene.sharer.share(PATH).await.unwrap(), scene.link);
+        assert_eq!(scene.sharer.share_following(PATH).await.unwrap(), scene.link);
         scene.cluster.store(3).stop();
         assert!(scene.cluster.open_link(&scene.link).await.unwrap() == bytes);
     });
@@ -270,7 +272,7 @@ fn a_holder_can_spoil_the_link_and_cannot_forge_it() {
         keepers.iter().for_each(|keeper| keeper.resume());
 
         assert_eq!(scene.colleague.read(PATH).await.unwrap(), b"first draft");
-        assert_eq!(scene.sharer.share(PATH).await.unwrap(), scene.link);
+        assert_eq!(scene.sharer.share_following(PATH).await.unwrap(), scene.link);
         assert_eq!(scene.open().await.unwrap(), "first draft");
     });
 }
@@ -398,7 +400,7 @@ fn a_keeper_that_has_just_overwritten_a_newer_head_does_not_trust_a_stale_one() 
         scene.admin.sync().await.unwrap();
         scene.admin.write(PATH, "third draft").await.unwrap();
         for _ in 0..2 {
-            scene.admin.share(PATH).await.unwrap();
+            scene.admin.share_following(PATH).await.unwrap();
         }
         scene.sharer.sync().await.unwrap();
         let _stale = scene.world.rule(Action::Stale, move |request| request.name == head);
@@ -429,9 +431,10 @@ fn a_link_keeps_no_change_that_was_lost_before_it_was_saved() {
 fn a_link_ends_when_its_only_store_is_removed() {
     with_link(async |scene| {
         let sibling = scene.cluster.join_mine(&scene.sharer, Role::ReadOnly).await;
-        let doc = scene.sharer.write("notes", "a source").await.unwrap().doc;
-        let terms = LinkTerms { follows_moves: true, is_redundant: false };
-        let link = scene.sharer.call(async |space| space.share_on(doc, terms).await).await.unwrap();
+        let notes = scene.sharer.write("notes", "a source").await.unwrap();
+        let shared =
+            scene.sharer.call(async |space| space.share(notes, LinkTerms::default()).await);
+        let link = shared.await.unwrap();
         let store = scene.admin.space().stores().into_iter().find(|it| it.id == link.stores[0].id);
         scene.world.sleep(A_WHILE).await;
         let retired = StoreSpec { state: StoreState::Retired, ..store.unwrap() };

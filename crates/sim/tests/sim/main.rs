@@ -32,6 +32,7 @@ mod outages;
 mod overload;
 mod overtaken;
 mod pairing;
+mod pins;
 mod races;
 mod rates;
 mod recovery;

@@ -237,9 +237,10 @@ fn a_link_that_waits_for_a_lender_holds_up_no_sync() {
     play(setup(), async |cluster| {
         let (lender, [sharer]) = vaulted(cluster, [Role::Writer]).await;
         sharer.sync().await.unwrap();
-        sharer.share("old/small").await.unwrap();
+        sharer.share_following("old/small").await.unwrap();
         lender.go_away();
         sharer.rename("old/small", "old/renamed").await.unwrap();
+        sharer.rename("old/renamed", "old/small").await.unwrap();
         let tended = sharer.call(async |space| space.tend().await);
         assert_eq!(tokio::time::timeout(secs(120), tended).await, Ok(Ok(())));
         assert!(sharer.space().status().warnings.contains(&Obstacle::NoLender.error().into()));

@@ -87,7 +87,7 @@ impl Rig {
             }
             Request::Share(path) => {
                 let (shared, history) =
-                    (["share", &place(&path), BRIEF], ["history", &place(&path)]);
+                    (["share", &place(&path), "--follow", BRIEF], ["history", &place(&path)]);
                 let link: Link = text(&run(&shared).await?, "link")?.parse()?;
                 let version: VersionId = text(&run(&history).await?, "version")?.parse()?;
                 return Ok(json!((Shared { path, doc: None }, record::id(&version.0), link)));

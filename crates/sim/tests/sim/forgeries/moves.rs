@@ -128,9 +128,10 @@ fn blobs_that_a_stolen_admin_calls_long_freed_are_deleted() {
 fn a_link_that_a_stolen_writer_calls_ended_is_deleted() {
     theft(async |cluster| {
         let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
-        let doc = stolen.write("plan", "a source").await.unwrap().doc;
+        let plan = stolen.write("plan", "a source").await.unwrap();
+        let terms = cranny_engine::LinkTerms { follows: false, is_redundant: true };
         // The checkers do not hear of it, since the lie is believed until the revocation.
-        let link = stolen.call(async |space| space.share(doc).await).await.unwrap();
+        let link = stolen.call(async |space| space.share(plan, terms).await).await.unwrap();
         let mut forger = Forger::steal(cluster, &stolen).await;
         let ended = Fact::Unshare { link: link.signer.id(), finished: true };
         forger.append(vec![ended], Vec::new()).await;

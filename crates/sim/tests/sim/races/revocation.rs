@@ -277,7 +277,7 @@ fn r11_a_crashed_upload_an_old_version_and_a_link_leave_their_old_names() {
             cluster.world().rule(Action::Watch, |it| it.verb == Verb::Put && is_content(it));
         let old = admin.write("plan", "first draft").await.unwrap();
         admin.write("plan", "second draft").await.unwrap();
-        admin.insist(async |space| space.share(old.doc).await).await.unwrap();
+        admin.share("plan").await.unwrap();
         let count = blobs.caught().len();
         let crash = async {
             caught(cluster, &blobs, count + 3).await;

@@ -91,7 +91,7 @@ fn a_link_to_a_lost_file_holds_up_no_resignation() {
     play(setup(), async |cluster| {
         let (lender, []) = library(cluster, []).await;
         lender.write("shared", "first").await.unwrap();
-        let link = lender.share("shared").await.unwrap();
+        let link = lender.share_following("shared").await.unwrap();
         let is_blob = |it: &&Exchange| it.request.verb == Verb::Put && is_content(&it.request);
         let gets = on(cluster, cranny_sim::Action::Defer, (&lender, Verb::Get), is_content);
         lender.write("shared", noise(300_000)).await.unwrap();

@@ -1,0 +1,209 @@
+//! Making a link, and having one show another version.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    Format, Name, StoreId,
+    epoch::StoreSpec,
+    keys::Secret,
+    limits::HOMES_MAX,
+    link::{Edition, Link, LinkId, Shared},
+    manifest::Fact,
+    pickup::{SealedTicket, Ticket},
+    pin::{Pin, Rank},
+};
+use futures::TryFutureExt;
+
+use super::{Kept, suits_links, unpinned::hold_still};
+use crate::{
+    Error, LinkStage, LinkTerms, Result, Revision, Space, Traffic, VersionRef, state::State,
+};
+
+/// How long a store may take to show that it can have a new link.
+const ANSWER_TIME: Duration = Duration::from_secs(8);
+
+impl Space {
+    /// Returns a link to a file, once the link shows this version of it.
+    ///
+    /// If this device keeps a link to the file on these terms already, that one is updated and returned.
+    #[boxed]
+    pub async fn share(&self, version: VersionRef, terms: LinkTerms) -> Result<Link> {
+        // Until the pin is in the chain, no view may release the version.
+        let _reuse = self.claims.begin_reuse();
+        self.catch_up_once().await?;
+        let file = self.shareable(version, terms)?;
+        let _alone = self.keeper.putting.lock().await;
+        self.state_unshares().await?;
+        if self.link_to_update(&file, terms).is_some() {
+            // The pin must rank above that of every share which has finished.
+            self.read_saved().await?;
+        }
+        let (mut ticket, mut full) = (self.link_to_update(&file, terms), BTreeSet::new());
+        let ticket = loop {
+            let format = self.format();
+            let chosen = match ticket.take() {
+                Some(ticket) => self.pin_again(&ticket, &file, terms).await.map(|()| ticket)?,
+                None => self.record_link(&file, terms, &full).await?,
+            };
+            match self.put_edition(&chosen, version).await {
+                // The upgrade may have pinned the edition before this one.
+                Ok(()) if self.format() != format => ticket = Some(chosen),
+                Ok(()) => break chosen,
+                Err(error) => self.leave_full_store(&chosen, error, &mut full).await?,
+            }
+        };
+        // A later pin or save may have arrived meanwhile.
+        self.reach.wake_duties();
+        let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
+        Ok(Link { key, signer, stores: self.link_stores(&ticket) })
+    }
+
+    fn shareable(&self, version: VersionRef, terms: LinkTerms) -> Result<Revision> {
+        self.with(|state| state.require_writer())?;
+        if terms.follows {
+            self.with(|state| state.require_format(Format::Three, "a link that follows its path"))?;
+        }
+        let Some(one @ Revision { file: Some(file), .. }) = self.revision(version)? else {
+            return Err(Error::Invalid("only a file that exists can be shared".into()));
+        };
+        if file.size > Edition::FILE_BYTES_MAX {
+            return Err(Error::Invalid("a link can hold at most 1 GiB; split the file".into()));
+        }
+        if self.needs_log(&one)? {
+            return Err(Error::Invalid(
+                "this database is not whole without its log, and a link holds one file; open and close it in \
+                 its program, or share an export of it"
+                    .into(),
+            ));
+        }
+        Ok(one)
+    }
+
+    /// The ticket of an open link to a file on these terms. One that this person made comes first.
+    fn link_to_update(&self, file: &Revision, terms: LinkTerms) -> Option<Ticket> {
+        let is_to_file = |kept: &Kept| match kept.followed() {
+            Some(path) => terms.follows && Some(path) == file.path.as_ref(),
+            None => !terms.follows && kept.doc == file.version.doc,
+        };
+        let has_choice = self.top().stores.iter().filter(|store| suits_links(store)).count() > 1;
+        let is_as_wide = |ticket: &Ticket| match ticket.homes.len() {
+            1 => !terms.is_redundant || !has_choice,
+            _ => terms.is_redundant,
+        };
+        let mut links = self.kept_links();
+        links.retain(|kept| kept.stage == LinkStage::Open && is_to_file(kept));
+        self.with(|State { roster, .. }| {
+            links.sort_by_key(|kept| roster.owner(kept.sharer) != roster.owner(self.me));
+        });
+        let mut tickets = links.iter().filter_map(|kept| self.link_ticket(kept));
+        tickets.find(|it| is_as_wide(it) && !self.link_stores(it).is_empty())
+    }
+
+    async fn pin_again(&self, ticket: &Ticket, file: &Revision, terms: LinkTerms) -> Result<()> {
+        let id = ticket.link_signer().id();
+        let last = self.pin_of(id);
+        let stands = last.as_ref().is_some_and(|it| it.follows || it.version == file.version.id);
+        if stands || self.format() < Format::Three {
+            return Ok(());
+        }
+        self.publish(vec![pin(id, Rank::after(last.map(|it| it.rank)), file, terms)]).await
+    }
+
+    /// Gives up a new link whose store is full, if there is another to try. Otherwise returns `error`.
+    async fn leave_full_store(
+        &self,
+        ticket: &Ticket,
+        error: Error,
+        full: &mut BTreeSet<StoreId>,
+    ) -> Result<()> {
+        let id = ticket.link_signer().id();
+        let was_put = |state: &State| state.links.all.get(&id).is_some_and(|it| it.shown.is_some());
+        // Nobody has been given a link that never had an edition.
+        if !error.is_full() || self.read_head(ticket).await?.is_some() || self.with(was_put) {
+            return Err(error);
+        }
+        let (top, known) = (self.top(), full.len());
+        let is_full = |it: &&StoreSpec| {
+            matches!(&error, Error::Unavailable { url, .. } if *url == it.url)
+                && ticket.homes.contains(&it.id)
+        };
+        full.extend(top.stores.iter().filter(is_full).map(|it| it.id));
+        let is_left = |it: &StoreSpec| suits_links(it) && !full.contains(&it.id);
+        match full.len() > known && top.stores.iter().any(is_left) {
+            true => self.give_link_up(id),
+            false => Err(error),
+        }
+    }
+
+    /// Saves the record of a new link. It comes before any put, so that others can end the link.
+    async fn record_link(
+        &self,
+        file: &Revision,
+        terms: LinkTerms,
+        full: &BTreeSet<StoreId>,
+    ) -> Result<Ticket> {
+        self.settle().await?;
+        let top = self.hold_clean_epoch().await?.epoch;
+        let mut stores: Vec<_> = top.stores.iter().filter(|store| suits_links(store)).collect();
+        stores.retain(|store| !full.contains(&store.id));
+        // A holder who floods the link's stores should not slow the space's own work.
+        stores.sort_by_key(|store| {
+            (self.reach.is_shunned(store.id), top.stratum.homes.contains(&store.id))
+        });
+        let count = if terms.is_redundant { HOMES_MAX } else { 1 };
+        if stores.is_empty() {
+            return Err(Error::Forbidden(
+                "a link carries a store's credential, and every store of this space lets that list or \
+                 undelete; add one that does not",
+            ));
+        }
+        let homes = self.answering_stores(&stores, count).await?;
+        let mut rng = self.rng();
+        let ticket =
+            Ticket { seed: Secret::random(&mut rng), homes, lease: self.reach.lease_length() };
+        let id = ticket.link_signer().id();
+        let doc = file.version.doc;
+        let draft = |state: &State| {
+            state.check_writable()?;
+            let owner = &state.local.member_key;
+            let ticket = SealedTicket::in_epoch(&ticket, id, &top, owner, &mut rng)?;
+            let mut shared = Shared { id, doc, ticket, postdates: state.revoked_confidants() };
+            let mut facts = Vec::new();
+            match state.format() < Format::Three {
+                true => hold_still(&mut shared),
+                false => facts.push(pin(id, Rank::after(None), file, terms)),
+            }
+            facts.push(Fact::Share(Box::new(shared)));
+            Ok(facts.into())
+        };
+        self.publish_with(draft, |_, _| Ok(())).await?;
+        Ok(ticket)
+    }
+
+    /// The first of these stores that answer. A link cannot leave its stores, and every keeper would
+    /// wait for one that is out.
+    async fn answering_stores(&self, stores: &[&StoreSpec], count: usize) -> Result<Vec<StoreId>> {
+        let (mut found, mut failure) = (Vec::new(), Error::Waiting("no store answers in time"));
+        for store in stores {
+            let ask =
+                || self.reach.holds(store.id, Name::random(&mut self.rng()), Traffic::Control);
+            // One failed request should not cost a link a store for good.
+            let look = ask().or_else(|_| ask());
+            match self.clock().timeout(ANSWER_TIME, look).await {
+                Some(Ok(_)) => found.push(store.id),
+                Some(Err(error @ Error::Unavailable { .. })) => failure = error,
+                Some(Err(error)) => return Err(error),
+                None => {}
+            }
+            if found.len() == count {
+                break;
+            }
+        }
+        if found.is_empty() { Err(failure) } else { Ok(found) }
+    }
+}
+
+fn pin(link: LinkId, rank: Rank, file: &Revision, terms: LinkTerms) -> Fact {
+    let (version, path) = (file.version.id, file.path.clone());
+    Fact::remark(&Pin { link, rank, version, path, follows: terms.follows })
+}
