@@ -133,7 +133,8 @@ impl Loot {
         if let Some(keys) = self.device_keys().filter(|keys| lenders.contains_key(&keys.id())) {
             let ask = |(id, identity): (&DeviceId, _)| keys.pair(identity).ask(*id, keys.id());
             targets.extend(self.identities.iter().map(ask).map(Target::Ask));
-            // Its own marker holds only a count that it wrote itself.
+            // These hold only counts that it wrote itself.
+            targets.push(Target::Notice(keys.store_count()));
             targets.extend(vaults.keys().map(|vault| Target::Notice(keys.vault_marker(*vault))));
         }
         for (key, (lender, length)) in

@@ -15,6 +15,7 @@
 //! | `entry` | creating, joining, recovering and leaving a space |
 //! | `admin` | deciding the records of the chain with other admins, and publishing them |
 //! | `revocation` | cut off, drain, move |
+//! | `restores` | deciding that a store has gone back to a backup, and what follows |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `own_logins` | checking a device's own logins, and telling the admins of them |
 //! | `spare_logins` | the same for the logins that it holds for other places on a store's server |
@@ -46,6 +47,7 @@ mod own_logins;
 mod permit;
 mod reach;
 mod remarks;
+mod restores;
 mod revocation;
 mod save;
 mod space;

@@ -29,6 +29,7 @@ use crate::{
     news::News,
     own_logins::{self, LoginChecks},
     reach::Reach,
+    restores::CountTurns,
     revocation::Revoker,
     spare_logins::Retrials,
     state::{
@@ -81,6 +82,7 @@ pub struct Inner {
     pub(crate) departures: std::sync::atomic::AtomicUsize,
     pub(crate) admin: Admin,
     pub(crate) revoker: Revoker,
+    pub(crate) count_turns: CountTurns,
     pub(crate) credential_tests: CredentialTests,
     pub(crate) login_checks: LoginChecks,
     pub(crate) retrials: Retrials,
@@ -138,6 +140,7 @@ impl Space {
         Seat::take_if_none(&*db, reach.env.whereabouts, state.local.cloned)?;
         own_logins::adopt(&*db, &reach.env.own_credentials, fresh)?;
         reach.describe(state.reachable_stores());
+        reach.set_unfilled(&state.restores.unfilled);
         reach.set_vacated(&state.vacated_stores());
         reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;
@@ -159,6 +162,7 @@ impl Space {
             departures: Default::default(),
             admin: Admin::default(),
             revoker: Revoker::default(),
+            count_turns: CountTurns::default(),
             credential_tests: CredentialTests::default(),
             login_checks: LoginChecks::default(),
             retrials: Retrials::default(),
@@ -281,6 +285,7 @@ impl Space {
             state.learn_wardens(&mut update, &self.keys);
             state.reconsider(&mut update);
             self.reach.describe(state.reachable_stores());
+            self.reach.set_unfilled(&state.restores.unfilled);
             self.reach.set_vacated(&state.vacated_stores());
         }
         assert!(state.chains.surely_saved() >= saved, "what was called saved stays saved");

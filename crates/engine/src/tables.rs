@@ -185,7 +185,8 @@ pub enum Table {
     Login = 0x6d,
     /// Name of a pickup's forward: nothing, if this disk has made that pickup or moved from it.
     Forwarded = 0x6e,
-    /// Store: how far this admin has seen that it holds the logs, grants and uploads.
+    /// Store, `true`: how far this admin has seen that it holds the logs, grants and uploads. Nothing
+    /// reads the rows with no `true`, for which no count vouches.
     SeenOn = 0x6f,
     /// A byte that names a part, then that part's key: what is known of vaults.
     Vault = 0x70,
@@ -199,6 +200,8 @@ pub enum Table {
     Latecomers = 0x7a,
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
+    /// No key: this admin's count on each store, and what is owed to those that have gone back.
+    Restores = 0x7c,
     /// No key: an epoch, and when a pass first found that another admin had left those below it open.
     LeftOpen = 0x7e,
     /// Name of a share of a late joiner's first pickup: nothing, once this admin has cleared it.

@@ -45,6 +45,8 @@ pub struct Evidence {
     pub has_undecided: bool,
     /// Whether it let in other people's devices after it was lost, and they are still in.
     pub has_strangers: bool,
+    /// A store that has gone back to a backup, and is not swept yet.
+    pub restored: Option<RestoredStore>,
     /// The most pressing credential that a target may still use.
     pub credential: Option<Credential>,
     /// The witnesses whose word is missing, less those that a person does without.
@@ -110,6 +112,15 @@ pub struct Keys {
     pub holds_live: bool,
     /// An emptied one whose objects a store has brought back.
     pub holds_resurfaced: bool,
+}
+
+/// A store that may serve again what a revocation has deleted.
+#[derive(Clone, Debug)]
+pub struct RestoredStore {
+    /// Its URL.
+    pub url: String,
+    /// Whether it may have enough shares of a pickup, with the other such stores.
+    pub may_open_a_pickup: bool,
 }
 
 /// A credential that can list or undelete.
@@ -178,6 +189,8 @@ pub enum Blocker {
     Move,
     /// A look at what another lost device has said of that.
     LostHelper,
+    /// The sweep of the store at this URL.
+    Restored(String),
     /// The recall of their loans.
     Lender,
     /// The emptying of a vault.
@@ -218,6 +231,9 @@ impl Evidence {
                 Blocker::CutOff
             });
         }
+        if let Some(store) = self.restored.as_ref().filter(|it| it.may_open_a_pickup) {
+            return Verdict::Pending(Blocker::Restored(store.url.clone()));
+        }
         if self.word == Word::OnItsWay {
             return Verdict::Pending(Blocker::Statement);
         }
@@ -249,7 +265,8 @@ impl Evidence {
     /// What remains after the cut-off, credentials apart.
     pub fn work_left(&self) -> Option<Blocker> {
         let is_unstated = self.part == Part::Requester { is_stated: false };
-        let lacking = first([
+        let restored = self.restored.as_ref().map(|it| Blocker::Restored(it.url.clone()));
+        let lacking = restored.or(first([
             (self.any(|it| !it.keys.are_useless()), Blocker::Move),
             (self.any(|it| it.rests_on_a_lost_word), Blocker::LostHelper),
             (self.any(|it| it.vault == Exposure::Whole), Blocker::Vault),
@@ -258,7 +275,7 @@ impl Evidence {
             (self.has_undecided, Blocker::Undecided),
             (self.has_strangers, Blocker::Strangers),
             (self.any(|it| it.is_cut_owed) || is_unstated, Blocker::LastShares),
-        ])?;
+        ]))?;
         // These only explain why evidence is lacking.
         let cause = first([
             (self.any(|it| it.keys.is_forked), Blocker::Fork),
@@ -328,6 +345,9 @@ impl fmt::Display for Blocker {
                 named.extend((all.len() > NAMED_MAX).then(|| format!("{} more", all.len() - NAMED_MAX)));
                 return f.write_str(&named.join(", and for "));
             }
+            Self::Restored(store) => {
+                return write!(f, "{store} to answer and be swept, because it has gone back to a backup; if it is gone for good, run `cranny store destroyed`");
+            }
             Self::Credential(Credential { store, can_undelete, remedy, .. }) => {
                 let power = if *can_undelete { "undelete" } else { "list" };
                 let wish = match remedy {
@@ -372,6 +392,7 @@ mod tests {
             has_admin: true,
             has_undecided: false,
             has_strangers: false,
+            restored: None,
             credential: None,
             absent: Vec::new(),
         };

@@ -343,6 +343,9 @@ impl Space {
     /// the epoch's marker. Then the share was never put there, and the store has lost nothing.
     async fn are_intact(&self, stratum: &Stratum) -> bool {
         let (marker, discounted) = (stratum.key.marker().name, self.reach.discounted());
+        if self.with(|state| stratum.homes.iter().any(|it| state.restores.unfilled.contains(it))) {
+            return false;
+        }
         let doubted = stratum.homes.iter().filter(|home| discounted.contains(home));
         let looks = doubted.map(|home| self.reach.holds(*home, marker, Traffic::Control));
         let marked = concurrently(stratum.homes.len(), looks).await;

@@ -62,6 +62,8 @@ pub(crate) struct Shared {
     pub device: OnceLock<DeviceId>,
     stores: Mutex<BTreeMap<StoreId, Known>>,
     vacancies: Mutex<BTreeMap<StoreId, vacated::Vacancy>>,
+    /// Stores that have gone back, and are not refilled yet.
+    unfilled: Mutex<BTreeSet<StoreId>>,
     write_guard: OnceLock<cover::WriteGuard>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
@@ -112,6 +114,7 @@ impl Reach {
             device: OnceLock::new(),
             stores: Mutex::default(),
             vacancies: Mutex::default(),
+            unfilled: Mutex::default(),
             write_guard: OnceLock::new(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
@@ -186,6 +189,15 @@ impl Reach {
             })
         };
         stores.iter().filter(exists).copied().collect()
+    }
+
+    pub fn set_unfilled(&self, stores: &BTreeSet<StoreId>) {
+        self.unfilled.lock().clone_from(stores);
+    }
+
+    /// The stores whose "not found" proves nothing: they have gone back, or lost this device's share.
+    pub fn forgetful(&self) -> BTreeSet<StoreId> {
+        &self.discounted() | &self.unfilled.lock()
     }
 
     /// Why a store's latest request failed, if it did.

@@ -255,7 +255,7 @@ impl Reach {
                 return Some(true);
             }
             // A store that was wiped, or has a corrupt copy, may have acknowledged it.
-            let (discounted, mut denials) = (self.discounted(), 0);
+            let (discounted, mut denials) = (self.forgetful(), 0);
             for home in found.lacking.iter().filter(|home| !discounted.contains(home)) {
                 denials +=
                     usize::from(self.holds(*home, name, Traffic::Control).await == Ok(false));

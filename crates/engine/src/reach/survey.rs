@@ -141,7 +141,7 @@ impl Reach {
         ask: impl Fn(StoreId) -> F,
         is_large: impl Fn() -> bool,
     ) -> Survey<T> {
-        let discounted = if need == Need::Intact { BTreeSet::new() } else { self.discounted() };
+        let discounted = if need == Need::Intact { BTreeSet::new() } else { self.forgetful() };
         let call = |store| Call {
             store,
             stage: Stage::Unasked,

@@ -65,6 +65,7 @@ impl State {
             is_void: !self.standing.revoked.contains(&lost)
                 && !self.roster.may_revoke(self.me, lost, &self.standing.top.stratum),
             has_admin: self.acting_admins().next().is_some(),
+            restored: self.restored_store(devices),
             has_undecided: !self.undecided(lost).is_empty(),
             has_strangers: !self.strangers(lost).is_empty(),
             credential: self.outstanding_credentials(devices).first().map(Into::into),

@@ -1,4 +1,4 @@
-//! Stores that a backup has given deleted objects back: noticing one, and sweeping it.
+//! Stores that a backup has given deleted objects back: sweeping them of pickups and emptied epochs.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,10 +9,11 @@ use cranny_format::{
     pickup::read_quorum,
 };
 use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 
 use super::pieces::piece_of;
 use crate::{
-    Error, Result, Space, Traffic,
+    Result, Space, Traffic,
     state::{State, uploads},
     tasks::try_concurrently,
 };
@@ -24,59 +25,20 @@ const WITNESSES_AT_ONCE: usize = 1024;
 const SAMPLE_MAX: usize = 1024;
 
 /// How hard to look for deleted objects that a store has brought back.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Search {
     /// Only at markers and commits.
     Markers,
     /// At a sample of every emptied epoch's names.
     Thorough,
-}
-
-impl State {
-    /// The stores whose sweep this device has begun. It shows no revocation that they undermine as
-    /// done until it has finished, whatever its role.
-    pub fn half_swept_stores(&self) -> BTreeSet<StoreId> {
-        self.local.resurfaced.iter().map(|(_, store)| *store).collect()
-    }
+    /// At every one of those names.
+    Complete,
 }
 
 impl Space {
-    /// Finishes the sweeps and the deletions that were interrupted, as far as their stores answer.
-    #[boxed]
-    pub(crate) async fn resume_sweeps(&self) -> Result<()> {
-        self.release_left_deposits().await.or_else(Error::unless_transient)?;
-        let stores = Vec::from_iter(self.with(State::half_swept_stores));
-        self.sweep_reachable(&stores, Search::Markers).await
-    }
-
-    /// [`Self::sweep_if_restored`] for each of `stores`. One that is out is left for later.
-    #[boxed]
-    pub(crate) async fn sweep_reachable(&self, stores: &[StoreId], search: Search) -> Result<()> {
-        let _answering = self.need_vacated_that_answer(stores).await;
-        for store in self.reach.existing(stores) {
-            match self.sweep_if_restored(store, search).await {
-                Err(error) if !error.is_transient() => return Err(error),
-                _ => {}
-            }
-        }
-        Ok(())
-    }
-
-    /// Deletes again what a restored backup brought back. Until then, the revocations that it
-    /// undermines are not shown as cut off or done.
-    #[boxed]
-    pub(crate) async fn sweep_if_restored(&self, store: StoreId, search: Search) -> Result<()> {
-        // A link that cannot be swept yet is marked, and its own duty keeps trying.
-        let links = self.sweep_links(store).await;
-        self.withdraw_cuts_undone_by(store).await?;
-        self.sweep_retired_pickups(store).await?;
-        self.sweep_emptied_epochs(store, search).await?;
-        links
-    }
-
     /// Has the cut-offs repeated whose pickup shares a store serves again.
     #[boxed]
-    pub(super) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
+    pub(crate) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
         for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
             for ticket in self.tickets(device)?.1 {
                 let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
@@ -97,13 +59,7 @@ impl Space {
         Ok(())
     }
 
-    /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
-    #[boxed]
-    pub(crate) async fn sweep_emptied_epochs(&self, store: StoreId, search: Search) -> Result<()> {
-        self.sweep_emptied_beside(store, search, &[]).await
-    }
-
-    /// The same by the markers, unless the store is out. `leaving` are as in [`Self::sweep_again`].
+    /// [`Self::sweep_if_gone_back`] for a store that an emptied epoch has used, unless it is out.
     #[boxed]
     pub(crate) async fn sweep_if_it_answers(
         &self,
@@ -119,10 +75,13 @@ impl Space {
             return Ok(());
         }
         let Some(_needed) = self.need_if_it_answers(store).await else { return Ok(()) };
-        self.sweep_emptied_beside(store, Search::Markers, leaving).await
+        self.sweep_if_gone_back(store, leaving).await
     }
 
-    async fn sweep_emptied_beside(
+    /// Sweeps each emptied epoch of which a store shows a sign, or whose sweep there is unfinished.
+    /// `leaving` are as in [`Self::sweep_again`].
+    #[boxed]
+    pub(crate) async fn sweep_emptied_epochs(
         &self,
         store: StoreId,
         search: Search,
@@ -158,9 +117,11 @@ impl Space {
         let mut signs = vec![stratum.key.marker().name];
         // A move cannot wait for the commit of a rotation whose signer fell silent.
         signs.extend(stratum.homes.contains(&store).then(|| stratum.key.commit().name));
-        if search == Search::Thorough {
+        if search > Search::Markers {
             let names = self.names_on(stratum, store)?;
-            signs.extend(names.iter().step_by(names.len().div_ceil(SAMPLE_MAX).max(1)));
+            let step =
+                if search == Search::Complete { 1 } else { names.len().div_ceil(SAMPLE_MAX) };
+            signs.extend(names.iter().step_by(step.max(1)));
         }
         let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
@@ -178,7 +139,7 @@ impl Space {
         let earlier = all.into_iter().map(|store| async move {
             // One that was removed and emptied before this job may be switched off.
             match self.reach.existing(&self.stores_of(job.from.clone())).contains(&store) {
-                true => self.sweep_emptied_beside(store, Search::Markers, &job.from).await,
+                true => self.sweep_if_gone_back(store, &job.from).await,
                 false => self.sweep_if_it_answers(store, &job.from).await,
             }
         });
@@ -203,7 +164,7 @@ impl Space {
                 for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
                     self.sweep_again(&stratum, store, &job.from).await?;
                 }
-                self.sweep_if_restored(store, Search::Markers).await
+                self.sweep_store(store, Search::Markers, &job.from).await
             });
         try_concurrently(REQUESTS_AT_ONCE, sweeps).await.map(drop)
     }

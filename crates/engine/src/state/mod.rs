@@ -51,6 +51,7 @@ use self::{
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
+    restores::Restores,
     tables::{self, Table, Tx},
 };
 
@@ -71,6 +72,7 @@ pub(crate) struct State {
     pub archive: Archive,
     pub jobs: Jobs,
     pub doubts: Doubts,
+    pub restores: Restores,
     pub store_notes: StoreNotes,
     pub remarks: Remarks,
     pub links: Links,
@@ -132,6 +134,7 @@ impl State {
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,
+            restores: Restores::load(&**db)?,
             calendar: Calendar::load(&**db)?,
             totals: tables::get(&**db, &Table::Totals.key(()))?.unwrap_or_default(),
             authority,

@@ -1,8 +1,7 @@
-//! Noticing a store that has lost its disk, or gone back to a backup, and filling it again.
+//! Noticing objects that a store lacks, and filling it again.
 //!
-//! A store that lacks the newest marker has lost something. One that has it may have too, since a backup
-//! or a change of keys brings the marker. So each look also asks for a few blobs, drawn anew, and for
-//! the [objects](super::witness) that would show a loss.
+//! Its [count](crate::restores) vouches for what it had at the last look. So a look asks for the newest
+//! marker, for the [objects](super::witness) that are new, and for a few blobs, drawn anew.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -36,6 +35,10 @@ impl Space {
         }
         let marker = self.top().stratum.key.marker().name;
         let (mut records, latest, seen) = self.witnesses_on(store)?;
+        // That comes first, or a backup that came back between the two would never show.
+        let is_counted = seen.is_some()
+            && self.raise_count(store).await.map(|()| true).or_else(Error::unless_transient)?;
+        let seen = seen.filter(|_| is_counted);
         let mut blobs = self.draw_blobs()?;
         for blob in latest {
             let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
@@ -51,7 +54,7 @@ impl Space {
                 && self.reach.holds(store, marker, Traffic::Move).await?
                 && (records.is_empty() || is_last_look && self.doubt_new_entries(&records)?)
             {
-                return self.note_seen(store, &seen);
+                return seen.map_or(Ok(()), |seen| self.note_seen(store, &seen));
             }
             if !is_last_look {
                 // The answer may be stale, a copy on its way, or the blob freed.
@@ -66,7 +69,7 @@ impl Space {
 
     /// Puts back a store's records, and notes each blob that it lacks. Returns whether that is all done.
     #[boxed]
-    pub(super) async fn refill(&self, store: StoreId) -> Result<bool> {
+    pub(crate) async fn refill(&self, store: StoreId) -> Result<bool> {
         if !self.may_refill(store) {
             return Ok(true);
         }

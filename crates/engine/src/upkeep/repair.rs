@@ -145,13 +145,12 @@ impl Space {
             if !answers_for_one {
                 stores.clear();
             }
-            stores.extend(self.with(State::half_swept_stores));
+            stores.extend(self.with(State::unswept_stores));
             let stores = Vec::from_iter(stores);
             let answering = self.need_vacated_that_answer(&stores).await;
             let looks = self.reach.existing(&stores).into_iter().map(|store| async move {
                 let looked = async {
-                    self.inspect_vaults_on(store).await?;
-                    self.sweep_if_restored(store, Search::Markers).await?;
+                    self.look_at_store(store, Search::Markers).await?;
                     self.look_for_losses(store).await
                 };
                 looked.await.err().map(|_| store)

@@ -141,7 +141,8 @@ impl Space {
     }
 
     /// Returns whether any copy is left that only has to wait.
-    async fn replenish_once(&self) -> Result<bool> {
+    #[boxed]
+    pub(crate) async fn replenish_once(&self) -> Result<bool> {
         // A second pass beside the first would ask for every object again.
         let _alone = self.duties.replenishing.lock().await;
         let read =
@@ -149,7 +150,7 @@ impl Space {
         // These add to the others.
         for shortfall in read()? {
             if let Shortfall::Store(store) = shortfall
-                && self.refill(store).boxed().await.or_else(Error::unless_transient)?
+                && self.refill_store(store).boxed().await.or_else(Error::unless_transient)?
             {
                 self.note_last_copy(shortfall, true, true)?;
                 self.reach.announce_change();

@@ -1,13 +1,9 @@
 //! The objects for which an admin asks a store, to see whether that has lost any.
 //!
-//! A store that goes back to a backup loses all that it was given for some time. If that time began
-//! before the admin's last look, the store lacks the newest objects that it had then. Otherwise it lacks
-//! some that are newer. So each look asks for both, however small the gap.
+//! A backup from before the admin's last look shows in its [count](crate::restores). A later one lacks
+//! only what is newer, so each look asks for that, however small the gap.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Name, StoreId,
@@ -24,14 +20,10 @@ use crate::{
     Batch, Error, Result, Space, Traffic,
     logs::Log,
     state::State,
-    tables::{self, ManifestRow, Table},
+    tables::{self, Key, ManifestRow, Table},
     tasks::try_concurrently,
 };
 
-/// Of the logs that have not grown since the last look, this many are asked for: those that grew last.
-const QUIET_LOGS: usize = 16;
-/// How many of the last look's blobs are asked for again.
-const KEPT_BLOBS: usize = 2;
 const RECORDS_AT_ONCE: usize = 32;
 
 /// How far the records went that a look has asked a store for. It is a row of [`Table::SeenOn`].
@@ -40,11 +32,13 @@ pub(super) struct Seen {
     logs: BTreeMap<EpochId, Vector>,
     /// The number of each issuer's latest grant.
     grants: BTreeMap<DeviceId, u32>,
-    /// A blob of each of the latest uploads, newest first.
-    blobs: Vec<BlobId>,
 }
 
 impl Seen {
+    fn key(store: StoreId) -> Key {
+        Table::SeenOn.key((store, true))
+    }
+
     fn length(&self, (epoch, device): Log) -> u64 {
         self.logs.get(&epoch).and_then(|logs| logs.get(&device)).copied().unwrap_or(0)
     }
@@ -55,7 +49,6 @@ impl Seen {
 pub(super) enum Witness {
     /// A log entry that no look has asked that store for. It may only have missed the put.
     NewEntry(Log, u64),
-    Entry(Log, u64),
     /// Another admin's grant to this one.
     Given(Name),
     /// What no other admin's refill need have put back, and no change of keys renews: this admin's grant
@@ -64,17 +57,18 @@ pub(super) enum Witness {
 }
 
 impl Space {
-    /// What to ask `store` for, and how far it has been seen to be whole if it has all of that.
-    pub(super) fn witnesses_on(&self, store: StoreId) -> Result<(Vec<Witness>, Vec<BlobId>, Seen)> {
-        let before: Seen = tables::get(&*self.db, &Table::SeenOn.key(store))?.unwrap_or_default();
+    /// What to ask `store` for and, if that is anything new, how far it is whole if it has all of that.
+    pub(super) fn witnesses_on(
+        &self,
+        store: StoreId,
+    ) -> Result<(Vec<Witness>, Vec<BlobId>, Option<Seen>)> {
+        let before: Seen = tables::get(&*self.db, &Seen::key(store))?.unwrap_or_default();
         let mut seen = Seen { logs: self.with(State::saved_log_lengths), ..Seen::default() };
         self.with(|state| seen.logs.retain(|epoch, _| state.is_read_by_all(*epoch)));
-        let mut blobs = self.new_blobs_on(store, &before, &seen)?;
-        seen.blobs = blobs.iter().chain(&before.blobs).take(KEPT_BLOBS).copied().collect();
-        blobs.extend(&before.blobs);
+        let blobs = self.new_blobs_on(store, &before, &seen)?;
         let is_home = self.top().stratum.homes.contains(&store);
         let records = if is_home { self.records_on(store, &before, &mut seen) } else { Vec::new() };
-        Ok((records, blobs, seen))
+        Ok((records, blobs, Some(seen).filter(|seen| *seen != before)))
     }
 
     /// The last blob on `store` of each upload that was recorded between two looks, newest first. A
@@ -115,7 +109,6 @@ impl Space {
     /// The records to ask a home store for. It notes in `seen` how far the grants go.
     fn records_on(&self, store: StoreId, before: &Seen, seen: &mut Seen) -> Vec<Witness> {
         let mut witnesses = Vec::new();
-        let mut quiet = Vec::new();
         for (epoch, logs) in
             seen.logs.iter().filter(|it| self.stratum(*it.0).homes.contains(&store))
         {
@@ -123,20 +116,11 @@ impl Space {
                 let log = (*epoch, *device);
                 let asked = before.length(log).min(*length);
                 witnesses.extend((asked..*length).map(|at| Witness::NewEntry(log, at)));
-                let last = asked.checked_sub(1).map(|at| Witness::Entry(log, at));
-                match asked < *length {
-                    true => witnesses.extend(last),
-                    false => quiet.extend(last.map(|it| (log, it))),
-                }
             }
         }
-        self.with(|state| {
-            quiet.sort_by_key(|((epoch, id), _)| Reverse((*epoch, state.chains.get(*id).seen_at)));
-        });
-        witnesses.extend(quiet.into_iter().take(QUIET_LOGS).map(|(_, it)| it));
         for ((issuer, number), name) in self.guiding_grants(store) {
-            let is_first = seen.grants.insert(issuer, number).is_none();
-            if is_first || before.grants.get(&issuer).is_none_or(|asked| number >= *asked) {
+            seen.grants.insert(issuer, number);
+            if before.grants.get(&issuer).is_none_or(|asked| number > *asked) {
                 let is_own = issuer == self.me;
                 witnesses.push(if is_own { Witness::Own(name) } else { Witness::Given(name) });
             }
@@ -147,11 +131,7 @@ impl Space {
 
     /// A power cut can only make the next look ask for more.
     pub(super) fn note_seen(&self, store: StoreId, seen: &Seen) -> Result<()> {
-        if tables::get::<Seen>(&*self.db, &Table::SeenOn.key(store))?.unwrap_or_default() != *seen {
-            self.db
-                .write(Batch::from([(Table::SeenOn.key(store).0, Some(encode(seen)))]), false)?;
-        }
-        Ok(())
+        Ok(self.db.write(Batch::from([(Seen::key(store).0, Some(encode(seen)))]), false)?)
     }
 
     /// Those of these records that `store` lacks and could be given, unless that is known already.
@@ -163,7 +143,7 @@ impl Space {
     ) -> Result<Vec<Witness>> {
         let looks = witnesses.into_iter().map(|witness| async move {
             let (name, epoch) = match witness {
-                Witness::NewEntry(log, at) | Witness::Entry(log, at) => {
+                Witness::NewEntry(log, at) => {
                     if !self.with(|it| it.is_read_by_all(log.0)) || self.is_in_hand(log, at)? {
                         return Ok(None);
                     }

@@ -90,7 +90,7 @@ pub(crate) struct Held {
     pub walked: BTreeMap<DeviceId, u64>,
     /// How many entries each home store is known to have been given.
     pub spread: BTreeMap<(DeviceId, StoreId), u64>,
-    /// The count in this lender's marker on each store.
+    /// The stores on which a count stands for this vault. Earlier releases kept the count here.
     pub marks: BTreeMap<StoreId, u64>,
     /// The stores that may have brought deleted places back. Those that are known to are also depleted.
     pub restored: BTreeSet<StoreId>,

@@ -55,8 +55,6 @@ pub(crate) struct Desk {
     shelving: tokio::sync::Mutex<shelve::Passes>,
     /// When the logs were last read for a blob that was missed.
     catching_up: tokio::sync::Mutex<Duration>,
-    /// Held while the markers are read or raised.
-    marking: tokio::sync::Mutex<()>,
     /// The latest move that has waited for a lender's word, and until when it does.
     vouching: parking_lot::Mutex<(EpochId, Duration)>,
 }

@@ -1,6 +1,6 @@
 //! A store that a backup has given a vault's deleted places back.
 //!
-//! Only a lender can sweep it. A lender looks at its markers before each word, so any other device that
+//! Only a lender can sweep it. A lender looks at its counts before each word, so any other device that
 //! finds such a store goes only by the words of later epochs (I8).
 
 use std::{collections::BTreeSet, time::Duration};
@@ -81,7 +81,7 @@ impl Space {
                 Ok(())
             })?;
         }
-        self.inspect_vaults_on(store).await
+        self.read_count(store).await
     }
 
     /// Has an admin begin an epoch in which lenders speak again, for those who have seen a restore.
@@ -159,7 +159,7 @@ impl Space {
         self.destroy_ledgers(vault, &former).await?;
         for store in &lossy {
             // Whoever found the other signs after this lender's next word would wait for one more.
-            self.sweep_emptied_epochs(*store, Search::Markers).await?;
+            self.sweep_store(*store, Search::Markers, &[]).await?;
             self.call_for_words()?;
         }
         self.reach.rare("a restored store was swept of recalled places");

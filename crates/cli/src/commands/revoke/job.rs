@@ -202,6 +202,10 @@ impl<'a> Job<'a> {
                         return error;
                     }
                     refused => {
+                        let targets = Vec::from_iter(self.known.lock().targets.clone());
+                        if let Err(error) = session.space.look_again_before_done(&targets).await {
+                            return error.into();
+                        }
                         let mut known = self.known.lock();
                         (known.complete, known.trouble) = (true, None);
                         known.left_out = refused.map(Into::into);

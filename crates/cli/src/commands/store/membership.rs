@@ -169,7 +169,11 @@ fn advise_backup(session: &Session, leaving: &StoreSpec, cx: &Context) {
 }
 
 /// Fails, naming the files, unless the stores have every version or this device can save it again.
-async fn require_nothing_lost(session: &Session, done: &str, cx: &Context) -> Result<()> {
+pub(super) async fn require_nothing_lost(
+    session: &Session,
+    done: &str,
+    cx: &Context,
+) -> Result<()> {
     let damaged = cx.retry(|| session.space.find_losses());
     let damaged = cx.showing(|| "Looking for every file".to_owned(), damaged).await?;
     if damaged.is_empty() {
@@ -234,7 +238,7 @@ pub async fn destroyed(args: Destroyed, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-fn announce(store: &StoreSpec, state: &str, words: &str, cx: &Context) {
+pub(super) fn announce(store: &StoreSpec, state: &str, words: &str, cx: &Context) {
     cx.say(
         json!({"url": store.url, "state": state}),
         format!("{} {words}", words::safe(&store.url)),

@@ -5,6 +5,7 @@ mod credentials;
 mod inspect;
 mod membership;
 mod place;
+mod restored;
 
 use std::{path::Path, time::Duration};
 
@@ -43,6 +44,7 @@ enum Action {
     #[command(visible_alias = "drain")]
     Remove(membership::Remove),
     Destroyed(membership::Destroyed),
+    Restored(restored::Args),
     Credential(credentials::Replace),
     Login(credentials::Login),
     Cancelled(credentials::Cancelled),
@@ -55,6 +57,7 @@ pub async fn run(args: Args, cx: &Context) -> Result<()> {
         Action::Add(args) => membership::add(args, cx).await,
         Action::Remove(args) => membership::remove(args, cx).await,
         Action::Destroyed(args) => membership::destroyed(args, cx).await,
+        Action::Restored(args) => restored::run(args, cx).await,
         Action::Credential(args) => credentials::replace(args, cx).await,
         Action::Login(args) => credentials::login(args, cx).await,
         Action::Cancelled(args) => credentials::cancelled(args, cx).await,

@@ -2,6 +2,7 @@
 
 mod copies;
 mod deeds;
+mod gone_back;
 mod loans;
 mod restores;
 mod sole_store;

@@ -1,0 +1,101 @@
+//! An admin's count on each store, which only it can name and which only grows. One that is gone or old
+//! shows a store that has lost all that it was given since some moment.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use cranny_format::{StoreId, envelope::Place, limits::SMALL_RECORD_BYTES_MAX};
+use parking_lot::Mutex;
+use tokio::sync::OwnedMutexGuard;
+
+use crate::{
+    Error, Result, Space, Traffic, reach::Cover, revocation::Search, state::State, tables::Table,
+};
+
+/// Lets one caller at a time read or raise each store's count.
+#[derive(Default)]
+pub(crate) struct CountTurns(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<()>>>>);
+
+impl CountTurns {
+    fn take(&self, store: StoreId) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+        self.0.lock().entry(store).or_default().clone().lock_owned()
+    }
+}
+
+impl State {
+    /// Whether a store has taken a count of this device's.
+    pub fn has_count_on(&self, store: StoreId) -> bool {
+        self.restores.counts.get(&store).is_some_and(Option::is_some)
+    }
+}
+
+impl Space {
+    /// Notes that a store has gone back, if its count shows that. Its user may wipe a removed one, unless
+    /// a vault has used it.
+    #[boxed]
+    pub(crate) async fn read_count(&self, store: StoreId) -> Result<()> {
+        let _alone = self.count_turns.take(store).await;
+        let is_watched = self.top().stratum.stores.contains(&store)
+            || self.with(|state| state.keeps_a_vault_on(store));
+        if is_watched && self.expected_count(store).1.is_some() {
+            self.compare_count(store).await?;
+        }
+        Ok(())
+    }
+
+    /// Has any backup from before now show. The count is read first, since it may show an earlier loss.
+    #[boxed]
+    pub(crate) async fn raise_count(&self, store: StoreId) -> Result<()> {
+        let _alone = self.count_turns.take(store).await;
+        let expected = self.expected_count(store).1;
+        let found = self.compare_count(store).await?;
+        self.put_count(store, found.max(expected)).await
+    }
+
+    /// Returns the count that the store has by the end.
+    async fn compare_count(&self, store: StoreId) -> Result<Option<u64>> {
+        let (place, expected) = self.expected_count(store);
+        let read = async || {
+            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
+        };
+        let mut found = read().await?;
+        if found < expected {
+            self.pause_between_looks(&[store]).await;
+            found = read().await?;
+        }
+        if found >= expected {
+            return Ok(found);
+        }
+        self.reach.rare("a store had lost an admin's count");
+        self.note_gone_back(store, Search::Markers)?;
+        match self.put_count(store, expected).await {
+            // A full store must not hold up the deletions that make room.
+            Err(error) if error.is_full() => self.expect_count(store, found)?,
+            put => put?,
+        }
+        Ok(self.expected_count(store).1)
+    }
+
+    async fn put_count(&self, store: StoreId, above: Option<u64>) -> Result<()> {
+        let (place, count) = (self.keys.store_count(), above.map_or(0, |it| it.saturating_add(1)));
+        let sealed = place.seal(&count, &mut self.rng());
+        self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await?;
+        self.expect_count(store, Some(count))
+    }
+
+    /// Where a store's count lies, and the least that it may be. Earlier releases kept one for each vault.
+    fn expected_count(&self, store: StoreId) -> (Place, Option<u64>) {
+        self.with(|state| match (state.restores.counts.get(&store), state.vault_marker_on(store)) {
+            (None, Some((vault, count))) => (self.keys.vault_marker(vault), Some(count)),
+            (count, _) => (self.keys.store_count(), count.copied().flatten()),
+        })
+    }
+
+    fn expect_count(&self, store: StoreId, count: Option<u64>) -> Result<()> {
+        self.update(|state, update| {
+            state.restores.counts.insert(store, count);
+            update.tx.put(Table::Restores.key(()), &state.restores);
+            Ok(())
+        })
+    }
+}

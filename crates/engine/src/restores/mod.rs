@@ -1,0 +1,262 @@
+//! A store that has gone back, to a backup or to an empty disk.
+//!
+//! Only [`Space::note_gone_back`] decides that, by this admin's [count](counts) there or on its user's
+//! word, and all else follows from the record that it makes:
+//!
+//! | until the store is | what holds | who ends that |
+//! |---|---|---|
+//! | swept | no revocation whose keys it had is `done` | [`Space::sweep_store`] |
+//! | swept of a vault's places | a lender gives no word | `vault::restored` |
+//! | refilled | its "not found" counts for no quorum | `upkeep::refill` |
+//!
+//! A count shows nothing of a backup from after its last raise, nor to an admin that went back too. So
+//! each look also asks for the signs of what was deleted, and for what is new.
+
+mod counts;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, StoreId,
+    epoch::{EpochId, StoreState},
+    pickup::read_quorum,
+};
+use cranny_protocol::revocation::RestoredStore;
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::counts::CountTurns;
+use crate::{
+    Db, Error, Result, Space, Traffic,
+    revocation::Search,
+    state::State,
+    tables::{self, Table},
+    tasks::concurrently,
+    upkeep::replenish::Shortfall,
+};
+
+/// What this device knows of stores that have gone back. It is the row of [`Table::Restores`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Restores {
+    /// This device's count on each store. One that is full may have none.
+    counts: BTreeMap<StoreId, Option<u64>>,
+    unswept: BTreeMap<StoreId, Sweep>,
+    pub unfilled: BTreeSet<StoreId>,
+    /// How often a store has gone back.
+    total: u64,
+}
+
+/// A sweep that is owed.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Sweep {
+    /// The [`Restores::total`] as of its cause. A sweep that began before that does not count.
+    number: u64,
+    search: Search,
+    /// Whether the deleted pickup shares have been asked for.
+    has_seen_shares: bool,
+}
+
+impl Restores {
+    pub fn load(db: &dyn Db) -> Result<Self> {
+        Ok(tables::get(db, &Table::Restores.key(()))?.unwrap_or_default())
+    }
+}
+
+impl State {
+    /// The stores whose sweep this device owes or has begun, whatever its role.
+    pub fn unswept_stores(&self) -> BTreeSet<StoreId> {
+        let begun = self.local.resurfaced.iter().map(|(_, store)| store);
+        begun.chain(self.restores.unswept.keys()).copied().collect()
+    }
+
+    /// A store that may serve again what these devices' keys name.
+    pub fn restored_store(&self, devices: &[DeviceId]) -> Option<RestoredStore> {
+        let unswept = &self.restores.unswept;
+        let held = || {
+            let strata = self.epochs.strata.values();
+            strata.filter(|it| devices.iter().any(|id| !it.excluded.contains(id)))
+        };
+        let mut stores =
+            Vec::from_iter(unswept.keys().filter_map(|it| self.standing.stores.get(it)));
+        stores.retain(|store| store.state != StoreState::Destroyed);
+        let store = stores.iter().find(|store| held().any(|it| it.stores.contains(&store.id)))?;
+        let unseen = || stores.iter().filter(|it| !unswept[&it.id].has_seen_shares);
+        let may_open_a_pickup = held().any(|epoch| {
+            let homes = unseen().filter(|it| epoch.homes.contains(&it.id));
+            homes.count() >= read_quorum(epoch.homes.len())
+        });
+        Some(RestoredStore { url: store.url.clone(), may_open_a_pickup })
+    }
+}
+
+impl Space {
+    /// Takes the user's word that a store has gone back to a backup. That holds at once, and until
+    /// [`Self::mend_restored`] or a running device's duties have dealt with it.
+    pub fn declare_restored(&self, store: StoreId) -> Result<()> {
+        self.with(State::require_admin)?;
+        match self.with(|state| state.standing.stores.get(&store).map(|it| it.state)) {
+            None => Err(Error::Invalid("this space has never used that store".into())),
+            Some(StoreState::Destroyed) => Err(Error::Invalid(
+                "that store was declared destroyed, so no device uses or sweeps it; wipe it again"
+                    .into(),
+            )),
+            Some(_) => self.note_gone_back(store, Search::Complete),
+        }
+    }
+
+    /// Sweeps and refills a store that has gone back, and fails while any of that is left.
+    #[boxed]
+    pub async fn mend_restored(&self, store: StoreId) -> Result<()> {
+        let _needed = self.reach.need(store);
+        self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control).await?;
+        self.refresh().await?;
+        self.tend().await?;
+        if self.with(State::unswept_stores).contains(&store) {
+            self.sweep_store(store, Search::Markers, &[]).await?;
+            self.tend().await?;
+        }
+        let waits = self.replenish_once().await?;
+        self.tend_vault().await?;
+        if waits || self.with(|state| state.restores.unfilled.contains(&store)) {
+            return Err(Error::Waiting("some copies wait for a store that is out, or for a move"));
+        }
+        match self.with(State::awaits_vault_sweep) {
+            true => Err(Error::Waiting("a lender has yet to sweep the older files off that store")),
+            false => Ok(()),
+        }
+    }
+
+    fn note_gone_back(&self, store: StoreId, search: Search) -> Result<()> {
+        let is_in_use = self.top().stratum.stores.contains(&store);
+        self.note_shortfalls(is_in_use.then_some(Shortfall::Store(store)))?;
+        self.update(|state, update| {
+            let Restores { unswept, unfilled, total, .. } = &mut state.restores;
+            *total += 1;
+            let search = unswept.get(&store).map_or(search, |owed| owed.search.max(search));
+            unswept.insert(store, Sweep { number: *total, search, has_seen_shares: false });
+            unfilled.extend(is_in_use.then_some(store));
+            update.tx.put(Table::Restores.key(()), &state.restores);
+            state.doubt_kept_vaults_on(update, store);
+            update.standing_changed = true;
+            Ok(())
+        })
+    }
+
+    /// Runs the refill of a store, and says whether that is over. It is not if one has gone back meanwhile.
+    #[boxed]
+    pub(crate) async fn refill_store(&self, store: StoreId) -> Result<bool> {
+        let total = || self.with(|state| state.restores.total);
+        let before = total();
+        if !self.refill(store).await? || total() != before {
+            return Ok(false);
+        }
+        self.edit_restores(|restores| _ = restores.unfilled.remove(&store)).map(|()| true)
+    }
+
+    /// Finishes the sweeps and the deletions that were interrupted, as far as their stores answer.
+    #[boxed]
+    pub(crate) async fn resume_sweeps(&self) -> Result<()> {
+        self.release_left_deposits().await.or_else(Error::unless_transient)?;
+        let stores = Vec::from_iter(self.with(State::unswept_stores));
+        self.sweep_reachable(&stores, Search::Markers).await
+    }
+
+    /// [`Self::look_at_store`] for each of `stores`. One that is out is left for later.
+    #[boxed]
+    pub(crate) async fn sweep_reachable(&self, stores: &[StoreId], search: Search) -> Result<()> {
+        let _answering = self.need_vacated_that_answer(stores).await;
+        for store in self.reach.existing(stores) {
+            self.look_at_store(store, search).await.or_else(Error::unless_transient)?;
+        }
+        Ok(())
+    }
+
+    /// Looks at the stores that answer, if the move after one of these devices is over. Its own look may
+    /// be long past when `done` is asked for, or when the last thing that this waited for is settled.
+    #[boxed]
+    pub async fn look_again_before_done(&self, devices: &[DeviceId]) -> Result<()> {
+        if !self.with(|it| it.is_acting_admin() && devices.iter().any(|id| it.is_locked_out(*id))) {
+            return Ok(());
+        }
+        let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
+        let looks = stores.iter().map(|store| self.sweep_if_it_answers(*store, &[]));
+        let looked = concurrently(stores.len(), looks).await;
+        looked.into_iter().try_for_each(|it| it.or_else(Error::unless_transient))
+    }
+
+    /// Finds out whether a store has gone back, and sweeps it of whatever shows.
+    #[boxed]
+    pub(crate) async fn look_at_store(&self, store: StoreId, search: Search) -> Result<()> {
+        self.read_count(store).await?;
+        self.sweep_store(store, search, &[]).await
+    }
+
+    /// The look before a job says that `leaving` are empty. A store whose count is sound is asked only for
+    /// the emptied epochs' markers. A vacated one has no count.
+    #[boxed]
+    pub(crate) async fn sweep_if_gone_back(
+        &self,
+        store: StoreId,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        self.read_count(store).await?;
+        match self.with(|state| state.restores.unswept.contains_key(&store))
+            || self.is_vacated(store)
+        {
+            true => self.sweep_store(store, Search::Markers, leaving).await,
+            false => self.sweep_emptied_epochs(store, Search::Markers, leaving).await,
+        }
+    }
+
+    /// Deletes again what a store has brought back: pickups, links and emptied epochs. `leaving` are the
+    /// epochs that an unfinished job is emptying.
+    #[boxed]
+    pub(crate) async fn sweep_store(
+        &self,
+        store: StoreId,
+        search: Search,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let owed = self.with(|state| state.restores.unswept.get(&store).copied());
+        let search = owed.map_or(search, |owed| owed.search.max(search));
+        if search == Search::Complete {
+            // The user may have spoken before the backup must show.
+            self.pause_between_looks(&[store]).await;
+        }
+        self.withdraw_cuts_undone_by(store).await?;
+        self.advance_sweep(store, owed, |it| Some(Sweep { has_seen_shares: true, ..it }))?;
+        // A link that cannot be swept yet is marked, and its own duty keeps trying.
+        let links = self.sweep_links(store).await;
+        self.sweep_retired_pickups(store).await?;
+        if search == Search::Complete {
+            self.doubt_vaults_on(store, self.top().id()).await?;
+        }
+        self.sweep_emptied_epochs(store, search, leaving).await?;
+        links?;
+        self.advance_sweep(store, owed, |_| None)
+    }
+
+    /// Notes how far the sweep has come that was `owed`, unless the store has gone back again since.
+    fn advance_sweep(
+        &self,
+        store: StoreId,
+        owed: Option<Sweep>,
+        rest: impl FnOnce(Sweep) -> Option<Sweep>,
+    ) -> Result<()> {
+        let Some(owed) = owed else { return Ok(()) };
+        self.edit_restores(|Restores { unswept, .. }| {
+            if unswept.get(&store).is_some_and(|it| it.number == owed.number) {
+                unswept.remove(&store);
+                unswept.extend(rest(owed).map(|it| (store, it)));
+            }
+        })
+    }
+
+    fn edit_restores(&self, edit: impl FnOnce(&mut Restores)) -> Result<()> {
+        self.update(|state, update| {
+            edit(&mut state.restores);
+            update.tx.put(Table::Restores.key(()), &state.restores);
+            update.standing_changed = true;
+            Ok(())
+        })
+    }
+}
