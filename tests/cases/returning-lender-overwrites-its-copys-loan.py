@@ -44,5 +44,6 @@ def check() -> str:
         time.sleep(5)
         ben.kill()
         ana.start()
+        ana.attempt("revoke", "laptop", "--since", "now", "--without", "ben", timeout=120)  # the ledger alone must show the loan
         expect_recalled(world, ana, known)
     return "the copy's loan was recalled"

@@ -3,6 +3,7 @@
 //! 1. Only the kit makes a lender, and a device that was ever one counts as having the vault's key.
 //! 2. A vault is open until a lender closes it or such a device is revoked. Then it is emptied.
 //! 3. A lender's word counts for a revoked device only if that lender stayed in for longer.
+//! 4. Stores can forget a loan, so each lender that could have made one answers for its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -171,6 +172,21 @@ impl Vault {
             () if self.is_open(roster) => Exposure::Loans,
             () => Exposure::Whole,
         }
+    }
+
+    /// The lenders that could have lent to a device, and have not said that they have recalled this much.
+    pub fn unheard(&self, device: DeviceId, recall: Recall, roster: &Roster) -> Vec<DeviceId> {
+        let held = tenure(device, roster);
+        if !self.is_open(roster) && self.was_emptied_after(held, roster) {
+            return Vec::new();
+        }
+        let is_later = |epoch| roster.epochs().skip(held).any(|it| it == epoch);
+        let is_unheard = |lender: &DeviceId| {
+            let mut words = self.words().filter(|it| it.lender == *lender && is_later(it.below));
+            !is_later(self.appointed[lender].1)
+                && !words.any(|it| [recall, Recall::Moved].contains(&it.recall))
+        };
+        self.lenders(roster).filter(is_unheard).collect()
     }
 
     fn was_emptied_after(&self, held: usize, roster: &Roster) -> bool {

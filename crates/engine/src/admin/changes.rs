@@ -88,7 +88,7 @@ impl Space {
 }
 
 impl State {
-    fn require_admin(&self) -> Result<()> {
+    pub(crate) fn require_admin(&self) -> Result<()> {
         match self.role(self.me) {
             Role::Admin => Ok(()),
             _ => Err(Error::Forbidden("only an admin can change stores and roles")),

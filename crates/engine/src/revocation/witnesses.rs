@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{DeviceId, manifest::Fact};
+use cranny_format::{DeviceId, manifest::Fact, vault::Recall};
 use cranny_protocol::witness::{Matter, Witness, WitnessId};
 
 use crate::{
@@ -18,7 +18,18 @@ impl State {
     /// Every witness that one lost device's `done` lacks at this wall time, waived or not.
     fn witnesses_of(&self, lost: DeviceId, wall: u64) -> Vec<(WitnessId, Matter)> {
         let invites = self.unused_invites(lost, wall).into_iter();
-        Vec::from_iter(invites.map(|it| (WitnessId::Invite(it.id), Matter::Invite)))
+        let invites = invites.map(|it| (WitnessId::Invite(it.id), Matter::Invite));
+        let lenders = self.unheard_lenders(lost, Recall::Done).into_iter();
+        Vec::from_iter(invites.chain(lenders.map(|it| (WitnessId::Device(it), Matter::Loans))))
+    }
+
+    /// The lenders that have yet to say that they have recalled this much from a lost device, and that
+    /// nobody does without.
+    pub fn unheard_lenders(&self, lost: DeviceId, recall: Recall) -> Vec<DeviceId> {
+        let vaults = self.vaults.all.values();
+        let lenders = vaults.flat_map(|vault| vault.unheard(lost, recall, self.authority.roster()));
+        let waiver = |id| Mark { lost, witness: WitnessId::Device(id), word: Word::Waived };
+        lenders.filter(|id| !self.marks_on(lost).contains(&waiver(*id))).collect()
     }
 
     /// The witnesses that `done` waits for, of any of these lost devices.

@@ -55,6 +55,7 @@ impl Space {
     #[boxed]
     pub async fn check(&self, repair: bool) -> Result<Check> {
         self.refresh().await?;
+        self.release_left_deposits().await.or_else(Error::unless_transient)?;
         if repair {
             self.doubt_former_issuers()?;
             // Nothing is put back into an older epoch until it is closed.
@@ -83,6 +84,7 @@ impl Space {
     #[boxed]
     pub async fn secure_records(&self) -> Result<()> {
         self.secure_own_log().await?;
+        self.release_deposits().await?;
         // No record counts as lost while a home is out, and asking it for each would take long.
         let out = self.stores_that_are_out().await?;
         if self.top().stratum.homes.iter().any(|home| out.contains(home)) {

@@ -49,6 +49,8 @@ struct Due {
     below: EpochId,
     noticed_at: Duration,
     has_read_ledgers: bool,
+    /// Whether there is something to move. Otherwise a lender speaks at once, since `done` waits for each.
+    takes_turns: bool,
     /// The last blob that has been moved off the stores that this epoch has left.
     moved_to: Option<BlobId>,
 }
@@ -152,10 +154,21 @@ impl Space {
             return Ok(Next::Idle);
         };
         recalls.due.retain(|id, due| *id != vault.id || due.below == below);
-        let new = Due { below, noticed_at: self.now(), has_read_ledgers: false, moved_to: None };
+        let new = Due {
+            below,
+            noticed_at: self.now(),
+            has_read_ledgers: false,
+            takes_turns: false,
+            moved_to: None,
+        };
         let due = recalls.due.entry(vault.id).or_insert(new);
-        let turn = due.noticed_at + TURN * self.with(|state| state.turn_to_recall(vault.id, below));
-        if let Some(wait) = turn.checked_sub(self.now()).filter(|it| !it.is_zero()) {
+        let turn =
+            due.noticed_at + TURN * self.with(|state| state.turn_to_recall(vault.id, below, word));
+        if let Some(wait) =
+            turn.checked_sub(self.now()).filter(|it| due.takes_turns && !it.is_zero())
+        {
+            // They will show what the others have taken back by then.
+            due.has_read_ledgers = false;
             return Ok(Next::After(wait));
         }
         if !due.has_read_ledgers {
@@ -179,6 +192,13 @@ impl Space {
             return Ok(Next::Again);
         }
         let closed = &self.with(|state| state.epochs.ancestors(below));
+        if !due.takes_turns
+            && (word == Recall::Moved
+                || !self.burnt_loans(vault, closed, LoanState::Open)?.is_empty())
+        {
+            due.takes_turns = true;
+            return Ok(Next::Again);
+        }
         if word == Recall::Done {
             let urgent = async {
                 // The move must not wait for these.
@@ -406,11 +426,13 @@ impl Space {
 }
 
 impl State {
-    /// How many lenders go before this one. None does once one of them has finished.
-    fn turn_to_recall(&self, vault: VaultId, below: EpochId) -> u32 {
+    /// How many lenders go before this one. None does once one of them has said `word`.
+    fn turn_to_recall(&self, vault: VaultId, below: EpochId, word: Recall) -> u32 {
         let mut words = self.vaults.all[&vault].words();
-        if words.any(|it| it.below == below && (it.recall == Recall::Moved || it.lender == self.me))
-        {
+        if words.any(|it| {
+            it.below == below
+                && (it.recall == word || (it.lender, it.recall) == (self.me, Recall::Waiting))
+        }) {
             return 0;
         }
         let place = |lender: DeviceId| (lender != self.standing.top.issuer, lender);

@@ -92,6 +92,7 @@ impl State {
     /// Whether `done` for a device waits for a lender.
     pub(crate) fn awaits_recall(&self, device: DeviceId) -> bool {
         self.exposure_here(device) < Exposure::Fetched
+            || !self.unheard_lenders(device, Recall::Done).is_empty()
     }
 
     /// Whether a vault may still have blobs on a store, which no lender has said that it has left.
@@ -103,7 +104,8 @@ impl State {
         })
     }
 
-    /// [`Self::vault_exposure`], which is worse until a lender has swept a restored store.
+    /// [`Self::vault_exposure`], which is worse until a lender has swept a restored store, and until each
+    /// has answered for its own loans.
     pub(crate) fn exposure_here(&self, device: DeviceId) -> Exposure {
         let is_restored = |vault: &Kept| {
             let held = &self.vaults.custody.held[&vault.id];
@@ -112,7 +114,9 @@ impl State {
         let bound = self.kept_vaults().iter().any(is_restored).then_some(Exposure::Loans);
         let since_restores = self.vaults_since_restores();
         let bounds = since_restores.map(|(_, it)| it.exposure(device, self.authority.roster()));
-        bounds.chain(bound).fold(self.vault_exposure(device), Ord::min)
+        let unheard =
+            self.unheard_lenders(device, Recall::Moved).first().map(|_| Exposure::Fetched);
+        bounds.chain(bound).chain(unheard).fold(self.vault_exposure(device), Ord::min)
     }
 }
 

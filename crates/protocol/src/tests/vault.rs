@@ -83,6 +83,18 @@ fn a_recall_counts_only_from_a_lender_and_for_an_epoch_without_the_device() {
 }
 
 #[test]
+fn each_lender_that_was_one_in_a_devices_time_owes_a_word() {
+    let chain = revoking(&[&[], &[WRITER]]);
+    let deeds = [appoint(1, 0), appoint(2, 0), appoint(3, 2)];
+    let it =
+        vault(&deeds, &[(1, 2, Recall::Moved), (2, 1, Recall::Moved), (2, 2, Recall::Waiting)]);
+    assert_eq!(it.unheard(WRITER, Recall::Done, chain.roster()), [lender(2)]);
+    let it = vault(&deeds, &[(1, 2, Recall::Moved), (2, 2, Recall::Done)]);
+    assert_eq!(it.unheard(WRITER, Recall::Done, chain.roster()), []);
+    assert_eq!(it.unheard(WRITER, Recall::Moved, chain.roster()), [lender(2)]);
+}
+
+#[test]
 fn a_vault_that_is_younger_than_a_revocation_does_not_reopen_it() {
     let chain = revoking(&[&[WRITER], &[]]);
     assert_eq!(vault(&[appoint(1, 1)], &[]).exposure(WRITER, chain.roster()), Nothing);

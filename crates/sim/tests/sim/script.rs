@@ -8,7 +8,9 @@ use std::{
 };
 
 use cranny_crack::{Loot, Reach, Report, crack};
-use cranny_engine::{Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic};
+use cranny_engine::{
+    Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic, WitnessId,
+};
 use cranny_format::{
     Name, enrolment::Role, epoch::EpochId, keys::DeviceKeys, names::EpochKey, pickup::Anchor,
 };
@@ -111,6 +113,11 @@ pub async fn sees(cluster: &Cluster, node: &Node, path: &str) {
 pub async fn revoke(by: &Node, target: &Node) {
     by.revoke(target).await.unwrap();
     by.reach(target, Stage::Done).await;
+}
+
+/// Has a revocation not wait for a lender, so that the others' recall must be enough.
+pub fn do_without(by: &Node, target: &Node, lender: &Node) {
+    by.space().do_without(target.id(), WitnessId::Device(lender.id())).unwrap();
 }
 
 /// Has every running device publish its view, and then one of them compact.

@@ -124,6 +124,7 @@ fn a_second_lender_lends_recalls_and_outlives_the_first() {
         lend(&second).await;
         first.go_away();
         reads_all(&reader).await;
+        do_without(&second, &lost, &first);
         revoke(&second, &lost).await;
         second.tend_vault().await.unwrap();
         assert!(took(cluster, "loans were recalled"));
@@ -196,6 +197,7 @@ fn a_loan_that_is_recorded_just_after_the_rotation_is_recalled() {
             stale.release();
         };
         futures::join!(stolen.borrow(&[0.0]), race);
+        do_without(&admin, &stolen, &late);
         admin.reach(&stolen, Stage::Done).await;
         late.revive();
     });

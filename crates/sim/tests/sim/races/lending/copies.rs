@@ -1,8 +1,8 @@
 //! A lender that has been copied, or whose record of a loan the stores have forgotten.
 
-use cranny_engine::{Safeguard, Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{Safeguard, Stage, StoreErrorKind::Unreachable, WitnessId};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Promise, Rule, Verb, simulate};
+use cranny_sim::{Action, Promise, Rule, Verb};
 use futures::join;
 
 use super::*;
@@ -38,6 +38,7 @@ fn two_copies_of_a_lender_do_not_record_two_loans_at_one_position() {
         [&lender, &copy].into_iter().for_each(Node::go_away);
         admin.start();
         admin.opened().await.unwrap();
+        do_without(&admin, &far, &lender);
         revoke(&admin, &far).await;
         assert_eq!(borrowed(cluster, &far).await, [].into());
     });
@@ -102,6 +103,8 @@ async fn lose_a_loan(cluster: &Cluster, first_sees_it: bool) -> [Node; 3] {
 fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns() {
     play(setup(), async |cluster| {
         let [first, second, stolen] = lose_a_loan(cluster, true).await;
+        // A ledger is known to be lost, so no waiver helps.
+        do_without(&first, &stolen, &second);
         assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
         second.revive();
         first.reach(&stolen, Stage::Done).await;
@@ -111,9 +114,28 @@ fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns(
 
 /// The stores and every device that runs are then just as if there had been no loan.
 #[test]
-#[should_panic(expected = "Revocation is broken")]
-fn limit_done_misses_a_loan_that_only_the_stores_and_a_lender_that_is_off_had_seen() {
-    simulate(0, async |world| {
-        _ = lose_a_loan(&Cluster::create(&world, setup()).await, false).await
+fn done_waits_for_a_lender_that_is_off_and_alone_remembers_a_loan() {
+    play(setup(), async |cluster| {
+        let [first, second, stolen] = lose_a_loan(cluster, false).await;
+        assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
+        let absent = first.space().absent_witnesses(stolen.id());
+        assert!(absent.iter().map(|it| it.id).eq([WitnessId::Device(second.id())]));
+        second.revive();
+        first.reach(&stolen, Stage::Done).await;
+        assert!(borrowed(cluster, &stolen).await.is_empty());
+    });
+}
+
+#[test]
+fn a_revocation_ends_without_a_lender_that_an_admin_names() {
+    play(setup(), async |cluster| {
+        let (first, [second, stolen]) = two_lenders(cluster, [Admin, ReadOnly]).await;
+        assert!(stolen.borrow(&[HOARD]).await.lent > 0);
+        second.crash();
+        first.revoke(&stolen).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
+        first.space().do_without(stolen.id(), WitnessId::Device(second.id())).unwrap();
+        assert!(first.says_moved(&stolen));
     });
 }

@@ -59,6 +59,7 @@ fn v01_a_lender_that_is_frozen_in_mid_loan_does_not_answer_after_the_recall() {
             machine.pause();
         };
         join!(stolen.borrow(&[HOARD]), freeze);
+        do_without(&admin, &stolen, &frozen);
         admin.revoke(&stolen).await.unwrap();
         moved(cluster, &admin, &stolen).await;
         // A recall of its own would hide that `moved` had been false meanwhile.
@@ -95,6 +96,7 @@ fn v01_a_loan_by_a_lender_that_has_yet_to_see_the_new_keys_is_recalled() {
             is_lent
         };
         assert!(join!(stolen.borrow(&[HOARD]), race).1);
+        do_without(&admin, &stolen, &lender);
         admin.reach(&stolen, Stage::Done).await;
     });
 }
@@ -142,6 +144,7 @@ fn v02_a_forgotten_entry_that_lands_late_hides_no_loan() {
         assert_eq!(stolen.borrow(&[HOARD, HOARD]).await.lent, 3);
         lender.crash();
         late.release();
+        do_without(&admin, &stolen, &lender);
         revoke(&admin, &stolen).await;
         assert_eq!(borrowed(cluster, &stolen).await, [].into());
     });
@@ -173,6 +176,7 @@ fn v03_one_lender_recalls_the_loans_of_another_from_a_ledger_that_a_store_has_lo
         assert_eq!(stolen.borrow(&[HOARD]).await.lent, 3);
         lender.crash();
         cluster.store(1).wipe();
+        do_without(&admin, &stolen, &lender);
         revoke(&admin, &stolen).await;
     });
 }
