@@ -12,7 +12,7 @@
 **Cost.** With two lenders or more, nine requests in that time while anyone borrows.
 
 **What is left.** No lender that is online has raised a marker between the backup and the restore, and the one that lent is off or has gone
-back too. The stores and every running device are then exactly as if there had been no loan, so no protocol can tell. `done` would have to
-wait for every sleeping lender, or move the whole vault. A lender that returns with its record recalls the loan.
+back too. The stores and every running device are then exactly as if there had been no loan, so no protocol can tell. So `done`
+[waits for every lender](../stores-that-go-back.md). A lender that returns with its record recalls the loan.
 
-**Tests.** `tests/cases/fresh-backup-hides-another-lenders-loan.py`. `crates/sim/tests/sim/races/lending/copies.rs` has the same, and a `limit_` test of the rest.
+**Tests.** `tests/cases/fresh-backup-hides-another-lenders-loan.py`. `crates/sim/tests/sim/races/lending/copies.rs` has the same, and a test of the rest.

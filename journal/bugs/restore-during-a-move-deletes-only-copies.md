@@ -18,9 +18,7 @@ store gets one more get for each blob.
 **A second way in.** A move that was killed and run again found the new copy, and deleted the old name once more without holding the bytes. It now reads them,
 and keeps them in the same way (revocation/pieces/sole.rs).
 
-**Still open.** A mover that is killed between such a deletion and the second put loses that blob. A stalled store can carry the deletion out after the mover is
-gone, so only a copy on the mover's disk, written before each deletion, would help. That has not been tried. `store remove` has
-[a gap of its own](restore-during-store-remove-loses-moved-files.md).
+**A third.** A mover that was killed between such a deletion and the second put lost that blob. It now [keeps it on its disk](../escrow.md), and always asks for the new copy.
 
 **Tests.** The case of this name, and `restore-during-a-resumed-move-deletes-only-copy`, which failed before the second fix.
-`mover-killed-during-a-restore-loses-a-file` is expected to fail.
+`mover-killed-during-a-restore-loses-a-file` failed before the third.

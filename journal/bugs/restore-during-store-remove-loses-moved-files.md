@@ -17,7 +17,6 @@ entries back, and an entry that is archived cannot be put again. It now puts the
 **Cost.** One more get for each blob, and one more wait of S. The admin makes all the deletions on the leaving stores, and repeats them after a restart. If the
 job is a revocation's too, a thief with live keys can read there for that much longer. `done` waits for it.
 
-**Still open.** A restore during those last deletions loses the files that are deleted by then, as one just after `store remove` loses all. Objects go one by one, so no
-order avoids that: the mover would have to keep a copy of the whole space. What a lender moves is not spared.
+**The rest.** A restore during those last deletions lost the files that were deleted by then. The mover now [keeps them on its disk](../escrow.md).
 
-**Tests.** `restore-while-store-remove-copies-loses-files` failed before the fix. The case of this name is expected to fail.
+**Tests.** `restore-while-store-remove-copies-loses-files`, the case of this name and `store-remove-exits-0-after-a-loss` each failed before their fix.
