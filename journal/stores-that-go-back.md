@@ -36,3 +36,12 @@ taken back by a second one, and would not work in a space of format 2.
 
 The stores and every running device are then just as if there had been no loan, so nothing can detect it. `done` and `moved` wait for each lender that could have lent.
 Lenders used to take turns 10 s apart, which would have added 10 s for each to every `done`. Now one waits its turn only if it has something to move, and stops waiting at another's word.
+
+## Scripts that the count's put redrew
+
+One more put gives every later request of a simulated run another latency. No seed was changed. Each of these was run on seeds 0 to 99.
+
+| script in `news.rs` | fails without the put | with it | cause |
+|---|---:|---:|---|
+| `a_forged_entry_in_a_digest…` | 0 | 1, its own seed | The script hides a log, and left a lane vacant. A reader took that lane, and waited for the log. The liar now holds both. |
+| `clocks_that_are_hours_apart…` | 2 | 4, with its own seed | With wrong clocks the lanes change hands often. After one change, each reader of that lane asked about 330 times in 15 s for bulletins that were not there. News was on time, in 6.5 s. Not fixed. |

@@ -304,7 +304,7 @@ fn a_forged_entry_in_a_digest_is_refused_and_displaces_nothing() {
             let manifest = Signed::new(&manifest, nodes[0].space().id(), &forger);
             LogEntry { manifest, carried: Vec::new() }
         };
-        let entries = genuine.iter().map(forge).chain(genuine.clone()).collect();
+        let entries: Vec<_> = genuine.iter().map(forge).chain(genuine.clone()).collect();
         // With the log out of reach, the genuine entries can come only from the same digest.
         let first = key.log(writer.id(), 0).name;
         let hidden = world.rule(Action::Hold, move |request| request.name == first);
@@ -314,8 +314,10 @@ fn a_forged_entry_in_a_digest_is_refused_and_displaces_nothing() {
             readers.iter().chain(&nodes[..1]).for_each(|node| node.machine().resume());
             all_see(&world, readers, &["genuine"], PROMISE).await;
         };
-        let lie = play_relay(&world, &nodes[0], &key, 0, entries);
-        tokio::select! { biased; () = read => {}, () = lie => {} }
+        // So would one that found the other lane vacant.
+        let lie =
+            join_all([0, 1].map(|lane| play_relay(&world, &nodes[0], &key, lane, entries.clone())));
+        tokio::select! { biased; () = read => {}, _ = lie => {} }
         hidden.release();
         assert!(readers.iter().all(|reader| reader.entry("forged").is_none()));
         cluster.settle().await;
