@@ -23,7 +23,9 @@ def check() -> str:
             store.heal(backup)
         status, lines, text = ana.attempt("revoke", "laptop", "--since", "now", timeout=40)
         said = states(lines)[-1]
-        rig.expect((status, said) == (75, "cut-off") and "--without" in text and "ben" in text, f"`revoke` exits {status} at {said}: {text}")
+        rig.expect(
+            (status, said) == (75, "cut-off") and "--without" in text and "ben" in text, f"`revoke` exits {status} at {said}: {text}"
+        )
         said = states(ana.attempt("revoke", "phone", "--since", "now", "--without", "ben", "--until", "moved", timeout=60)[1])[-1]
         rig.expect(said == "moved", f"without that lender, another revocation ends at {said}")
         said = states(ana.attempt("revoke", "laptop", "--since", "now", timeout=5)[1])[-1]

@@ -29,7 +29,10 @@ def restore(is_running: bool) -> None:
         status = ana.attempt("store", "restored", ana.folder, store.url, timeout=10)[0]
         _, lines, text = ana.revoke(dee, timeout=10)
         said = states(lines)[-1]
-        expect((status, said) == (75, "cut-off") and store.url in text, f"with the store out it exits {status}, and `revoke` says {said}: {text}")
+        expect(
+            (status, said) == (75, "cut-off") and store.url in text,
+            f"with the store out it exits {status}, and `revoke` says {said}: {text}",
+        )
 
         store.heal(disk)
         lines = ana.do("store", "restored", ana.folder, store.url)
