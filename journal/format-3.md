@@ -58,7 +58,8 @@ are signed, neither names the other, and a get does not say when a name was put.
 ## Checks
 
 The cases whose names begin with `upgrade-` run the real older programs. One kills the upgrader after each of nine counts of puts,
-and has an older admin change the keys meanwhile.
+and has an older admin change the keys meanwhile. The trace `upgrade` (seed 7301, 21 devices, from 0.2.0, one run) broke no promise in 987 saves
+and two revocations.
 
 ## Left open
 

@@ -1,11 +1,11 @@
 //! Which log belongs to which version of a database.
 //!
 //! A database and its log are two documents that hold committed rows only together. They are saved
-//! with one modification time, their *bond*, whose last digits are a checksum. Renames, repacks and
-//! restores keep a file's time, so they keep the bond, in any release. Files that an earlier release
-//! saved have none, and are paired by their manifests.
+//! with one [`Bond`] among their attributes, which renames, repacks and restores keep. Format 2 has no room
+//! for it, so there it stands in for their modification times, and is known by a checksum in its last
+//! digits. Files that a release before 0.2.0 saved have none, and are paired by their manifests.
 
-use cranny_format::{DocPath, Hash, encode};
+use cranny_format::{Bond, DocPath, Format, Hash, document::Attributes, encode};
 
 use crate::{
     Db, FileInfo, Result, VersionRef,
@@ -48,13 +48,26 @@ pub fn logs_of(main: &DocPath) -> impl Iterator<Item = DocPath> {
 }
 
 /// A bond in the same second as `modified_ns`. The `salt` tells it from other saves' bonds.
-pub fn bond(modified_ns: i64, salt: Hash) -> i64 {
+pub fn bond(modified_ns: i64, salt: Hash) -> Bond {
     let second = modified_ns.div_euclid(SECOND_NS).clamp(0, i64::MAX / SECOND_NS - 1);
-    sealed(second * SECOND_NS + below(salt, SECOND_NS))
+    Bond(sealed(second * SECOND_NS + below(salt, SECOND_NS)))
 }
 
-/// Whether a modification time may be a bond. One in 10,000 others looks like one.
-pub fn is_bond(modified_ns: i64) -> bool {
+/// A version's bond, in whichever format it was saved.
+pub fn bond_in(attributes: Attributes) -> Option<Bond> {
+    attributes.bond.or_else(|| Some(Bond(attributes.modified_ns)).filter(|time| hides_bond(time.0)))
+}
+
+/// The attributes with which a file is saved in a space of this format.
+pub(crate) fn stored_in(format: Format, attributes: Attributes) -> Attributes {
+    match attributes.bond.filter(|_| format < Format::Three) {
+        Some(Bond(modified_ns)) => Attributes { modified_ns, bond: None, ..attributes },
+        None => attributes,
+    }
+}
+
+/// Whether a modification time may be a bond of format 2. One in 10,000 others looks like one.
+pub fn hides_bond(modified_ns: i64) -> bool {
     modified_ns > 0 && modified_ns == sealed(modified_ns)
 }
 
@@ -69,15 +82,15 @@ fn below(hash: Hash, bound: i64) -> i64 {
 
 /// Which of the versions at a database's path go with which at one of its logs' paths.
 pub(crate) fn pairs(db: &dyn Db, mains: &[Part], logs: &[Part]) -> Result<Vec<(Part, Part)>> {
-    let time = |(_, file): &Part| file.attributes.modified_ns;
+    let bond = |(_, file): &Part| bond_in(file.attributes);
     let is_bonded = |one: &Part, others: &[Part]| {
-        is_bond(time(one)) && others.iter().any(|other| time(other) == time(one))
+        bond(one).is_some() && others.iter().any(|other| bond(other) == bond(one))
     };
     let mut pairs = Vec::new();
     for main in mains.iter().filter(|(_, file)| is_paged(file.size)) {
         for log in logs {
             let is_pair = match is_bonded(main, logs) || is_bonded(log, mains) {
-                true => time(main) == time(log),
+                true => bond(main) == bond(log),
                 false => were_saved_together(db, main, log, mains.len() + logs.len() == 2)?,
             };
             pairs.extend(is_pair.then_some((*main, *log)));
@@ -89,7 +102,8 @@ pub(crate) fn pairs(db: &dyn Db, mains: &[Part], logs: &[Part]) -> Result<Vec<(P
 /// The rule for earlier releases. `are_alone` says that neither has a rival.
 fn were_saved_together(db: &dyn Db, main: &Part, log: &Part, are_alone: bool) -> Result<bool> {
     let [main_ns, log_ns] = [main, log].map(|(_, file)| file.attributes.modified_ns);
-    let is_no_newer = main_ns <= log_ns.saturating_add(SECOND_NS) && !is_bond(log_ns);
+    let has_no_bond = bond_in(log.1.attributes).is_none();
+    let is_no_newer = main_ns <= log_ns.saturating_add(SECOND_NS) && has_no_bond;
     let Some((first, second)) = origin(db, main.0)?.zip(origin(db, log.0)?) else {
         return Ok(are_alone && is_no_newer);
     };
@@ -98,7 +112,7 @@ fn were_saved_together(db: &dyn Db, main: &Part, log: &Part, are_alone: bool) ->
     Ok(first.author == second.author
         && match first.sequence.cmp(&second.sequence) {
             std::cmp::Ordering::Equal => true,
-            std::cmp::Ordering::Less => !is_bond(log_ns),
+            std::cmp::Ordering::Less => has_no_bond,
             std::cmp::Ordering::Greater => was_hashed_apart && is_no_newer,
         })
 }

@@ -104,6 +104,7 @@ impl Space {
                             true => attributes,
                             false => self.unfollowed(attributes),
                         };
+                        let attributes = crate::databases::stored_in(self.format(), attributes);
                         Some(Node { path, body: Body::File(content, attributes) })
                     }
                     Target::Folder(path) => Some(Node { path, body: Body::Folder }),

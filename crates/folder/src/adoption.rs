@@ -13,7 +13,7 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::{FileInfo, Revision, Space, VersionRef, databases::is_bond};
+use cranny_engine::{FileInfo, Revision, Space, VersionRef, databases::hides_bond};
 use cranny_format::{DeviceId, DocPath, Hash};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -334,7 +334,7 @@ impl Examiner<'_> {
             file.size == stamp.size
                 && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
                     || grounds == Grounds::Copied
-                    || is_bond(file.attributes.modified_ns)
+                    || hides_bond(file.attributes.modified_ns)
                     || self.shared.state.lock().was_synced_before(path, stamp))
         };
         let rules = self.shared.index.rules()?.into_iter();

@@ -241,21 +241,21 @@ impl<'a> Merger<'a, '_> {
             Content::Of(version) => version.file.map(|file| file.hash),
             Content::Text(_) => None,
         };
-        let (our_time, their_time) = (ours.attributes.modified_ns, theirs.attributes.modified_ns);
+        let later = std::cmp::max_by_key(ours.attributes, theirs.attributes, |it| it.modified_ns);
         let edited = (fork.ours.content, fork.theirs.content);
-        let (content, modified_ns) = if our_hash == Some(theirs.hash) {
-            (ours.content.clone(), our_time.max(their_time))
+        let (content, dated) = if our_hash == Some(theirs.hash) {
+            (ours.content.clone(), later)
         } else if edited == (true, false) {
-            (ours.content.clone(), our_time)
+            (ours.content.clone(), ours.attributes)
         } else if edited == (false, true) {
-            (Content::Of(next.clone().into()), their_time)
+            (Content::Of(next.clone().into()), theirs.attributes)
         } else if ours.path != next_path || !prose::has_prose_name(path) {
             return Ok(None);
         } else {
             let Some(text) = self.merge_lines(&fork.bases, &ours.content, next)? else {
                 return Ok(None);
             };
-            (Content::Text(text), our_time.max(their_time))
+            (Content::Text(text), later)
         };
         let (our_mode, their_mode) = (ours.attributes.mode, theirs.attributes.mode);
         let mode = match (fork.ours.mode, fork.theirs.mode) {
@@ -264,7 +264,7 @@ impl<'a> Merger<'a, '_> {
             _ => our_mode & their_mode,
         };
         let parents = [&ours.parents[..], &[next]].concat();
-        Ok(Some(Group { parents, path, attributes: Attributes { modified_ns, mode }, content }))
+        Ok(Some(Group { parents, path, attributes: Attributes { mode, ..dated }, content }))
     }
 
     fn merge_lines(

@@ -27,8 +27,8 @@ pub struct Outgoing {
     pub moved_from: Option<Box<Case>>,
     /// Whether the document that the path held is moved or deleted by another change of the job.
     pub is_newcomer: bool,
-    /// The time that it is saved with, if it is one of a database's several files.
-    pub bond: Option<i64>,
+    /// The bond that it is saved with, if it is one of a database's several files.
+    pub bond: Option<cranny_format::Bond>,
 }
 
 impl Outgoing {
@@ -72,7 +72,7 @@ impl Outgoing {
             None => Target::Folder(path),
             Some((source, stamp)) => {
                 let mut attributes = stamp.attributes();
-                attributes.modified_ns = self.bond.unwrap_or(attributes.modified_ns);
+                attributes.bond = self.bond;
                 // A disk that keeps no permissions must not wipe them for everyone.
                 let is_as_before =
                     |copy: &&LocalCopy| copy.stamp.mode == stamp.mode || !tree.keeps_modes();

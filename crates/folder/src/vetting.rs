@@ -39,14 +39,14 @@ const GIT_SECTIONS: &str = "alias browser core credential diff filter gc gpg gui
                             sequence submodule tar trailer uploadpack url";
 
 /// The time and permissions that an arriving file gets.
-pub fn attributes(path: &DocPath, Attributes { modified_ns, mode }: Attributes) -> Attributes {
+pub fn attributes(path: &DocPath, Attributes { modified_ns, mode, .. }: Attributes) -> Attributes {
     let path = path.as_str().to_lowercase();
     let mut parts = path.rsplit('/');
     let name = parts.next().unwrap_or_default();
     let is_hook = parts.any(|part| part == "hooks");
     // Nor may it let other accounts here change what this device then signs.
     let denied = if is_hook || name.ends_with(".desktop") { 0o113 } else { 0o002 };
-    Attributes { modified_ns, mode: mode & !denied }
+    Attributes { modified_ns, mode: mode & !denied, bond: None }
 }
 
 /// Whether a file at this path may hold commands for a version control program.

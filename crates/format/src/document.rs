@@ -9,7 +9,7 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DocId, DocPath, Hash, VersionId, encode,
+    Bond, DeviceId, DocId, DocPath, Hash, VersionId, encode,
     epoch::EpochId,
     layout::{SHARDED_BYTES_STEP, SHARDED_SHIFT_MIN},
     limits::{BLOB_SHIFT_MAX, CHUNK_BYTES_MAX, FILE_BYTES_MAX, UPLOAD_BLOBS_MAX},
@@ -50,12 +50,14 @@ pub enum Body {
 }
 
 /// What is kept of a file beside its bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Attributes {
     /// The modification time, in nanoseconds from 1970. It never decides order.
     pub modified_ns: i64,
     /// The Unix permission bits. Before format 3, the two highest bits may be set too.
     pub mode: u16,
+    /// Set on a database and on the logs that were saved with it, from format 3 on.
+    pub bond: Option<Bond>,
 }
 
 /// A file's bytes, by reference.

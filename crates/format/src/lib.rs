@@ -27,6 +27,7 @@ pub mod vault;
 pub mod warden;
 
 mod arena;
+mod bond;
 mod encoding;
 mod error;
 mod ids;
@@ -34,6 +35,7 @@ mod path;
 mod signed;
 
 pub use arena::secrets_are_locked;
+pub use bond::Bond;
 pub use encoding::{decode, encode};
 pub use error::FormatError;
 pub use gate::Format;

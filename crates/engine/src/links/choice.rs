@@ -8,7 +8,7 @@ use cranny_format::{DocId, DocPath, VersionId, link::LinkId, pin::Pin};
 use super::Kept;
 use crate::{
     LinkInfo, LinkStage, Result, Revision, Showing, Space, VersionRef,
-    databases::{is_bond, is_paged},
+    databases::{bond_in, is_paged},
 };
 
 /// The versions that open links show, which compaction keeps.
@@ -83,7 +83,7 @@ impl Space {
     pub(super) fn needs_log(&self, one: &Revision) -> Result<bool> {
         let Some(file) = one.file.filter(|file| is_paged(file.size)) else { return Ok(false) };
         if !one.live {
-            return Ok(is_bond(file.attributes.modified_ns));
+            return Ok(bond_in(file.attributes).is_some());
         }
         for log in self.partners(one.version)? {
             if self.revision(log)?.and_then(|it| it.file).is_some_and(|it| it.size > 0) {

@@ -10,7 +10,7 @@ use cranny_format::{
 use super::catalogue::{PathRow, version_of};
 use crate::{
     Db, Entry, Result, Row, VersionRef,
-    databases::{self, Part, database_of, is_bond, is_paged, logs_of},
+    databases::{self, Part, bond_in, database_of, is_paged, logs_of},
     tables::{self, Key, Table},
 };
 
@@ -168,7 +168,7 @@ fn resolve_logs(
     }
     let is_shown = |it: &Entry, version| it.version == version || it.twins.contains(&version);
     claims.retain(|claim| !entries.iter().any(|it| is_shown(it, claim.version)));
-    let has_bond = |it: &Claim| it.row.file.is_some_and(|it| is_bond(it.attributes.modified_ns));
+    let has_bond = |it: &Claim| it.row.file.is_some_and(|it| bond_in(it.attributes).is_some());
     is_taken |= has_database && claims.iter().any(has_bond);
     entries.extend(resolve(&**db, claims, &[], has_children, is_taken)?);
     entries.sort_by_key(|entry| entry.conflict_of.is_some());

@@ -6,7 +6,7 @@ use std::{
 };
 
 use cranny_engine::databases::bond;
-use cranny_format::{DeviceId, DocPath, Hash, encode};
+use cranny_format::{Bond, DeviceId, DocPath, Hash, encode};
 
 use super::Database;
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
 /// Adds the logs of the databases that a knot saves, moves or deletes. Returns those with no change.
 pub fn add_outgoing_logs(knot: &mut Vec<Outgoing>, device: DeviceId) -> Vec<DocPath> {
     let (mut added, mut unchanged, mut seen) = (Vec::new(), Vec::new(), HashSet::new());
-    let mut add = |main: &Case, bond: Option<i64>| {
+    let mut add = |main: &Case, bond: Option<Bond>| {
         for log in main.logs.iter().filter(|log| seen.insert(log.case.path.clone())) {
             let step = match bond {
                 Some(_) if log.is_here() => Step::Save,

@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use cranny_engine::{
     Entry, VersionRef,
-    databases::{database_of, is_bond, is_paged, logs_of},
+    databases::{bond_in, database_of, is_paged, logs_of},
 };
 use cranny_format::DocPath;
 pub use jobs::{add_incoming_logs, add_outgoing_logs, place};
@@ -153,7 +153,7 @@ impl Examiner<'_> {
             if here.is_none() && recorded.is_none() && entry.is_none() {
                 continue;
             }
-            let times = [synced, recorded].map(|it| it.map(|it| it.info.attributes.modified_ns));
+            let bonds = [synced, recorded].map(|it| it.map(|it| bond_in(it.info.attributes)));
             // What has not arrived cannot be read, so it counts until it is seen to be no log.
             let may_be_coming =
                 match entry.as_ref().filter(|_| here.is_none() && recorded.is_none()) {
@@ -161,7 +161,7 @@ impl Examiner<'_> {
                     None => false,
                 };
             is_known |= may_be_coming
-                || times[1].is_some_and(is_bond) && times[0].is_none_or(|it| Some(it) == times[1])
+                || bonds[1].flatten().is_some() && bonds[0].is_none_or(|it| Some(it) == bonds[1])
                 || has_log_mark(tree, &log);
             if is_filled(tree, &log) {
                 (has_rows, is_changed) = (true, is_changed || here != recorded.map(|it| it.stamp));

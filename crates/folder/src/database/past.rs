@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, HashSet};
 
 use cranny_engine::{
     Revision, Space,
-    databases::{database_of, is_bond, is_paged, logs_of},
+    databases::{bond_in, database_of, is_paged, logs_of},
 };
-use cranny_format::DocPath;
+use cranny_format::{Bond, DocPath};
 
 use crate::{Result, Rewrite};
 
@@ -119,9 +119,9 @@ fn kept_beside<'a>(
 }
 
 /// What ties a database's main file to its log. Equal bytes with another bond hold other rows.
-pub(crate) fn bond_of(version: &Revision) -> Option<i64> {
+pub(crate) fn bond_of(version: &Revision) -> Option<Bond> {
     let file = version.file.filter(|file| is_paged(file.size))?;
-    Some(file.attributes.modified_ns).filter(|time| is_bond(*time))
+    bond_in(file.attributes)
 }
 
 fn were_together(one: &Revision, other: &Revision) -> bool {
@@ -136,6 +136,6 @@ fn is_log_of(log: &Revision, main: &Revision) -> bool {
 }
 
 fn are_bonded(one: &Revision, other: &Revision) -> bool {
-    let [one, other] = [one, other].map(|it| it.file.map(|file| file.attributes.modified_ns));
-    one == other && one.is_some_and(is_bond)
+    let [one, other] = [one, other].map(|it| bond_in(it.file?.attributes));
+    one == other && one.is_some()
 }

@@ -38,7 +38,7 @@ impl From<Node> for Stamp {
 impl Stamp {
     /// The parts that sync.
     pub fn attributes(&self) -> Attributes {
-        Attributes { modified_ns: self.modified_ns, mode: self.mode }
+        Attributes { modified_ns: self.modified_ns, mode: self.mode, bond: None }
     }
 
     /// Whether both stamps are of one file, whatever was written to it in between.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cranny_format::Format;
 use rand::{RngExt, seq::IndexedRandom};
 use rusqlite::{Connection, config::DbConfig};
 
@@ -106,6 +107,32 @@ fn each_side_of_a_conflict_keeps_its_own_log() {
             assert!(a.status().is_in_sync() && b.status().is_in_sync());
         });
     }
+}
+
+#[test]
+fn a_bond_takes_the_place_of_the_files_times_only_until_the_upgrade() {
+    simulate(1, async |world| {
+        let a = &Desk::create_in(Format::Two, &world).await;
+        let b = &a.invite(Role::Writer, Selection::all()).await;
+        let times = |desk: &Desk, name: &str| {
+            let time = |ending| fs::metadata(desk.at(&format!("{name}{ending}")))?.modified();
+            ["", "-wal"].map(|ending| time(ending).unwrap())
+        };
+        commit(a, "old.db", "1", End::LeavesLog);
+        sync_all(&[a, b]).await;
+        assert_ne!(times(b, "old.db"), times(a, "old.db"));
+
+        // The sides of this conflict are saved in different formats.
+        commit(a, "old.db", "a", End::LeavesLog);
+        commit(b, "old.db", "b", End::LeavesLog);
+        a.sync().await;
+        a.space().upgrade().unwrap();
+        a.space().tend().await.unwrap();
+        commit(a, "new.db", "2", End::LeavesLog);
+        sync_all(&[a, b]).await;
+        assert_eq!([words(a), words(b)], [["1 a", "1 b", "2"]; 2]);
+        assert_eq!(times(b, "new.db"), times(a, "new.db"));
+    });
 }
 
 #[test]

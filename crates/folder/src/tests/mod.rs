@@ -80,11 +80,16 @@ fn path(text: &str) -> DocPath {
 
 impl Desk {
     async fn create(world: &World) -> Self {
+        Self::create_in(cranny_format::Format::LATEST, world).await
+    }
+
+    async fn create_in(format: cranny_format::Format, world: &World) -> Self {
         let stores = (0..3).map(|_| world.add_store(StoreProfile::default()).spec()).collect();
         let new = NewSpace { stores, lease: Duration::from_secs(2), history: PATIENCE * 1000 };
         let machine = world.add_machine();
         let process = machine.boot();
-        let (space, _) = Space::create(process.env(), profile(&machine), new).await.unwrap();
+        let (space, _) =
+            Space::create_in(format, process.env(), profile(&machine), new).await.unwrap();
         Self::attach(world, machine, process, space, Selection::all())
     }
 

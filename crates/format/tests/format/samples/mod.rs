@@ -167,7 +167,7 @@ pub fn offer() -> Offer {
 
 /// One of each kind of fact that format 1 has.
 pub fn facts() -> Vec<Fact> {
-    let attributes = Attributes { modified_ns: -5, mode: 0o644 };
+    let attributes = Attributes { modified_ns: -5, mode: 0o644, bond: None };
     let node = |body| Some(Node { path: "desk/scoop.txt".parse().unwrap(), body });
     let version = |node| Version {
         generation: 1,
