@@ -18,3 +18,10 @@ A reader did look again at the entry before a *fork*, but it finds a fork only a
 | **The closer reads the entry before each gap on every home store, after the drain** | Chosen. It follows from what is on the disk, costs no request unless there is a gap, and the archive tells everyone else. |
 
 `a_link_ends_whose_record_lies_behind_an_entry_that_replaced_a_forged_one` is the script. Without the change it fails with the seed's message.
+
+## That was not enough
+
+Under more seeds the same script failed again. The admin got a stale "absent" for the log's last entry, took that for a loss, and put the *forged* entry
+back over the honest one. So the first option was needed as well: before it reports a move finished, an admin ends the links that waiting manifests
+name. And a reader that knows a chain to be forked waits S, and looks again, before it puts an entry back. That narrows the race, and without a
+conditional put cannot close it. A link whose own record is the one overwritten is still unknown to all but its sharer.

@@ -107,6 +107,26 @@ impl Space {
         removed.into_iter().try_for_each(|result| result.map(drop))
     }
 
+    /// Ends the links that a revoked device could know, and whose records no closing holds.
+    #[boxed]
+    pub(crate) async fn end_links_behind_gaps(&self) -> Result<()> {
+        let mut ids = BTreeSet::new();
+        for (sharer, shared) in self.links_behind_gaps()? {
+            self.update(|state, update| {
+                let row = LinkRow { shared: Some((sharer, shared.clone())), ..LinkRow::default() };
+                let is_known =
+                    state.links.all.get(&shared.id).is_some_and(|it| it.shared.is_some());
+                if !is_known && state.link_stage(&row) == LinkStage::Ending {
+                    state.links.add(update, sharer, &shared);
+                }
+                Ok(ids.insert(shared.id))
+            })?;
+        }
+        let mut links = self.kept_links();
+        links.retain(|kept| kept.stage == LinkStage::Ending && ids.contains(&kept.id));
+        if links.is_empty() { Ok(()) } else { self.end_links(&links).await }
+    }
+
     /// Ends again the links that a store has brought back from a backup, and has the open ones renewed.
     #[boxed]
     pub(crate) async fn sweep_links(&self, store: StoreId) -> Result<()> {

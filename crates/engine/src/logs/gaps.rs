@@ -5,7 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{DeviceId, epoch::EpochId};
+use cranny_format::{
+    DeviceId, Signed,
+    epoch::EpochId,
+    link::Shared,
+    manifest::{Fact, Manifest},
+};
 
 use crate::{
     Result, Space,
@@ -33,18 +38,38 @@ impl Space {
         }
     }
 
+    /// The links whose records wait behind a gap, each with the device that signed it.
+    pub(crate) fn links_behind_gaps(&self) -> Result<Vec<(DeviceId, Shared)>> {
+        let mut links = Vec::new();
+        for signed in self.waiting_manifests()? {
+            let Manifest { author, facts, .. } = signed.unverified()?;
+            let keys = self.with(|state| state.identity(author));
+            if keys.is_some_and(|keys| signed.verify(self.space, &keys).is_ok()) {
+                links.extend(facts.into_iter().filter_map(|fact| match fact {
+                    Fact::Share(shared) => Some((author, *shared)),
+                    _ => None,
+                }));
+            }
+        }
+        Ok(links)
+    }
+
     fn entries_before_gaps(&self) -> Result<BTreeSet<(EpochId, DeviceId, u64)>> {
         let (waiting, mut entries) =
             self.with(|state| (state.chains.waiting.clone(), state.chains.reread.clone()));
-        for &(author, sequence, hash) in &waiting {
-            let key = Table::Manifest.key((author, sequence, hash));
-            let Some(row) = tables::get::<ManifestRow>(&*self.db, &key)? else { continue };
-            let manifest = row.signed.unverified()?;
-            if !waiting.contains(&(author, sequence.saturating_sub(1), manifest.previous)) {
-                let before = manifest.position.checked_sub(1);
-                entries.extend(before.map(|position| (manifest.epoch, author, position)));
+        for signed in self.waiting_manifests()? {
+            let Manifest { author, sequence, previous, epoch, position, .. } =
+                signed.unverified()?;
+            if !waiting.contains(&(author, sequence.saturating_sub(1), previous)) {
+                entries.extend(position.checked_sub(1).map(|before| (epoch, author, before)));
             }
         }
         Ok(entries)
+    }
+
+    fn waiting_manifests(&self) -> Result<Vec<Signed<Manifest>>> {
+        let read = |id| tables::get::<ManifestRow>(&*self.db, &Table::Manifest.key(id)).transpose();
+        let waiting = self.with(|state| state.chains.waiting.clone());
+        waiting.into_iter().filter_map(read).map(|row| Ok(row?.signed)).collect()
     }
 }

@@ -124,6 +124,17 @@ impl Space {
             }
             first_gone -= 1;
         }
+        // With two writers, the other may have just put its own entry there, which would not show yet.
+        if first_gone < length
+            && device != self.me
+            && self.with(|it| it.chains.get(device).forked > 0)
+        {
+            self.clock().sleep(self.staleness()).await;
+            let found = self.read_entry(log, length - 1, Need::Quorum).await?;
+            if !found.is_empty() {
+                return self.accept(found).await.map(|()| false);
+            }
+        }
         // In an epoch that has been followed, the entries may have been deleted on purpose.
         if first_gone == length
             || self.recheck_epoch().await?.epoch.id() != epoch

@@ -133,6 +133,7 @@ impl Space {
                 self.withdraw_cuts_undone_by(*store).await?;
             }
         }
+        self.end_links_behind_gaps().await?;
         // Any writer can say that a link has ended.
         if self.with(|state| state.leavers(job).iter().any(|it| state.ever_was(*it, Role::Writer)))
         {

@@ -101,3 +101,24 @@ fn a_link_ends_whose_record_lies_behind_an_entry_that_replaced_a_forged_one() {
         assert_eq!(admin.read("notes").await.unwrap(), b"saved");
     });
 }
+
+#[test]
+fn a_link_ends_whose_record_lies_behind_a_gap_that_cannot_be_filled() {
+    theft(async |cluster| {
+        let (admin, [sharer]) = team(cluster, [Writer]).await;
+        sharer.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &sharer).await;
+        admin.machine().pause();
+        sharer.revive();
+        sharer.opened().await.unwrap();
+        sharer.rename("plan", "report").await.unwrap();
+        let link = sharer.share("report").await.unwrap();
+        sharer.go_away();
+        cluster.world().sleep(secs(1)).await;
+        forger.next.sequence -= 1;
+        forger.append(Vec::new(), Vec::new()).await;
+        admin.machine().resume();
+        revoke_stolen(&admin, &sharer).await;
+        assert!(is_gone(cluster, &link));
+    });
+}
