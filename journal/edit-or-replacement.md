@@ -1,5 +1,7 @@
 # Telling an edit of a shared file from its replacement
 
+This design has been [replaced by pins](pinned-links.md).
+
 **Problem.** A link must show edits, and never a file that was moved over its own. Once an editor has saved by way of a new
 file, the disk no longer says which happened.
 

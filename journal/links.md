@@ -40,6 +40,8 @@ stolen admin could have recorded a link of its own as an honest member's, and ha
 
 ## A link stays in its folder
 
+[Pins](pinned-links.md) have replaced this and the next part.
+
 A link followed its document into `private/`, and held all three home stores' credentials. It now goes
 on one store. Every keeper must also know which moves it may follow, and the record has no field for that.
 

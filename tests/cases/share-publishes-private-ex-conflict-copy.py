@@ -1,7 +1,7 @@
 """`cranny share public/report.bin` publishes `private/notes.bin`, which was once its conflict copy.
 
 A conflict copy is moved to a private folder and edited there. No conflict shows any more. Somebody then
-shares the public file, without `--follow-moves`. The link gives the private file, and is tied to its folder.
+shares the public file. The link gives the private file, and is tied to its folder.
 
 Right: the link gives the bytes of `public/report.bin`.
 CONTROL=1: there is no conflict, and the private file is an ordinary one.
