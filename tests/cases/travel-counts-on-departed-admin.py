@@ -25,6 +25,8 @@ def check() -> str:
             ben.do("sync")
             old.fail("reset")
             ana.do("store", "destroyed", ana.folder, old.url)
+        ben.do("signpost", ben.folder)
+        ana.do("signpost", ana.folder)
         ben.do("travel")
         status, _, text = ana.attempt("travel")
         figure = f"with no other device left, travel exits {status}, and the folder is there: {ana.folder.exists()}. {text[:90]}"

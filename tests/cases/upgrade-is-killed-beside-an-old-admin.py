@@ -41,7 +41,7 @@ def story(world: World, puts: int, returns: bool) -> bool:
         admin = ana
     else:
         install(admin := deputy)
-        deputy.do("revoke", "ana", "--since", "now", timeout=180)
+        deputy.do("revoke", "ana", "--without", "ben", "--since", "now", timeout=180)
     admin.do("upgrade", admin.folder, timeout=180)
     admin.do("sync", timeout=120)
     when = f"after {puts} puts, with{'' if returns else 'out'} the first admin"

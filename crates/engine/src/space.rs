@@ -247,6 +247,8 @@ impl Space {
         }
         if self.reach.check_running().is_ok() {
             self.hand_in_receipts().await;
+            // If this fails, the next run puts it.
+            self.clock().timeout(self.reach.lease_length(), self.put_tally()).await;
             let finished = self.reach.trailing.wait_for(|bytes| *bytes == 0);
             self.clock().timeout(CLOSE_WAIT, finished).await;
             self.record_uploads();

@@ -10,6 +10,8 @@ use crate::Space;
 /// Work that is timed from when it was first noticed in an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Wait {
+    /// Some devices are marked absent.
+    Absent,
     Credentials,
     Decide,
     Drain,

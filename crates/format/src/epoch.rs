@@ -228,10 +228,14 @@ impl Epoch {
             encode(&("epoch", fixed))
         });
         let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
-        let upgrade = (self.format >= Format::Three).then(|| encode(&("format", Format::Three)));
-        let described =
-            stores.chain(strata).chain(deeds).chain(upgrade).map(|bytes| Hash::of(&bytes));
-        described.chain(self.roots.iter().map(Enrolment::hash)).collect()
+        let upgrade = (self.format >= Format::Three).then(Self::of_format_3);
+        let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
+        described.chain(upgrade).chain(self.roots.iter().map(Enrolment::hash)).collect()
+    }
+
+    /// The one of [`Self::lasting`] that says that a space is in format 3 or later.
+    pub fn of_format_3() -> Hash {
+        Hash::of(&encode(&("format", Format::Three)))
     }
 
     /// Whether it describes nothing twice, and uses the active stores as they are described.

@@ -106,6 +106,16 @@ impl PairSecret {
         Place::derive(&self.0, "report", &(from, to))
     }
 
+    /// Where a device leaves a former admin the commit that shows its demotion.
+    pub fn demotion(&self, from: DeviceId, to: DeviceId) -> Name {
+        Name::from_digest(&self.0.digest("demotion", &(from, to)))
+    }
+
+    /// Where a writer tells an admin how far it has saved.
+    pub fn tally(&self, from: DeviceId, to: DeviceId) -> Place {
+        Place::derive(&self.0, "tally", &(from, to))
+    }
+
     /// Where an admin tells another that it cannot read a `closing`, or else whose papers it lacks.
     pub fn lacks(&self, from: DeviceId, to: DeviceId, closing: Option<crate::Hash>) -> Place {
         Place::derive(&self.0, "lacks", &(from, to, closing))

@@ -13,12 +13,14 @@
 //! | [`chain`] | a line of records; which of several to follow; ending a fork |
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
+//! | [`earshot`] | whose grants a device looks for, and where they lead it |
 //! | [`revocation`] | which evidence makes a revocation cut off, and which done |
 //! | [`witness`] | whom `done` waits for by name |
 //! | [`vault`] | who lends, and what a revoked device can still fetch of a vault |
 
 pub mod agreement;
 pub mod chain;
+pub mod earshot;
 pub mod letter;
 pub mod lineage;
 pub mod mailbox;

@@ -69,7 +69,8 @@ impl Witness {
             ),
             Matter::ErasedSaves => format!(
                 "The records of some saves by {name} are gone from the stores, so their content is \
-                 still under the old keys. Run `cranny sync` on it, and then here."
+                 still under the old keys. Run `cranny sync` on it, and then here. If it is still named, \
+                 make it an admin and run `cranny check --repair` on it."
             ),
             Matter::Invite => format!(
                 "A thief can answer the invite {name}, and get the files of whoever joins with it. \

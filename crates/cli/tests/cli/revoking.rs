@@ -55,12 +55,15 @@ fn revoking_an_admin_names_the_devices_that_may_know_no_other() {
     let world = World::new();
     let desk = world.founder();
     let (deputy, sleeper) = (world.device("ben/laptop"), world.device("cy/phone"));
-    desk.admit(&deputy, "news", "", "");
     desk.admit(&sleeper, "news", "", "");
+    desk.admit(&deputy, "news", "", "");
     desk.ok("role news laptop admin");
     deputy.ok("sync");
-    let ended = deputy.exits(0, "revoke desk --since now");
-    assert!(ended.err.contains("became an admin: cy/phone."), "{ended:?}");
+    let ended = deputy.exits(75, "revoke desk --since now --timeout 40s");
+    assert!(ended.err.contains("cy/phone to find the new keys"), "{ended:?}");
+    assert!(deputy.ok("status").contains("`cranny revoke ana/desk --without cy/phone`"));
+    let ended = deputy.exits(0, "revoke ana/desk --without cy/phone --without nobody");
+    assert!(ended.err.contains("no device or invite called nobody"), "{ended:?}");
 }
 
 #[test]

@@ -137,12 +137,6 @@ impl Device {
             replace(carrier, tie.peer, Some(&tie))?;
         }
         if !tie.posted {
-            let sessions = self.open_sessions();
-            for Session { space, .. } in &sessions {
-                if let Some(offer) = tie.offers.get(&space.id()) {
-                    space.announce_invite(&offer.invite).await?;
-                }
-            }
             let letter = (tie.letters, &tie.offers);
             carrier.space.under_lease(mailbox.put(&tie.outbox(), &letter)).await?;
             tie.posted = true;

@@ -41,7 +41,9 @@ pub fn run(seed: u64) -> Vec<Duration> {
         story.lose_laptop().await;
         story.play(STEPS / 2).await;
         story.heal();
-        world.sleep(SETTLE_TIME).await;
+        world.sleep(SETTLE_TIME / 2).await;
+        story.disown_thiefs_invites();
+        world.sleep(SETTLE_TIME / 2).await;
         assert_eq!(checks::unfinished(&story), None, "seed {seed}");
         world.with_log(|log| log.iter().map(|exchange| exchange.at).collect())
     })
@@ -136,6 +138,16 @@ impl Story {
         self.covered = slots.filter_map(|slot| slot.space()).collect();
         self.desk.revoke(&self.laptop, self.since);
         self.tell(&format!("the desk revokes the laptop in {:?}", self.covered));
+    }
+
+    /// A pairing that the revocation overtook leaves an invite that `revoke` names. Ana knows of none.
+    fn disown_thiefs_invites(&self) {
+        for session in self.desk.sessions() {
+            let invites = session.space.unused_invites().unwrap().into_iter();
+            for invite in invites.filter(|it| it.only == Some(self.accomplice.tag)) {
+                assert!(session.do_without(&[invite.by], &invite.id.to_string()).unwrap());
+            }
+        }
     }
 
     fn heal(&self) {

@@ -158,6 +158,9 @@ impl Space {
             if is_known(report.epoch) {
                 continue;
             }
+            if heed == Heed::Forgotten && self.hear_of_demotion(&identity, homes).await? {
+                continue;
+            }
             let offer =
                 report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
             let known = self.with(|state| state.authority.own.chain.clone());
@@ -179,7 +182,9 @@ impl Space {
                 {
                     continue;
                 }
-                // They may only be slow to show.
+            }
+            if heed == Heed::Forgotten {
+                // Its grants, and its marker, may only be slow to show.
                 self.clock().sleep(self.staleness()).await;
                 self.recheck_epoch().await?;
                 if is_known(report.epoch) {

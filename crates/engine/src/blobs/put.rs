@@ -83,6 +83,7 @@ impl Space {
     /// Returns a lease on an epoch that a write is cleared for.
     #[boxed]
     pub(crate) async fn hold_cleared_epoch(&self, write: &Clearance) -> Result<EpochLease> {
+        tokio::try_join!(biased; self.hold_epoch(), self.ask_members())?;
         self.hold_epoch_once(|state| write.check(state, self.now())).await
     }
 

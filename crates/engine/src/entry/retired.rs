@@ -26,7 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl State {
     /// Whether a device has retired as many pickups as it has had. That shows with no ticket opened.
-    pub(super) fn has_retired_all(&self, device: DeviceId) -> bool {
+    pub fn has_retired_all(&self, device: DeviceId) -> bool {
         let retired = self.roster.retired.get(&device).map_or(0, Vec::len);
         self.roster.devices.get(&device).is_some_and(|it| retired >= it.pickups)
     }

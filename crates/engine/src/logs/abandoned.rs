@@ -6,21 +6,12 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{
-    DeviceId, Name, StoreId,
-    enrolment::Role,
-    epoch::{Epoch, EpochId},
-    manifest::Vector,
-};
+use cranny_format::{Name, StoreId, epoch::Epoch};
 use futures::future::join_all;
 
 use super::SLOW_EPOCH_LEASE;
 use crate::{
-    Error, Obstacle, Result, Space, Traffic,
-    reach::Need,
-    state::State,
-    tables::{self, Table},
-    tasks::try_concurrently,
+    Error, Obstacle, Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently,
 };
 
 /// Why nothing is saved in an epoch that has been emptied.
@@ -42,30 +33,6 @@ impl State {
 }
 
 impl Space {
-    /// The devices that may know no admin but `lost`, because nothing has been heard of them since
-    /// this one became an admin. If its thief has deleted their grants, they cannot find the new keys.
-    pub fn out_of_touch(&self, lost: DeviceId) -> Result<Vec<DeviceId>> {
-        let state = self.state.lock();
-        let Some(me) = state.roster.devices.get(&self.me) else { return Ok(Vec::new()) };
-        let is_root_of = |epoch| me.sponsor.is_none() && me.epoch == epoch;
-        let names_me = |epoch: &EpochId| {
-            (is_root_of(*epoch) || state.epochs.follows(*epoch, me.epoch))
-                && state.roster.role(self.me, &state.epochs.strata[epoch]) == Some(Role::Admin)
-        };
-        let since = BTreeSet::from_iter(state.epochs.strata.keys().copied().filter(names_me));
-        if since.is_empty() || !state.ever_was(lost, Role::Admin) {
-            return Ok(Vec::new());
-        }
-        let mut unheard = BTreeSet::from_iter(state.active().filter(|id| *id != self.me));
-        unheard.retain(|id| *id != lost && !since.contains(&state.roster.devices[id].epoch));
-        for epoch in since {
-            let closed: Option<Vector> = tables::get(&*self.db, &Table::ClosedLogs.key(epoch))?;
-            let logs = closed.iter().chain(state.chains.cursors.get(&epoch)).flatten();
-            logs.for_each(|(device, _)| _ = unheard.remove(device));
-        }
-        Ok(Vec::from_iter(unheard))
-    }
-
     /// Whether `epoch` was seen too lately to have been emptied, or one home shows its marker now.
     #[boxed]
     pub(super) async fn has_sign_of_life(&self, epoch: &Epoch) -> bool {

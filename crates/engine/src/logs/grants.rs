@@ -266,7 +266,7 @@ impl Space {
     }
 
     /// Whether the latest look took over a quarter of the lease that it gave.
-    fn is_look_slow(&self) -> bool {
+    pub(super) fn is_look_slow(&self) -> bool {
         *self.lookout.look_took.lock() > self.put_lease_length() / 4
     }
 

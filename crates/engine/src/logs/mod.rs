@@ -9,8 +9,11 @@ mod forgotten;
 mod forward;
 mod gaps;
 mod grants;
+mod greeting;
+mod leaderless;
 mod leads;
 
+mod members;
 mod mend;
 mod omissions;
 mod parts;
@@ -24,6 +27,7 @@ mod seat;
 mod slow;
 mod spare;
 mod strays;
+mod tally;
 mod twins;
 mod unheard;
 mod unread;
@@ -31,6 +35,7 @@ mod unread;
 pub(crate) use self::{
     grants::{EpochLease, Lead, put_lease, read_commit, sure_part, walk},
     leads::{Granted, Trail, follow_leads},
+    members::MEMBERS_ANSWER_LASTS,
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,

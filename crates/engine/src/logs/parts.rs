@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::epoch::EpochId;
 use parking_lot::Mutex;
 
-use super::{pull::Log, seat::Seating};
+use super::{pull::Log, seat::Seating, tally::Tallying};
 use crate::tasks::SingleFlight;
 
 /// The writer of this device's own log.
@@ -23,6 +23,7 @@ pub(crate) struct Writer {
     /// The epoch that was last found to follow no writes of a copy.
     pub(super) looked_behind: Mutex<Option<EpochId>>,
     pub(super) seating: Seating,
+    pub(super) tallying: Tallying,
     /// Held while this device stops for its twin.
     pub(super) yielding: tokio::sync::Mutex<()>,
     /// Held while it fills a gap in its own chain.
@@ -48,6 +49,7 @@ impl Writer {
             looked,
             looked_behind: None.into(),
             seating,
+            tallying: Tallying::default(),
             yielding,
             bridging: Default::default(),
             whole_at,
@@ -122,6 +124,13 @@ pub(crate) struct Lookout {
     pub(super) seen_alive: Mutex<Option<Duration>>,
     /// Since when this run's slow flag has been up in each epoch.
     pub(super) slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
+    /// The epoch with no admin left of which this run has told the former ones.
+    pub(super) demoted_told_in: Mutex<Option<EpochId>>,
+    pub(super) asking_members: SingleFlight,
+    /// When the latest ask of the members that succeeded was sent.
+    pub(super) members_asked_at: Mutex<Option<Duration>>,
+    /// The epoch whose admins are all known to have this device's report.
+    pub(super) greeted_in: Mutex<Option<EpochId>>,
 }
 
 impl Lookout {

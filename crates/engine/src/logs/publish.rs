@@ -221,6 +221,11 @@ impl Space {
                 }
                 continue;
             }
+            if manifest.facts.iter().any(|it| matches!(it, Fact::Version(_))) && self.owes_asking()
+            {
+                self.ask_members().await?;
+                continue;
+            }
             if !self.report_epoch(&lease).await? {
                 continue;
             }
@@ -247,11 +252,14 @@ impl Space {
 
     fn note_saved(&self, saved: &Verified) -> Result<()> {
         let audit_is_idle = self.next_read_back()?.is_none();
-        self.update(|state, update| {
+        let is_counted = self.update(|state, update| {
             state.chains.set_saved(&mut update.tx, saved.manifest.sequence);
             Unaudited::record(update, saved, self.clock().wall());
-            Ok(())
+            state.tally(update, &saved.manifest)
         })?;
+        if is_counted {
+            self.tend_tally();
+        }
         self.note_news([saved]);
         if audit_is_idle && self.is_resident() {
             self.reach.wake_duties();

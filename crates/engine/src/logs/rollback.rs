@@ -234,6 +234,10 @@ impl Space {
     /// Once a device has left, nobody else may be able to.
     #[boxed]
     pub async fn secure_own_log(&self) -> Result<()> {
+        // A store that is full must keep nobody's keys on a disk.
+        self.put_tally()
+            .await
+            .or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })?;
         let top = self.hold_epoch().await?.epoch.id();
         let mut is_mended = false;
         for epoch in self.with(|state| state.standing.open.clone()) {

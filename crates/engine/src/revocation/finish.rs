@@ -149,7 +149,7 @@ impl Space {
             }
             Ok(())
         };
-        tokio::try_join!(biased; read_back, self.mend_archive(), self.check_hearsay(job), closings)?;
+        tokio::try_join!(biased; read_back, self.mend_archive(), self.check_hearsay(job), self.call_roll(job), closings)?;
         self.release_deposits().await?;
         trace::step(self.me, "examined");
         Ok(())

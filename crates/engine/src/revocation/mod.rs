@@ -18,7 +18,9 @@ mod powers;
 mod read_back;
 mod request;
 mod restored;
+mod roll_call;
 mod share;
+mod sleepers;
 mod third_home;
 mod turns;
 mod vacate;
@@ -44,9 +46,16 @@ pub(crate) struct Revoker {
     stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
     /// When this device last reported on a job.
     reported_at: Mutex<Duration>,
+    /// When this admin is next to look for the devices that are marked absent.
+    roll_due: Mutex<Duration>,
 }
 
 impl Revoker {
+    /// Makes the next look for absent devices due.
+    pub fn call_roll_again(&self) {
+        *self.roll_due.lock() = Duration::ZERO;
+    }
+
     /// Why each cut-off that is held up last failed.
     pub fn cut_off_troubles(&self) -> BTreeMap<DeviceId, Error> {
         let cutting = self.cutting.lock();

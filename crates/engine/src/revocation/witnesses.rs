@@ -10,7 +10,7 @@ use crate::{
     logs::Draft,
     state::{
         State, Update,
-        roll::{Mark, Word},
+        roll::{Lack, Mark, Word},
     },
 };
 
@@ -20,7 +20,12 @@ impl State {
         let invites = self.unused_invites(lost, wall).into_iter();
         let invites = invites.map(|it| (WitnessId::Invite(it.id), Matter::Invite));
         let lenders = self.unheard_lenders(lost, Recall::Done).into_iter();
-        Vec::from_iter(invites.chain(lenders.map(|it| (WitnessId::Device(it), Matter::Loans))))
+        let lenders = lenders.map(|it| (WitnessId::Device(it), Matter::Loans));
+        let marked = self.marked_absent(lost).into_iter().map(|(device, lack)| match lack {
+            Lack::Keys => (WitnessId::Device(device), Matter::Keys),
+            Lack::Saves(_) => (WitnessId::Device(device), Matter::ErasedSaves),
+        });
+        invites.chain(lenders).chain(marked).collect()
     }
 
     /// The lenders that have yet to say that they have recalled this much from a lost device, and that

@@ -28,6 +28,19 @@ pub(crate) struct Mark {
 pub(crate) enum Word {
     /// A person has said that `done` is not to wait for it.
     Waived,
+    /// An admin has found that `done` must wait for it.
+    Absent(Lack),
+    /// An admin has seen that over.
+    Heard(Lack),
+}
+
+/// What is missing of a device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lack {
+    /// A sign that it will find the new keys.
+    Keys,
+    /// Its manifests up to this sequence, which were saved and which no closing holds.
+    Saves(u64),
 }
 
 impl Remark for Mark {
@@ -57,6 +70,21 @@ impl State {
         let own = self.unstated_marks.0.iter().filter(|mark| mark.lost == lost);
         let all = stated.chain(own.map(|mark| (self.me, *mark)));
         all.filter(|(author, mark)| self.may_mark(*author, mark)).map(|(_, mark)| mark).collect()
+    }
+
+    /// The devices that are in, and that a revocation has marked absent and not heard.
+    pub fn marked_absent(&self, lost: DeviceId) -> Vec<(DeviceId, Lack)> {
+        let marks = self.marks_on(lost);
+        let unheard = |mark: &Mark| {
+            let (WitnessId::Device(device), Word::Absent(lack)) = (mark.witness, mark.word) else {
+                return None;
+            };
+            let is_over = marks.contains(&Mark { word: Word::Heard(lack), ..*mark })
+                || self.standing.revoked.contains(&device)
+                || lack == Lack::Keys && self.has_retired_all(device);
+            (!is_over).then_some((device, lack))
+        };
+        marks.iter().filter_map(unheard).collect()
     }
 
     /// Admins speak of any witness, and a lost device's owner of its invites. A device that was lost

@@ -35,6 +35,7 @@ pub(crate) enum Duty {
     StateRevocations,
     CutOff,
     Credentials,
+    Witnesses,
     Govern,
     Drain,
     Archive,
@@ -100,13 +101,14 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 32] = [
+    const ALL: [Self; 33] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
         Self::StateRevocations,
         Self::CutOff,
         Self::Credentials,
+        Self::Witnesses,
         Self::Govern,
         Self::Drain,
         Self::Archive,
@@ -145,6 +147,7 @@ impl Duty {
             }
             Self::News | Self::Report | Self::Lend => Urgency::News,
             Self::Credentials
+            | Self::Witnesses
             | Self::Drain
             | Self::Archive
             | Self::Volunteer
@@ -189,6 +192,7 @@ impl Duty {
             Self::StateRevocations => Box::pin(space.state_revocations()),
             Self::CutOff => Box::pin(async { Ok(space.start_cut_offs()) }),
             Self::Credentials => Box::pin(space.test_credentials()),
+            Self::Witnesses => Box::pin(space.look_for_absent()),
             Self::Govern => Box::pin(space.govern()),
             Self::Drain => Box::pin(space.drain()),
             Self::Archive => Box::pin(space.check_concurrent_closings()),
@@ -196,9 +200,13 @@ impl Duty {
             Self::Clear => Box::pin(space.clear()),
             Self::FinishJob => Box::pin(space.finish_job()),
             Self::Forward => Box::pin(space.forward()),
-            Self::Report => {
-                Box::pin(async { space.part_from_removed_admins().await.map(|()| Next::Idle) })
-            }
+            Self::Report => Box::pin(async {
+                space.tend_tally();
+                space.part_from_removed_admins().await?;
+                space.tell_demoted_admins().await?;
+                space.greet_new_admins().await?;
+                space.ask_members_ahead().await.map(|()| Next::Idle)
+            }),
             Self::Forgotten => Box::pin(space.mend_forgotten_epochs()),
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Trail => Box::pin(space.guard_revocation_trail()),
@@ -253,10 +261,14 @@ impl Space {
         self.archive_long_logs()?;
         self.review_appointments()?;
         self.work_while(|| self.owes_work()).await?;
+        self.revoker.call_roll_again();
+        self.look_for_absent().await?;
         // An upgrade has waited out one long drain, and leaves the next to another pass.
         if !upgrades {
             Box::pin(self.tidy_epochs()).await?;
         }
+        self.tell_demoted_admins().await.or_else(Error::unless_transient)?;
+        self.greet_new_admins().await.or_else(Error::unless_transient)?;
         self.vacate_stores().await
     }
 
@@ -345,6 +357,7 @@ impl Space {
         };
         let as_revoker = |state: &State| {
             !state.cuts_owed().is_empty()
+                || !state.marks_to_state().is_empty()
                 || state.local.intents.values().any(|intent| !intent.stated)
         };
         Ok(self.owes_decision()

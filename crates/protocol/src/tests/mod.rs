@@ -2,6 +2,7 @@
 
 mod agreement;
 mod chain;
+mod earshot;
 mod letter;
 mod lineage;
 mod mailbox;

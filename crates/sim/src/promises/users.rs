@@ -1,6 +1,6 @@
 //! What the manual tells users to do once every fault has ended, and what they wait for.
 
-use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Warning};
+use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Warning, WitnessId};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -67,6 +67,7 @@ impl Cluster {
         self.keep_a_lender(admin).await?;
         let devices = space.devices();
         for report in devices.iter().filter_map(|device| space.revocation(device.id)) {
+            self.do_without_the_gone(&space, report.device).map_err(|error| error.to_string())?;
             if report.stage != Stage::Done || !report.is_moved {
                 return Err(format!("{admin} does not finish {report:?}"));
             }
@@ -104,6 +105,19 @@ impl Cluster {
             return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
+    }
+
+    /// Finishes a revocation without the devices that it names and that can never run, as `revoke` says to.
+    fn do_without_the_gone(&self, space: &Space, lost: DeviceId) -> cranny_engine::Result<()> {
+        let nodes = self.nodes();
+        for witness in space.absent_witnesses(lost) {
+            let WitnessId::Device(id) = witness.id else { continue };
+            if !nodes.iter().any(|node| node.device() == Some(id) && !node.state().away) {
+                self.history().count("a revocation did without a device that is gone");
+                space.do_without(lost, witness.id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Uses the kit if an admin that stays still asks for it, although another does not.

@@ -421,7 +421,8 @@ fn done_covers_a_revoked_admins_last_rotation_though_its_revoker_is_lost_on_appo
         deputy.start();
         deputy.opened().await.unwrap();
         deputy.sync().await.unwrap();
-        revoke(&deputy, &ana).await;
+        revoke_without(&deputy, &ana, &reader).await;
+        deputy.space().do_without(ben.id(), cranny_engine::WitnessId::Device(reader.id())).unwrap();
         deputy.reach(&ben, Stage::Done).await;
         assert!(!is_stored(cluster, commit));
     });
@@ -448,7 +449,8 @@ fn a_deputy_keeps_a_rival_that_was_passed_on_before_a_later_letter() {
         deputy.sync().await.unwrap_or_default();
         cluster.world().sleep(secs(20)).await;
         unread.release();
-        revoke(&deputy, &ana).await;
+        revoke_without(&deputy, &ana, &reader).await;
+        deputy.space().do_without(ben.id(), cranny_engine::WitnessId::Device(reader.id())).unwrap();
         deputy.reach(&ben, Stage::Done).await;
         assert!(!is_stored(cluster, commit));
     });
@@ -515,7 +517,7 @@ fn a_recovered_admin_that_a_reset_took_in_can_revoke_its_signer() {
             agree(cluster, &ana, node).await;
         }
 
-        revoke(&recovered, &ana).await;
+        revoke_without(&recovered, &ana, &laptop).await;
         agree(cluster, &recovered, &writer).await;
         writer.write("plan", "").await.unwrap();
     });

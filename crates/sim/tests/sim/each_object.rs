@@ -151,7 +151,9 @@ fn disks_are_replaced_in_turn_though_a_repairs_puts_fail_now_and_then() {
             let (mut rng, mut failed) = (world.fork_rng(), BTreeSet::new());
             let action = Action::Fail(cranny_engine::StoreErrorKind::Unreachable);
             let failures = on(&cluster, action, (&admin, Verb::Put), move |it| {
-                is_move(it) && rng.random_bool(0.2) && failed.insert(it.name)
+                (is_move(it) || it.traffic == cranny_engine::Traffic::Repair)
+                    && rng.random_bool(0.2)
+                    && failed.insert(it.name)
             });
             for store in world.stores() {
                 store.wipe();

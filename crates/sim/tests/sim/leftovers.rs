@@ -40,7 +40,7 @@ async fn hide_a_closing(cluster: &Cluster, destroys_pages: bool) -> (Node, Vec<N
     deputy.start();
     deputy.opened().await.unwrap();
     deputy.sync().await.unwrap();
-    revoke(&deputy, &laptop).await;
+    revoke_without(&deputy, &laptop, &admin).await;
     (admin, hidden)
 }
 
@@ -82,7 +82,7 @@ fn entries_that_only_a_concurrent_closing_counted_are_deleted() {
 
         founder.start();
         founder.opened().await.unwrap();
-        revoke(&founder, &laptop).await;
+        revoke_without(&founder, &laptop, &author).await;
         assert!(hidden.iter().all(|name| is_stored(cluster, *name)));
         second.start();
         assert_deleted(cluster, &hidden).await;

@@ -9,7 +9,7 @@ use std::{
 
 use cranny_crack::{Loot, Reach, Report, crack};
 use cranny_engine::{
-    Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic, WitnessId,
+    Blocker, Compaction, Safeguard, Stage, StoreErrorKind::Unreachable, Traffic, WitnessId,
 };
 use cranny_format::{
     Name, enrolment::Role, epoch::EpochId, keys::DeviceKeys, names::EpochKey, pickup::Anchor,
@@ -118,6 +118,21 @@ pub async fn revoke(by: &Node, target: &Node) {
 /// Has a revocation not wait for a lender, so that the others' recall must be enough.
 pub fn do_without(by: &Node, target: &Node, lender: &Node) {
     by.space().do_without(target.id(), WitnessId::Device(lender.id())).unwrap();
+}
+
+/// Revokes a device, sees `done` wait for one other alone, and does without that one.
+pub async fn revoke_without(by: &Node, target: &Node, absent: &Node) {
+    by.revoke(target).await.unwrap();
+    let named = || match by.space().revocation(target.id())?.waiting_for?.blocker {
+        Blocker::Witnesses(all) => Some(Vec::from_iter(all.iter().map(|it| it.id))),
+        _ => None,
+    };
+    for _ in (0..6000).take_while(|_| named().is_none()) {
+        tokio::time::sleep(secs(1) / 10).await;
+    }
+    assert_eq!(named(), Some(vec![WitnessId::Device(absent.id())]));
+    by.space().do_without(target.id(), WitnessId::Device(absent.id())).unwrap();
+    by.reach(target, Stage::Done).await;
 }
 
 /// Has every running device publish its view, and then one of them compact.

@@ -1,7 +1,9 @@
 //! A thief erases records that only some devices have read.
 
 use cranny_crack::Vandalism;
-use cranny_engine::{Error, Stage, StoreErrorKind::Unreachable, Warning};
+use cranny_engine::{
+    Error, Matter, Obstacle, Stage, StoreErrorKind::Unreachable, Warning, WitnessId,
+};
 use cranny_format::enrolment::Role::*;
 use cranny_sim::{Action, Cluster, NOW, Node, Request, Verb};
 
@@ -195,13 +197,15 @@ fn a_forwarder_deletes_what_an_abandoned_upload_left_under_an_erased_record() {
         cluster.world().sleep(secs(10)).await;
         let log = log_of(&writer);
         let end = log_end(cluster, &writer);
+        // Its own client would put the entries back.
+        laptop.crash();
         writer.crash();
         for name in &log[..end] {
             laptop.tamper(*name, None).await;
         }
         cluster.world().sleep(2 * STALENESS).await;
         admin.machine().resume();
-        revoke(&admin, &laptop).await;
+        revoke_without(&admin, &laptop, &writer).await;
         writer.start();
         cluster.world().sleep(secs(60)).await;
         assert!(!is_stored(cluster, outage.caught()[0].name));
@@ -283,19 +287,29 @@ fn a_device_does_not_leave_while_an_unclosed_epoch_lacks_a_write_of_its() {
     });
 }
 
+async fn assert_done_waits_for(cluster: &Cluster, (admin, lost): (&Node, &Node), writer: &Node) {
+    admin.revoke(lost).await.unwrap();
+    cluster.world().sleep(secs(600)).await;
+    let absent = admin.space().absent_witnesses(lost.id());
+    let absent = Vec::from_iter(absent.iter().map(|it| (it.id, it.matter)));
+    assert_eq!(absent, [(WitnessId::Device(writer.id()), Matter::ErasedSaves)]);
+    assert_eq!(admin.stage(lost), Some(Stage::CutOff));
+}
+
 #[test]
-fn limit_a_write_is_lost_if_it_is_erased_unread_after_its_author_has_left() {
+fn done_names_an_author_that_has_left_if_its_write_is_erased_unread() {
     play(setup(), async |cluster| {
         let (admin, [traveller, laptop]) = team(cluster, [Writer, Writer]).await;
         admin.machine().pause();
         traveller.write("plan", "").await.unwrap();
         let (log, end) = (log_of(&traveller), log_end(cluster, &traveller));
+        assert_eq!(traveller.space().unread_changes(), Ok(1));
         traveller.travel().await.unwrap();
         laptop.go_away();
         laptop.tamper(log[end - 1], None).await;
         cluster.world().sleep(2 * STALENESS).await;
         admin.machine().resume();
-        revoke(&admin, &laptop).await;
+        assert_done_waits_for(cluster, (&admin, &laptop), &traveller).await;
         assert!(admin.entry("plan").is_none());
     });
 }
@@ -349,7 +363,7 @@ fn a_version_is_listed_only_until_it_is_tried_if_a_stolen_admin_erases_the_recor
 }
 
 #[test]
-fn limit_content_that_an_erased_record_hid_from_the_move_can_be_destroyed_after_done() {
+fn done_waits_for_content_that_an_erased_record_hid_from_the_move() {
     play(setup(), async |cluster| {
         let (admin, [writer, laptop]) = team(cluster, [Writer, Writer]).await;
         admin.machine().pause();
@@ -362,31 +376,36 @@ fn limit_content_that_an_erased_record_hid_from_the_move_can_be_destroyed_after_
         }
         cluster.world().sleep(2 * STALENESS).await;
         admin.machine().resume();
-        revoke(&admin, &laptop).await;
+        assert_done_waits_for(cluster, (&admin, &laptop), &writer).await;
+        writer.start();
+        admin.reach(&laptop, Stage::Done).await;
         laptop.vandalise(Vandalism { seed: 0, share: 1.0, blobs: true, pickups: false }).await;
         cluster.world().sleep(2 * STALENESS).await;
-        writer.start();
-        writer.opened().await.unwrap();
-        assert_eq!(writer.read_version(version).await, Err(Error::Missing));
+        assert_eq!(admin.read_version(version).await.unwrap(), b"secret");
     });
 }
 
 #[test]
-fn limit_a_stolen_last_admin_can_hide_from_a_sleeper_that_it_was_demoted() {
+fn a_sleeper_hears_that_it_was_demoted_though_the_last_admins_thief_erases_the_way() {
     play(setup(), async |cluster| {
         let (ana, [ben]) = team(cluster, [Admin]).await;
         let phone = cluster.join_mine(&ana, Writer).await;
         ben.sync().await.unwrap();
+        let grants = grants(&ana, &ben);
         ben.crash();
         ana.space().set_role(ben.id(), Writer).unwrap();
         cluster.world().sleep(secs(60)).await;
         phone.revoke(&ana).await.unwrap();
         phone.reach(&ana, Stage::CutOff).await;
-        ana.tamper(epoch_key(&phone).commit().name, None).await;
+        for name in grants.into_iter().chain([epoch_key(&phone).commit().name]) {
+            ana.tamper(name, None).await;
+        }
         cluster.world().sleep(STALENESS).await;
         ben.start();
         cluster.world().sleep(secs(60)).await;
-        assert_eq!(ben.space().status().role, Admin);
+        let status = ben.space().status();
+        assert_eq!(status.role, Writer);
+        assert!(status.warnings.contains(&Warning::Obstacle(Obstacle::NoAdmin)), "{status:?}");
         let refusal = phone.write("plan", "").await.unwrap_err();
         assert!(refusal.to_string().contains("no admin's device is left"), "{refusal}");
     });

@@ -263,16 +263,6 @@ impl<'a> Job<'a> {
     }
 }
 
-/// What to do about devices that may know no admin but the lost one.
-fn advice_on_unheard(session: &Session, unheard: &[DeviceId]) -> Option<String> {
-    let roster = (!unheard.is_empty()).then(|| session.space.devices())?;
-    let names = Vec::from_iter(unheard.iter().map(|id| words::device_in(&roster, *id))).join(", ");
-    Some(format!(
-        "Not heard from since this device became an admin: {names}. A thief may have hidden the new \
-         keys from them. If one then says that it cannot save, revoke it and let it join again."
-    ))
-}
-
 impl Standing {
     fn read(&mut self, session: &Session, known: &Known, cx: &Context) {
         let revocations = known.targets.iter().map(|id| session.space.revocation(*id));
@@ -319,11 +309,6 @@ impl Standing {
                 let device = words::device_in(&session.space.devices(), *id);
                 self.steps.push(instructions(&outstanding, session, &device, cx));
             }
-        }
-        for lost in known.targets.iter().filter(|_| self.stage == Stage::Done) {
-            // A failing database is reported by the work itself.
-            let unheard = session.space.out_of_touch(*lost).unwrap_or_default();
-            self.steps.extend(advice_on_unheard(session, &unheard));
         }
         let is_awaited = |url: &str| self.waiting_for.as_ref().is_some_and(|it| it.contains(url));
         let mut removed = session.space.stores();

@@ -44,7 +44,9 @@ fn another_admin_finishes_the_upgrade_of_one_that_is_lost_in_it() {
                 kill_after(&world, &upgraded(desk), "sync", count);
                 let deputy = upgraded(deputy);
                 deputy.ok("sync");
-                assert_eq!(deputy.json("revoke desk --since now").last().unwrap()["state"], "done");
+                // The laptop has slept through the deputy's appointment.
+                let states = deputy.json("revoke desk --since now --without laptop");
+                assert_eq!(states.last().unwrap()["state"], "done");
                 catches_up(laptop, &deputy);
             });
         }
@@ -189,8 +191,14 @@ fn an_old_admins_revocation_stands_whenever_another_upgrades() {
                 until("the upgrade to end", || upgrade.has_ended());
                 let deputy = upgraded(deputy);
                 deputy.ok("sync");
-                assert_eq!(deputy.state_of("news", target), ["revoked"]);
-                let states = deputy.json(&format!("revoke {target}"));
+                let absent = &deputy.json("status")[0]["revocations"][0]["absent"];
+                let waits = target == "desk" && absent[0]["name"] == "laptop/laptop";
+                assert_eq!(
+                    deputy.state_of("news", target),
+                    [if waits { "cut-off" } else { "revoked" }]
+                );
+                let without = if waits { " --without laptop" } else { "" };
+                let states = deputy.json(&format!("revoke {target}{without}"));
                 assert_eq!(states.last().unwrap()["state"], "done");
                 catches_up(laptop, &deputy);
             });

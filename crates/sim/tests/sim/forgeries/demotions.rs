@@ -149,6 +149,7 @@ fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked
             demoted.start_idle();
             demoted.opened().await.unwrap();
             demoted.insist(async |space| space.read_saved().await).await.unwrap();
+            let log = crate::script::log_of(&demoted);
             let mut forger = Forger::steal(cluster, &demoted).await;
             let start = forger.next.clone();
 
@@ -158,6 +159,9 @@ fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked
             }
             admin.sync().await.unwrap();
             admin.crash();
+            other.crash();
+            let entry = log[start.position as usize];
+            let innocent = cluster.store(0).peek(entry);
             forger.next = start;
             let id = VersionId::drawn_by(demoted.id(), &mut rng());
             let deletion =
@@ -170,6 +174,10 @@ fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked
             reader.sync().await.unwrap();
             assert!(reader.entry("plan").is_none());
 
+            // A writer that read the forgery too would carry it, and all believe a writer.
+            cluster.world().stores().iter().for_each(|store| store.poke(entry, innocent.clone()));
+            cluster.world().sleep(crate::script::STALENESS).await;
+            other.start();
             admin.start();
             admin.opened().await.unwrap();
             let author =

@@ -1,11 +1,11 @@
 //! A stolen admin hides the way to the new keys from a device that knows no other admin.
 
-use cranny_engine::{Error, Obstacle, Stage, Warning};
+use cranny_engine::{Error, Obstacle, Stage, Warning, WitnessId};
 use cranny_format::{Name, enrolment::Role};
 use cranny_sim::{Cluster, Node};
 
 use super::{readable, theft};
-use crate::script::{epoch, epoch_key, grants, revoke, secs, sees, team};
+use crate::script::{STALENESS, epoch, epoch_key, grants, revoke, secs, sees, team, until};
 
 /// Deletes a name from every store.
 fn erase(cluster: &Cluster, name: Name) {
@@ -22,21 +22,32 @@ async fn assert_saves_nothing(node: &Node) {
     assert!(node.space().status().warnings.contains(&Warning::Obstacle(Obstacle::Abandoned)));
 }
 
+fn assert_waits_for(node: &Node, lost: &Node, sleeper: &Node) {
+    let absent = Vec::from_iter(node.space().absent_witnesses(lost.id()).iter().map(|it| it.id));
+    assert_eq!(absent, [WitnessId::Device(sleeper.id())]);
+    assert_eq!(node.stage(lost), Some(Stage::CutOff));
+}
+
 #[test]
 fn a_sleeper_whose_grants_are_erased_is_named_and_saves_nothing() {
     for (role, restarts) in [(Role::Writer, false), (Role::Writer, true), (Role::Admin, false)] {
         theft(async |cluster| {
-            let (founder, [deputy, sleeper, awake]) =
-                team(cluster, [Role::Writer, role, Role::Writer]).await;
+            let (founder, [sleeper, awake]) = team(cluster, [role, Role::Writer]).await;
             sleeper.machine().set_online(false);
-            founder.space().set_role(deputy.id(), Role::Admin).unwrap();
+            let deputy = cluster.join(&founder, Role::Admin).await;
             cluster.world().sleep(secs(120)).await;
             cluster.join_mine(&awake, Role::Writer).await;
             let loot = founder.steal_keys().unwrap();
             grants(&founder, &sleeper).into_iter().for_each(|name| erase(cluster, name));
             founder.go_away();
-            revoke(&deputy, &founder).await;
-            assert_eq!(deputy.space().out_of_touch(founder.id()), Ok(vec![sleeper.id()]));
+            deputy.revoke(&founder).await.unwrap();
+            cluster.world().sleep(secs(600)).await;
+            assert_waits_for(&deputy, &founder, &sleeper);
+            assert_waits_for(&awake, &founder, &sleeper);
+            let witness = WitnessId::Device(sleeper.id());
+            assert!(awake.space().do_without(founder.id(), witness).is_err());
+            deputy.space().do_without(founder.id(), witness).unwrap();
+            awake.reach(&founder, Stage::Done).await;
 
             sleeper.machine().set_online(true);
             if restarts {
@@ -49,6 +60,68 @@ fn a_sleeper_whose_grants_are_erased_is_named_and_saves_nothing() {
             assert_eq!(readable(cluster, &loot).await, []);
         });
     }
+}
+
+#[test]
+fn a_sleeper_that_has_heard_of_the_revoker_holds_nothing_up() {
+    theft(async |cluster| {
+        let (founder, [sleeper]) = team(cluster, [Role::ReadOnly]).await;
+        let deputy = cluster.join(&founder, Role::Admin).await;
+        cluster.world().sleep(secs(60)).await;
+        sleeper.crash();
+        revoke(&deputy, &founder).await;
+    });
+}
+
+#[test]
+fn another_admin_that_a_sleeper_knows_ends_the_wait_by_changing_the_keys() {
+    theft(async |cluster| {
+        let (founder, [known, sleeper]) = team(cluster, [Role::Admin, Role::Writer]).await;
+        let grants = grants(&founder, &sleeper);
+        sleeper.crash();
+        let deputy = cluster.join(&founder, Role::Admin).await;
+        cluster.world().sleep(secs(120)).await;
+        known.crash();
+        founder.go_away();
+        grants.into_iter().for_each(|name| erase(cluster, name));
+        deputy.revoke(&founder).await.unwrap();
+        cluster.world().sleep(secs(600)).await;
+        assert_waits_for(&deputy, &founder, &sleeper);
+
+        known.start();
+        deputy.reach(&founder, Stage::Done).await;
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        sleeper.write("after", "a new source").await.unwrap();
+        sees(cluster, &deputy, "after").await;
+    });
+}
+
+/// The thief keeps the old epoch looking alive, so the device is never told and may never sleep.
+#[test]
+fn a_device_finds_a_revoker_that_it_knew_as_a_member_before_it_saves() {
+    theft(async |cluster| {
+        let (founder, [deputy]) = team(cluster, [Role::Writer]).await;
+        let kept = cluster.join(&founder, Role::Writer).await;
+        kept.write("before", "").await.unwrap();
+        let marker = epoch_key(&kept).marker().name;
+        let (sign_of_life, grants) = (cluster.store(0).peek(marker), grants(&founder, &kept));
+        kept.machine().set_online(false);
+        founder.space().set_role(deputy.id(), Role::Admin).unwrap();
+        until(cluster, "an appointment", || deputy.space().status().role == Role::Admin).await;
+        founder.steal_keys();
+        founder.go_away();
+        revoke(&deputy, &founder).await;
+
+        grants.into_iter().for_each(|name| erase(cluster, name));
+        cluster.world().stores().iter().for_each(|it| it.poke(marker, sign_of_life.clone()));
+        cluster.world().sleep(STALENESS).await;
+        kept.machine().set_online(true);
+        cluster.world().sleep(secs(1)).await;
+        kept.write("after", "a new source").await.unwrap();
+        assert_eq!(epoch(&kept), epoch(&deputy));
+        sees(cluster, &deputy, "after").await;
+    });
 }
 
 #[test]

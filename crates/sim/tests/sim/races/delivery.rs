@@ -129,7 +129,7 @@ fn r17_a_device_sleeps_through_three_rotations_and_a_change_of_admin() {
         revoke(&founder, &laptop).await;
         let stranger = cluster.join(&founder, Admin).await;
         until(cluster, "it is named", || epoch(&stranger).depth == old.depth + 2).await;
-        revoke(&stranger, &founder).await;
+        revoke_without(&stranger, &founder, &sleeper).await;
         stranger.write("news", "three keys later").await.unwrap();
         sleeper.start();
         cluster.world().sleep(PAST_THE_PROMISE).await;

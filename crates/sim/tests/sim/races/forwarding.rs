@@ -145,7 +145,7 @@ fn admins_that_all_lack_a_destroyed_archive_go_on_without_it() {
         cluster.world().sleep(secs(600)).await;
         assert!(!founder.space().is_caught_up(), "the second may have the archive");
         second.start();
-        founder.reach(&laptop, Stage::Done).await;
+        revoke_without(&founder, &laptop, &other).await;
         for admin in [&founder, &second] {
             admin.write(&admin.to_string(), "").await.unwrap();
             sees(cluster, &other, &admin.to_string()).await;

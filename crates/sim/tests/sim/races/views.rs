@@ -293,7 +293,7 @@ fn an_admin_archives_a_missed_manifest_only_after_its_content_is_safe() {
         let [founder, second, author, laptop] = erase_what_one_admin_has_read(cluster).await;
         founder.start();
         founder.opened().await.unwrap();
-        revoke(&founder, &laptop).await;
+        revoke_without(&founder, &laptop, &author).await;
         founder.crash();
 
         let rescue = on(cluster, Action::Fail(Unreachable), (&second, Verb::Get), is_move);
@@ -334,7 +334,7 @@ fn an_admin_restates_what_only_its_erased_closing_held() {
         deputy.start();
         deputy.opened().await.unwrap();
         deputy.sync().await.unwrap();
-        revoke(&deputy, &laptop).await;
+        revoke_without(&deputy, &laptop, &admin).await;
         admin.machine().resume();
         sees(cluster, &deputy, "plan").await;
     });
@@ -361,7 +361,7 @@ fn an_upload_that_only_a_concurrent_closing_holds_is_moved_too() {
 
         founder.start();
         founder.opened().await.unwrap();
-        revoke(&founder, &laptop).await;
+        revoke_without(&founder, &laptop, &author).await;
         second.start();
         sees(cluster, &founder, "plan").await;
         cluster.world().sleep(secs(90)).await;
