@@ -171,6 +171,12 @@ impl Space {
         Ok(held)
     }
 
+    /// Whether a compaction is running on this device, or will go on by itself.
+    pub fn is_compacting(&self) -> bool {
+        self.with(|state| state.local.compacted_at == UNFINISHED && state.is_acting_admin())
+            || self.duties.compacting.try_lock().is_err()
+    }
+
     /// Publishes what a compaction has deleted, as soon as the stores take puts and the keys have changed.
     #[boxed]
     pub(crate) async fn finish_compaction(&self) -> Result<Next> {

@@ -139,6 +139,9 @@ impl Tenant {
                 status.saved, status.written, status.warnings, files.warnings
             ));
         }
+        if space.is_compacting() {
+            return Some("its compaction is unfinished".into());
+        }
         if self.roster.load(Ordering::Relaxed) < goal.devices {
             let names = space.devices().into_iter().map(|one| one.profile.device);
             let known = names.filter_map(|name| protocol::device_number(&name)).count() as u32;

@@ -37,6 +37,28 @@ fn every_operation_replays_and_the_doctored_record_fails() {
 }
 
 #[test]
+fn an_admin_is_revoked_during_a_compaction_and_a_blob_that_stays_is_noticed() {
+    let dir = TempDir::new().unwrap();
+    let trace = include_str!("admin-revoked-during-compaction.jsonl");
+    fs::write(dir.path().join("trace"), trace).unwrap();
+    let (held, report) = lab(&dir, &["replay", "trace", "--record", "record"]);
+    assert!(held && report.pending == 0, "{report:?}");
+
+    let mut entries = record::read(&[dir.path().join("record")]).unwrap();
+    let end = entries.iter().position(|entry| matches!(entry.fact, Fact::Ended)).unwrap();
+    assert!(!entries[end..].iter().any(|entry| matches!(entry.fact, Fact::Authored { .. })));
+
+    let blob = entries.iter().find_map(|entry| match entry.fact {
+        Fact::Stored { by: Some(0), name, content: true, .. } => Some(name),
+        _ => None,
+    });
+    entries.retain(|entry| !matches!(entry.fact, Fact::Deleted { name, .. } if Some(name) == blob));
+    record::write(&dir.path().join("doctored"), &entries).unwrap();
+    let (held, report) = lab(&dir, &["check", "doctored"]);
+    assert!(!held && report.false_done > 0, "{report:?}");
+}
+
+#[test]
 fn bystanders_see_every_save_and_keep_no_file() {
     let dir = TempDir::new().unwrap();
     let args =
