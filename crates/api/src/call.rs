@@ -108,6 +108,11 @@ replies! {
     People => people,
     Spaces => spaces,
     Pairing => pairing,
-    Untyped => untyped,
+    Invites => invites,
+    Links => links,
+    Stores => stores,
+    Revoke => revoke,
+    Travel => travel,
+    Status => status,
     Upkeep => upkeep,
 }

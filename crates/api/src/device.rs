@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::LocalPath;
+
 /// Names fit a line of a listing, and every enrolment carries them.
 const NAME_BYTES_MAX: usize = 64;
 
@@ -17,6 +19,14 @@ pub struct Init {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "String")]
 pub struct Name(String);
+
+/// Sets, changes or removes the passphrase on this device's keys. The service asks for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Passphrase {
+    pub remove: bool,
+    /// The user's word that this device is revoked from each space that it left with its keys intact.
+    pub revoked: bool,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
@@ -34,6 +44,11 @@ pub enum Reply {
     },
     /// The request stops at this question, since nobody can answer it.
     Unasked(crate::Confirmation),
+    Passphrase {
+        is_set: bool,
+    },
+    /// What is read back from the disk can still open this space without the passphrase.
+    OldCopiesOpen(LocalPath),
 }
 
 impl Name {

@@ -14,11 +14,17 @@
 pub mod device;
 pub mod events;
 pub mod files;
+pub mod invites;
+pub mod links;
 pub mod pairing;
 pub mod past;
 pub mod people;
+pub mod revoke;
 pub mod spaces;
-pub mod untyped;
+pub mod status;
+pub mod steps;
+pub mod stores;
+pub mod travel;
 pub mod upkeep;
 
 mod call;

@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Failure, LocalPath, Role, Stage, Text};
 
+/// Why devices under one owner's name may still be strangers.
+pub const NAMESAKE: &str = "Devices that were invited apart count as different people's, and cannot \
+    revoke each other. Add your own with `cranny pair`, or `cranny invite --mine`.";
+
 /// Changes what a device may do in a space.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SetRole {

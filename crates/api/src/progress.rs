@@ -27,7 +27,24 @@ pub enum Progress {
     LettingIn(Text),
     /// What the space in the folder of this name is doing.
     Space(Text, Activity),
-    Untyped(String),
+    SavingInvite,
+    SavingChanges,
+    CopyingForLink,
+    TryingStores,
+    CopyingVault,
+    MovingVaultOff,
+    LookingForEveryFile,
+    Sweeping,
+    Recovering,
+    TryingKit,
+    TryingKitsStores,
+    AwaitingInviter,
+    MovingData(Moving),
+    LookingForDevice,
+    WaitingFor(Text),
+    DestroyingKeys,
+    RetiringOldKeys,
+    LookingForChanges,
 }
 
 /// It displays as a phrase, since failures quote it.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalPath, Role, Text, pairing};
+use crate::{LocalPath, Role, Text, When, pairing, people, revoke};
 
 /// What the service waits for. Only what the user does after seeing a question may answer it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,7 +15,8 @@ pub enum Question {
     File(LocalPath),
     /// For [`Answer::Yes`], once every reply so far has reached the user.
     CaughtUp,
-    Line(String),
+    /// For the [`Answer::Moment`] when a lost device went missing. Those that it let in later go too.
+    LostSince { who: Text, let_in: Vec<people::Device> },
 }
 
 /// A line from the client. One of the wrong kind is never taken for a yes.
@@ -24,6 +25,7 @@ pub enum Answer {
     Yes,
     No,
     Text(String),
+    Moment(When),
     /// Why the client could not find out.
     Failed(String),
 }
@@ -42,40 +44,45 @@ pub enum Secret {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Confirmation {
     /// Raise a space's format for good? That stops each of its other devices that has an older program.
-    Upgrade {
-        folder: LocalPath,
-        others: usize,
-    },
+    Upgrade { folder: LocalPath, others: usize },
     /// Replace the device's damaged file? Each space must then be joined again.
-    ReplaceDevice {
-        damage: Text,
-    },
+    ReplaceDevice { damage: Text },
     /// Share the files that are in this folder with everyone in the space?
     Adopt(LocalPath),
     /// Take back what a lost device changed?
-    Undo {
-        changes: usize,
-        device: Text,
-        folder: LocalPath,
-    },
+    Undo { changes: usize, device: Text, folder: LocalPath },
     /// Make this device a lender? Older files and revocations will then need one.
     Lend,
     /// This is the last lender. Move everything out of the vault?
-    EmptyVault {
-        bytes: u64,
-    },
+    EmptyVault { bytes: u64 },
     /// Stands for [`Self::Pair`] before the other device is known.
     SameWords,
     /// Is the new device the user's own, and does it show the same words?
-    Pair {
-        device: Text,
-        offers: Vec<pairing::Offer>,
-    },
+    Pair { device: Text, offers: Vec<pairing::Offer> },
     /// Should the device that showed the code get these spaces, and every later one?
-    GiveBack {
-        device: Text,
-        role: Role,
-        folders: Vec<LocalPath>,
-    },
-    Untyped(String),
+    GiveBack { device: Text, role: Role, folders: Vec<LocalPath> },
+    /// Move everything off this store? The space can never use it again.
+    RemoveStore(Text),
+    /// Is everything on this store gone for good?
+    StoreDestroyed(Text),
+    /// This store shows nothing of the space to a new credential. Was it wiped?
+    StoreWiped(Text),
+    /// Use a login that can list or undelete? Revoking this device will then wait for its end.
+    StrongLogin { has_joined: bool },
+    /// Download every file of the recovered space, and not only names?
+    FetchAll,
+    /// Is this the kit's first use? A store that may know better does not answer.
+    FirstUseOfKit { unheard: Text },
+    /// Does this other admin of the recovered space stay?
+    AdminStays(Box<people::Device>),
+    /// Is everything gone for good on this store, which holds the recovery up?
+    RecoverWithout { url: Text, refuses: bool },
+    /// Revoke these, for good?
+    Revoke(revoke::Going),
+    /// Remove these from this device? If that is unchecked, the stores may not hold their files.
+    Travel { folders: Vec<LocalPath>, is_unchecked: bool },
+    /// Delete what is left in a folder, and may be nowhere else?
+    DeleteUnsynced { folder: LocalPath, left: Vec<Text> },
+    /// Stop syncing? If that is unchecked, only the recovery kit may lead back.
+    Forget { folder: LocalPath, is_unchecked: bool },
 }

@@ -2,37 +2,68 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{device, events, files, pairing, past, people, spaces, untyped, upkeep};
+use crate::{
+    device, events, files, invites, links, pairing, past, people, revoke, spaces, status, stores,
+    travel, upkeep,
+};
 
 /// Everything that a client can ask for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    Init(device::Init),
+    /// Drops every key from memory.
     Lock,
     Unlock,
     /// Keeps every space in step for as long as the client stays, and sends it each event.
     Run,
+    Init(device::Init),
+    Passphrase(device::Passphrase),
     Events(events::Events),
-    Ls(files::Ls),
-    Evict(files::Evict),
-    History(past::History),
-    SetRole(people::SetRole),
-    Signpost(spaces::Signpost),
-    Check(upkeep::Check),
-    Compact(upkeep::Compact),
-    Limit(upkeep::Limit),
-    Get(files::Get),
-    Follow(files::Follow),
     Deletions(files::Deletions),
+    Evict(files::Evict),
+    Follow(files::Follow),
+    Get(files::Get),
+    Ls(files::Ls),
+    CancelInvite(invites::CancelInvite),
+    Invite(invites::Invite),
+    ListInvites(invites::ListInvites),
+    Share(links::Share),
+    Unshare(links::Unshare),
+    Pair(pairing::Pair),
+    Exposure(past::Exposure),
+    History(past::History),
     Restore(past::Restore),
     Undo(past::Undo),
-    Exposure(past::Exposure),
     Devices(people::Devices),
-    LenderOn(upkeep::LenderOn),
+    SetRole(people::SetRole),
+    Revoke(revoke::Revoke),
+    Attach(spaces::Attach),
+    CheckKit(spaces::CheckKit),
+    Create(spaces::Create),
+    Join(spaces::Join),
+    Recover(spaces::Recover),
+    Signpost(spaces::Signpost),
+    Status(status::Status),
+    SyncOnce(status::SyncOnce),
+    AccessCancelled(stores::AccessCancelled),
+    AddStore(stores::AddStore),
+    CheckStores(stores::CheckStores),
+    ListStores(stores::ListStores),
+    Login(stores::Login),
+    /// Moves everything off a store, and stops using it.
+    RemoveStore(stores::Place),
+    ReplaceCredential(stores::ReplaceCredential),
+    /// The user's word that nobody can ever read a store again.
+    StoreDestroyed(stores::Place),
+    /// The user's word that a store has gone back to a backup.
+    StoreRestored(stores::Place),
+    Forget(travel::Forget),
+    Travel(travel::Travel),
+    Check(upkeep::Check),
+    Compact(upkeep::Compact),
     LenderOff(upkeep::LenderOff),
-    Pair(pairing::Pair),
+    LenderOn(upkeep::LenderOn),
+    Limit(upkeep::Limit),
     Upgrade(upkeep::Upgrade),
-    CommandLine(untyped::CommandLine),
 }
 
 /// What becomes of a request when the process that serves it leaves.
@@ -52,12 +83,17 @@ impl Request {
     pub fn manner(&self) -> Manner {
         use Request::*;
         match self {
-            CommandLine(line) => line.manner,
-            Init(_) | Ls(_) | Limit(_) | Pair(_) | Devices(_) | Undo(_) | Restore(_)
+            Init(_) | Ls(_) | Limit(_) | Status(_) | Passphrase(_) | Forget(_) | Travel(_)
+            | CheckKit(_) | Recover(_) | Attach(_) | Create(_) | CancelInvite(_)
+            | ListInvites(_) | Invite(_) | Pair(_) | Devices(_) | Undo(_) | Restore(_)
             | Deletions(_) => Manner::Once,
             Events(_) | Evict(_) | History(_) | SetRole(_) | Signpost(_) | Check(_)
-            | Compact(_) | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_)
-            | Upgrade(_) => Manner::Resumable,
+            | Compact(_) | SyncOnce(_) | Revoke(_) | Join(_) | AccessCancelled(_) | Login(_)
+            | ReplaceCredential(_) | StoreRestored(_) | StoreDestroyed(_) | RemoveStore(_)
+            | AddStore(_) | ListStores(_) | CheckStores(_) | Unshare(_) | Share(_)
+            | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_) | Upgrade(_) => {
+                Manner::Resumable
+            }
             Lock | Unlock => Manner::Keyless,
             Run => Manner::Daemon,
         }
@@ -65,7 +101,7 @@ impl Request {
 
     /// Whether every moment that it waits is a thief's gain.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Lock | Self::CommandLine(untyped::CommandLine { is_urgent: true, .. }))
+        matches!(self, Self::Lock | Self::Revoke(_) | Self::Unshare(_))
     }
 }
 

@@ -1,7 +1,6 @@
 //! Codes as people scan and copy them.
 
-pub use cranny_service::untyped::{parse, refusal};
-pub use cranny_words::for_paper;
+use cranny_words::for_paper;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
 /// The code as text for a terminal, in black on white whatever the terminal's own colours.

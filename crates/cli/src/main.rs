@@ -5,14 +5,10 @@
 
 mod codes;
 mod commands;
-mod context;
-mod failure;
 #[cfg(test)]
 mod reference;
 mod relay;
 mod render;
-#[allow(unused_imports)] // It goes once `status` has a typed request.
-mod report;
 mod terminal;
 mod when;
 mod words;
@@ -71,7 +67,7 @@ static ALLOCATOR: memory::Allocator = memory::Allocator;
 
 fn main() -> ExitCode {
     memory::share_pools();
-    cranny_device::start_log();
+    cranny_service::start_log();
     let Cli { command, globals } = match Cli::try_parse() {
         Ok(cli) => cli,
         Err(error) if !error.use_stderr() => error.exit(),
@@ -81,12 +77,12 @@ fn main() -> ExitCode {
         }
     };
     let outcome = match command {
-        Command::Standalone(command) => {
-            command.run(&globals).map_err(|it| failure::Failure::from(it).0)
-        }
+        Command::Standalone(command) => command.run(&globals).map_err(|error| {
+            error.downcast().unwrap_or_else(|error| Failure::error(format!("{error:#}")))
+        }),
         Command::Hosted(command) => {
             let printer = Printer::new(globals.json, command.names_all());
-            relay::attend(&globals, command.request(), printer)
+            command.check().and_then(|()| relay::attend(&globals, command.request(), printer))
         }
     };
     outcome.map_or_else(|failure| render::failure(&failure).into(), |()| ExitCode::SUCCESS)

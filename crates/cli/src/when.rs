@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-pub use cranny_api::When;
+use cranny_api::{When, spaces::LEASE_MIN};
 use cranny_format::limits::{LEASE_MAX, WAIT_MAX};
 use humantime::format_duration;
 use jiff::{
     Timestamp, Zoned,
     civil::{Date, DateTime, Time},
-    fmt::temporal::{DateTimeParser, DateTimePrinter},
+    fmt::temporal::DateTimePrinter,
     tz::TimeZone,
 };
 
@@ -18,34 +18,14 @@ const DURATION_MAX: Duration = Duration::from_secs(100 * 366 * 86_400);
 /// A smaller bare number (this one is in 2001) is more likely a mistyped date, time or duration.
 const BARE_SECONDS_MIN: i64 = 1_000_000_000;
 
-/// A shorter lease would be spent on renewing it.
-const LEASE_MIN: Duration = Duration::from_millis(100);
-
-tokio::task_local! {
-    /// The time zone of the user whose command this task runs. Its host may have another, and clap
-    /// hands a parser nothing but the text.
-    static USER_ZONE: TimeZone;
-}
-
 /// Seconds from 1970.
 pub fn now() -> u64 {
     Timestamp::now().as_second().try_into().unwrap_or(0)
 }
 
-/// The user's time zone.
-pub fn zone() -> TimeZone {
-    USER_ZONE.try_get().unwrap_or_else(|_| TimeZone::system())
-}
-
-/// The name of [`zone`], if it has one, for [`in_zone`] in another process.
+/// The name of the user's time zone, if it has one.
 pub fn zone_name() -> Option<String> {
-    DateTimePrinter::new().time_zone_to_string(&zone()).ok()
-}
-
-/// Runs `work` with the named zone as the user's. With no name, this process's own has to do.
-pub fn in_zone<F: Future>(name: Option<&str>, work: F) -> impl Future<Output = F::Output> + use<F> {
-    let named = name.and_then(|name| DateTimeParser::new().parse_time_zone(name).ok());
-    USER_ZONE.scope(named.unwrap_or_else(TimeZone::system), work)
+    DateTimePrinter::new().time_zone_to_string(&TimeZone::system()).ok()
 }
 
 /// Parses `500ms`, `3s` or `30d`.
@@ -75,7 +55,7 @@ fn within(text: &str, least: Duration, most: Duration) -> Result<Duration, Strin
 /// Parses a past moment: `now`, `3h` (ago), a day, a time of day or both, an RFC 3339 timestamp, or
 /// the seconds from 1970 that `--json` prints.
 pub fn moment(text: &str) -> Result<When, String> {
-    moment_from(text, &Timestamp::now().to_zoned(zone()))
+    moment_from(text, &Timestamp::now().to_zoned(TimeZone::system()))
 }
 
 fn moment_from(text: &str, now: &Zoned) -> Result<When, String> {

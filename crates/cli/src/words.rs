@@ -2,8 +2,7 @@
 
 use std::{ffi::OsString, path::Path, time::Duration};
 
-use cranny_engine::{DeviceInfo, MoveProgress};
-pub use cranny_service::untyped::{device, device_in, role, stage};
+use cranny_api::people::Device;
 pub use cranny_words::*;
 
 /// A message without the logins of any URLs among these arguments. One that was typed in a folder's
@@ -34,12 +33,7 @@ pub fn ago(moment: u64) -> String {
 }
 
 /// When a device was let in. One that was off hears of that late, and then has only others' word.
-pub fn enrolled(device: &DeviceInfo) -> String {
-    entered(&cranny_service::untyped::describe_device(device))
-}
-
-/// The same.
-pub fn entered(device: &cranny_api::people::Device) -> String {
+pub fn enrolled(device: &Device) -> String {
     const NEWS_SECONDS: u64 = 10;
     let seen = ago(device.enrolled_at);
     match device.claimed_enrolled_at {
@@ -51,12 +45,5 @@ pub fn entered(device: &cranny_api::people::Device) -> String {
 
 /// A moment, given in seconds from 1970, in local time and as `--at` takes it.
 pub fn moment(moment: u64) -> String {
-    moment_in(crate::when::zone(), moment)
-}
-
-/// `1.2 GB left to re-encrypt, about 3 minutes, 4 devices helping`.
-pub fn moving(moving: &MoveProgress) -> String {
-    let time = moving.time_left.map(|left| format!(", about {}", span(left))).unwrap_or_default();
-    let (left, helpers) = (size(moving.bytes_left), count(moving.helpers, "device"));
-    format!("{left} left to re-encrypt{time}, {helpers} helping")
+    moment_in(jiff::tz::TimeZone::system(), moment)
 }

@@ -1,11 +1,12 @@
 //! The lower crates' values, as [`cranny_api`] gives them to clients.
 
-use std::fmt::Display;
+use std::{fmt::Display, path::Path};
 
-use cranny_api::{self as api, Text, people, upkeep::HeldGarbage};
+use cranny_api::{self as api, Text, people, revoke, stores, upkeep::HeldGarbage};
 use cranny_device::{Cause, Notice};
-use cranny_engine::{DeviceInfo, MoveProgress, Stage, VaultStatus};
-use cranny_format::{DeviceId, enrolment::Role};
+use cranny_engine::{DeviceInfo, Matter, MoveProgress, Stage, VaultStatus, Witness};
+use cranny_format::{DeviceId, enrolment::Role, epoch::StoreSpec};
+use cranny_store::probe;
 use serde::Serialize;
 
 /// `ana/laptop`.
@@ -89,18 +90,59 @@ pub fn vault(vault: &VaultStatus, roster: &[DeviceInfo]) -> api::upkeep::Vault {
     }
 }
 
-/// One of the folder's reasons. Its code is the name under which that is stored, in kebab case.
+/// One of the folder's reasons.
 pub fn reason(reason: &(impl Serialize + Display)) -> api::Reason {
-    let stored = serde_json::to_value(reason).unwrap_or_default();
+    api::Reason { code: code(reason), text: Text::of(reason) }
+}
+
+/// The name under which a variant is serialised, in kebab case.
+fn code(variant: &impl Serialize) -> String {
+    let stored = serde_json::to_value(variant).unwrap_or_default();
     let name = stored.as_object().and_then(|it| it.keys().next()).map(String::as_str);
     let words = name.or(stored.as_str()).unwrap_or_default().chars().enumerate();
     let code = words.flat_map(|(index, letter)| {
         (index > 0 && letter.is_uppercase()).then_some('-').into_iter().chain(letter.to_lowercase())
     });
-    api::Reason { code: code.collect(), text: Text::of(reason) }
+    code.collect()
 }
 
 /// Paths, names or sentences.
 pub fn texts(all: impl IntoIterator<Item: Display>) -> Vec<Text> {
     all.into_iter().map(Text::of).collect()
+}
+
+pub fn place(folder: &Path, store: &StoreSpec) -> stores::Place {
+    stores::Place { folder: folder.into(), url: store.url.clone() }
+}
+
+/// What a probe found. It leaves the credential out.
+pub fn trial(report: &probe::Report) -> stores::Trial {
+    stores::Trial {
+        url: Text::of(&report.spec.url),
+        staleness: report.spec.staleness,
+        staleness_seen: report.staleness_seen,
+        round_trip: report.round_trip,
+        can_list: report.spec.can_list,
+        can_undelete: report.spec.can_undelete,
+        lists_openly: report.lists_openly,
+        is_temporary: report.is_temporary,
+        is_throttled: report.throttled,
+        flaws: report.flaws.iter().map(code).collect(),
+        policy: probe::policy(&report.spec.url),
+        summary: texts(report.to_string().lines()),
+    }
+}
+
+pub fn witnesses(absent: &[Witness]) -> Vec<revoke::Witness> {
+    let one = |it: &Witness| revoke::Witness {
+        name: Text::of(&it.name),
+        id: it.id.to_string(),
+        matter: match it.matter {
+            Matter::Loans => revoke::Matter::Loans,
+            Matter::Keys => revoke::Matter::Keys,
+            Matter::ErasedSaves => revoke::Matter::ErasedSaves,
+            Matter::Invite => revoke::Matter::Invite,
+        },
+    };
+    absent.iter().map(one).collect()
 }

@@ -47,8 +47,6 @@ pub struct Settings {
     pub swap: Swap,
     /// Begins to rid the computer of the process's memory, if that may come to hold keys.
     pub purge: Option<Arc<dyn Fn() + Send + Sync>>,
-    /// Runs the commands that have no typed request yet.
-    pub untyped: crate::untyped::Runner,
 }
 
 /// What the commands in one host share.

@@ -13,12 +13,16 @@ mod host;
 mod latch;
 mod notices;
 mod passes;
-pub mod untyped;
+mod report;
 pub mod wire;
+mod witnesses;
 mod words;
 mod workflows;
+
+pub use cranny_device::start_log;
 
 pub use self::{
     host::{Host, Settings},
     latch::lock_marks,
+    workflows::open::open_link,
 };

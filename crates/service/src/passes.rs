@@ -95,3 +95,27 @@ fn waiting(files: usize) -> Failure {
     Failure::unfinished(format!("{} waiting", count(files, "file")))
         .hint("Nothing is lost. `cranny status` says what each waits for.")
 }
+
+/// Fails unless a pass has left nothing to save or to fetch.
+pub fn check_in_step(session: &Session, files: &FolderStatus) -> Result<(), Failure> {
+    check_saved(files)?;
+    check_placed(session, files, |_| true)
+}
+
+/// Fails if work is left that another pass, or the user's answer, could finish.
+pub fn check_saved(files: &FolderStatus) -> Result<(), Failure> {
+    let held = |number: u64, what| {
+        Failure::unfinished(format!("{} held", count(number, what)))
+            .hint("Run `cranny deletions FOLDER --confirm` if you meant it, or `--undo`.")
+    };
+    Err(match files {
+        FolderStatus { paused: Some(why), .. } => Failure::unfinished(why),
+        _ if files.held_deletions > 0 => held(files.held_deletions, "deletion"),
+        _ if files.held_overwrites() > 0 => held(files.held_overwrites(), "overwritten file"),
+        _ if files.queued > 0 => {
+            Failure::unfinished(format!("{} not saved yet", count(files.queued, "change")))
+        }
+        _ if !files.waiting.is_empty() => waiting(files.waiting.len()),
+        _ => return Ok(()),
+    })
+}

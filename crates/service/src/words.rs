@@ -6,11 +6,6 @@ pub use cranny_words::*;
 
 use crate::describe;
 
-/// `ana/laptop`, made [`safe`].
-pub fn device(device: &DeviceInfo) -> String {
-    describe::name(device).to_string()
-}
-
 /// The name of a device in `roster`, or else its id.
 pub fn device_in(roster: &[DeviceInfo], id: DeviceId) -> String {
     describe::name_in(roster, id).to_string()

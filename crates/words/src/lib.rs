@@ -66,6 +66,14 @@ pub fn moment_in(zone: jiff::tz::TimeZone, moment: u64) -> String {
     local.strftime("%F %T").to_string()
 }
 
+/// A word that a shell takes as it stands.
+pub fn quoted(word: &str) -> String {
+    match word.chars().all(|c| c.is_alphanumeric() || "/:._-+".contains(c)) {
+        true => word.to_owned(),
+        false => format!("'{}'", word.replace('\'', r"'\''")),
+    }
+}
+
 /// The code in short groups and lines, for copying by hand. Parsing ignores the gaps.
 pub fn for_paper(code: &str) -> String {
     let (kind, body) = code.split_at(code.rfind('-').map_or(0, |dash| dash + 1));

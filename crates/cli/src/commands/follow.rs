@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 
 use cranny_api::{Request, files::Follow};
-pub use cranny_service::untyped::warn_if_empty;
 
 /// Keep a subfolder, or the whole space, on this device from now on
 #[derive(clap::Args)]

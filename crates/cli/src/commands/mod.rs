@@ -3,52 +3,22 @@
 //! A command's file has `Args`, whose doc comment is its help. One that needs the home directory turns
 //! them into a request, and any other has `run`.
 
-use std::ffi::OsString;
-
 use anyhow::Result;
-use clap::Parser;
-use cranny_api::{Manner, Request, untyped::CommandLine};
-use futures::future::BoxFuture;
+use cranny_api::{Failure, Request};
 
-use crate::{Cli, Globals, context::Context};
+use crate::Globals;
 
 impl Hosted {
+    /// Refuses what the parser lets pass only so that the refusal can say what to do.
+    pub fn check(&self) -> Result<(), Failure> {
+        if let Self::Share(args) = self { args.check() } else { Ok(()) }
+    }
+
     /// Whether it asks to see every name, even in a log or a long list.
     pub fn names_all(&self) -> bool {
         matches!(self, Self::Run(args) if args.show_names)
             || matches!(self, Self::Exposure(args) if args.list)
     }
-}
-
-/// Runs a command that has no typed request yet.
-pub fn run_untyped(args: Vec<OsString>, cx: &Context) -> BoxFuture<'_, Result<()>> {
-    Box::pin(crate::when::in_zone(cx.zone(), async move {
-        match Cli::try_parse_from(args)?.command {
-            Command::Hosted(command) => command.run(cx).await,
-            Command::Standalone(_) => anyhow::bail!("that command needs no service"),
-        }
-    }))
-}
-
-macro_rules! request {
-    ($args:ident, $is_urgent:ident) => {
-        $args.request()
-    };
-    ($args:ident, $is_urgent:ident, $manner:ident) => {{
-        let (_, args) = ($args, std::env::args_os().collect());
-        let (manner, columns) = (Manner::$manner, crate::terminal::columns());
-        Request::CommandLine(CommandLine { args, manner, is_urgent: $is_urgent, columns })
-    }};
-}
-
-macro_rules! run {
-    ($args:ident, $cx:ident, $module:ident) => {{
-        let _ = $args;
-        anyhow::bail!("that command has a request of its own")
-    }};
-    ($args:ident, $cx:ident, $module:ident, $manner:ident) => {
-        Box::pin($module::run($args, $cx)).await
-    };
 }
 
 /// Every command.
@@ -62,10 +32,10 @@ pub enum Command {
 
 macro_rules! commands {
     (
-        hosted { $($hosted:ident => $module:ident $(, $manner:ident)?;)* }
+        hosted { $($hosted:ident => $module:ident;)* }
         standalone { $($standalone:ident => $own_module:ident;)* }
     ) => {
-        /// The commands that run in the process that holds the home directory.
+        /// The commands that the service carries out.
         #[derive(clap::Subcommand)]
         pub enum Hosted { $($hosted($module::Args),)* }
 
@@ -76,12 +46,7 @@ macro_rules! commands {
         impl Hosted {
             /// What it asks of the service.
             pub fn request(self) -> Request {
-                let is_urgent = matches!(self, Self::Revoke(_) | Self::Unshare(_));
-                match self { $(Self::$hosted(args) => request!(args, is_urgent $(, $manner)?),)* }
-            }
-
-            async fn run(self, cx: &Context) -> Result<()> {
-                match self { $(Self::$hosted(args) => run!(args, cx, $module $(, $manner)?),)* }
+                match self { $(Self::$hosted(args) => args.request(),)* }
             }
         }
 
@@ -137,17 +102,17 @@ mod unlock;
 mod unshare;
 mod upgrade;
 
-// The order here is the order in `--help`. A command with a manner has no typed request yet.
+// The order here is the order in `--help`.
 commands! {
     hosted {
         Init => init;
-        Create => create, Once;
-        Invite => invite, Once;
-        Join => join, Resumable;
+        Create => create;
+        Invite => invite;
+        Join => join;
         Pair => pair;
-        Sync => sync, Resumable;
+        Sync => sync;
         Run => run;
-        Status => status, Once;
+        Status => status;
         Ls => ls;
         Get => get;
         Follow => follow;
@@ -155,26 +120,26 @@ commands! {
         Deletions => deletions;
         History => history;
         Restore => restore;
-        Share => share, Resumable;
-        Unshare => unshare, Resumable;
+        Share => share;
+        Unshare => unshare;
         Devices => devices;
-        Revoke => revoke, Resumable;
+        Revoke => revoke;
         Exposure => exposure;
         Undo => undo;
         Role => role;
-        Travel => travel, Once;
-        Forget => forget, Once;
-        Attach => attach, Once;
-        Passphrase => passphrase, Once;
+        Travel => travel;
+        Forget => forget;
+        Attach => attach;
+        Passphrase => passphrase;
         Lock => lock;
         Unlock => unlock;
-        Store => store, Resumable;
+        Store => store;
         Lender => lender;
         Limit => limit;
         Compact => compact;
         Check => check;
         Upgrade => upgrade;
-        Recover => recover, Once;
+        Recover => recover;
         Signpost => signpost;
     }
     standalone {

@@ -1,35 +1,11 @@
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use anyhow::Result;
-use cranny_device::{Session, resolve};
-use cranny_engine::{Error, Recovery, StoreErrorKind};
-use cranny_folder::Selection;
-use cranny_format::code::Kit;
-use parking_lot::Mutex;
-use serde_json::json;
-
-use super::join::Keep;
-use crate::{
-    codes,
-    context::Context,
-    failure::{Failure, Kind},
-    report::check_in_step,
-    words,
+use cranny_api::{
+    Request,
+    spaces::{CheckKit, Recover},
 };
 
-const FETCH_ALL: &str = "Download every file to this computer? On a borrowed one, say no: names are \
-                         enough to revoke a device, and `cranny follow` fetches files later.";
-
-const IF_REFUSED: &str = "If it only needs another login, run `cranny store login URL` first.";
-
-const IF_GONE: &str = "If that store is gone for good, run `cranny recover` in a terminal, with no \
-                       --timeout, and say so when it asks.";
-
-const OTHER_ADMINS: &str = "The space has other admins. If its stores went back to a backup, they \
-                            may have forgotten that one was revoked.";
-
-const CARRYING_ON: &str = "A revocation was waiting, and this carries it on. You need not wait \
-                           for that: `cranny revoke` works meanwhile, and `cranny sync` finishes it.";
+use super::join::Keep;
 
 /// Restore a space from its recovery kit, with this device as an admin
 ///
@@ -52,230 +28,15 @@ pub struct Args {
     keep: Keep,
 }
 
-pub async fn run(args: Args, cx: &Context) -> Result<()> {
-    let text = cx.read_text(&args.kit_file).await?;
-    let kits = Kit::read_all(&text).map_err(|error| codes::refusal("kit", &text, error))?;
-    cx.check_proxy()?;
-    let kit = choose(&kits, cx).await.clone();
-    let Some(folder) = args.folder else { return check(&kit, cx).await };
-    let folder = cx.path(&folder);
-    super::store::check_folder_for(&folder, &kit.signpost.homes, cx)?;
-    let inside = resolve(&folder)?;
-    let is_inside = resolve(&cx.path(&args.kit_file)).is_ok_and(|kit| kit.starts_with(inside));
-    if is_inside && args.kit_file.as_os_str() != "-" {
-        let failure = Failure::error("a kit in a synced folder would go to everyone there");
-        return Err(failure.hint("Move its file out of the folder first.").into());
-    }
-    cx.confirm_adoption(&folder, kit.signpost.space).await?;
-    let selection = match args.keep.selection() {
-        Some(chosen) => chosen,
-        None if cx.will_ask() && !cx.is_told_yes(FETCH_ALL).await? => Selection::names_only(),
-        None => Selection::all(),
-    };
-    let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, cx).await?;
-    let recovery = Recovery { hears_every_home, ..Recovery::default() };
-    let session = enter(&kit, &folder, &selection, recovery, cx).await?;
-    super::store::check_logins(&session, cx).await?;
-    review_admins(&session, cx).await?;
-    let fetched = cx.retry(|| session.folder.sync());
-    let synced = cx.showing(|| super::sync::progress(&session), fetched).await;
-    let synced = synced
-        .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
-        .map(|files| check_in_step(&session, &files));
-    let how = if matches!(synced, Ok(Ok(()))) { "restored" } else { "NOT FULLY restored yet" };
-    cx.say(
-        json!({"folder": session.root().to_string_lossy(), "role": "admin"}),
-        format!("{} is {how}, and this device is an admin.", words::path(session.root())),
-    );
-    cx.explain(
-        "The old devices are still in it: see `cranny devices`, and revoke those that are lost.",
-    );
-    let in_step = synced?;
-    if session.has_unfinished_revocation() {
-        cx.explain(CARRYING_ON);
-        let carried = cx.retry(|| cx.device().carry_on_revocations(&session));
-        let carried = cx.showing(|| super::sync::progress(&session), carried).await;
-        carried.map_err(|failure| failure.hint("Run `cranny sync` to finish the revocation."))?;
-    }
-    super::store::shed_shared(cx).await?;
-    Ok(in_step?)
-}
-
-/// Asks whether the kit has been used, if a recovery could go on without a home that may know of that.
-async fn may_miss_an_earlier_use(kit: &Kit, cx: &Context) -> Result<bool> {
-    if !cx.will_ask() {
-        return Ok(false);
-    }
-    let looked = cx.within(cx.device().kits_unheard_home(kit));
-    // Whatever fails here fails the recovery too, which says why.
-    let Some(Ok(Some(url))) = cx.showing(|| "Trying its stores".to_owned(), looked).await else {
-        return Ok(false);
-    };
-    let question = format!(
-        "{} does not answer, and may be the only store that remembers an earlier recovery. \
-         Is this the first time that this kit is used? If not, this waits for that store.",
-        words::safe(&url)
-    );
-    Ok(!cx.is_told_yes(&question).await?)
-}
-
-/// Asks which of the other admins stay, and cuts the rest off before anything is saved.
-async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
-    let mut going = Vec::new();
-    for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
-        cx.explain_once(OTHER_ADMINS);
-        let question = format!(
-            "Does {} ({:.8}, last seen {}) stay? Say no if it is lost, or was ever revoked.",
-            words::device(admin),
-            admin.id,
-            words::ago(admin.active_at.unwrap_or(admin.enrolled_at))
-        );
-        if !cx.is_told_yes(&question).await? {
-            going.push(admin.id);
-        }
-    }
-    if !going.is_empty()
-        && let Err(error) = super::revoke::cut_off(&going, session.root(), cx).await
-    {
-        let why = words::safe(&error);
-        cx.warn(format!("They are NOT CUT OFF: {why}. Run `cranny revoke` on each."));
-    }
-    Ok(())
-}
-
-/// The latest of [`Kit::read_all`], unless its stores have no trace of it and an earlier one leads somewhere,
-/// as after a restore. An outage is no reason to go back.
-async fn choose<'a>(kits: &'a [Kit], cx: &Context) -> &'a Kit {
-    let (likeliest, last, earlier) = (&kits[0], &kits[1], &kits[2..]);
-    let tried = |kit| async move { cx.within(cx.device().try_kit(kit)).await };
-    if likeliest != last && matches!(tried(likeliest).await, Some(Ok(_))) {
-        return likeliest;
-    }
-    let is_traceless = !earlier.is_empty()
-        && matches!(tried(last).await, Some(Err(cranny_device::Error::Engine(it))) if it == Error::no_trace());
-    for kit in earlier.iter().filter(|_| is_traceless) {
-        if matches!(tried(kit).await, Some(Ok(_))) {
-            cx.warn(
-                "The stores have no trace of the latest signpost, so the kit starts from an earlier \
-                 one. If they went back to a backup, later changes may be missing.",
-            );
-            return kit;
-        }
-    }
-    last
-}
-
-/// Recovers, and asks of each store that holds that up whether it is gone for good. No option answers
-/// that: it cannot be undone, and the command line names no store.
-async fn enter(
-    kit: &Kit,
-    folder: &Path,
-    selection: &Selection,
-    mut recovery: Recovery,
-    cx: &Context,
-) -> Result<Session> {
-    loop {
-        let out = Mutex::new(None);
-        let attempt = || async {
-            let entered =
-                cx.device().recover_only(kit.clone(), folder, selection.clone(), &recovery).await;
-            entered.inspect_err(|error| *out.lock() = unreachable_store(error))
-        };
-        let failure =
-            match cx.showing(|| "Recovering the space".to_owned(), cx.retry(attempt)).await {
-                Ok(session) => return Ok(session),
-                Err(failure) => if_outdated(failure),
-            };
-        let leaves_a_home = |(url, _): &(String, _)| {
-            kit.signpost
-                .homes
-                .iter()
-                .any(|home| home.url != *url && !recovery.destroyed.contains(&home.url))
-        };
-        let Some((url, kind)) = out.into_inner().filter(leaves_a_home) else {
-            return Err(failure.into());
-        };
-        let (failure, trouble) = match kind {
-            StoreErrorKind::Refused => {
-                (failure.and_hint(IF_REFUSED.into()), format!("refuses this device. {IF_REFUSED}"))
+impl Args {
+    pub fn request(self) -> Request {
+        let (kit_file, keep, used_before) =
+            (self.kit_file.into(), self.keep.chosen(), self.used_before);
+        match self.folder {
+            Some(folder) => {
+                Request::Recover(Recover { folder: folder.into(), kit_file, keep, used_before })
             }
-            _ => (failure, "does not answer.".to_owned()),
-        };
-        let question = format!(
-            "{} {trouble} To go on without it cannot be undone. Is everything on it gone for good?",
-            words::safe(&url)
-        );
-        if cx.timeout().is_some() || !cx.is_told_yes(&question).await? {
-            return Err(failure.and_hint(IF_GONE.into()).into());
+            None => Request::CheckKit(CheckKit { kit_file }),
         }
-        recovery.destroyed.push(url);
     }
-}
-
-fn unreachable_store(error: &cranny_device::Error) -> Option<(String, StoreErrorKind)> {
-    match error {
-        cranny_device::Error::Engine(Error::Unavailable { url, cause })
-            if matches!(cause.kind, StoreErrorKind::Unreachable | StoreErrorKind::Refused) =>
-        {
-            Some((url.clone(), cause.kind))
-        }
-        _ => None,
-    }
-}
-
-async fn check(kit: &Kit, cx: &Context) -> Result<()> {
-    // A device that is in the space can also tell whether the kit keeps up with it.
-    let slot = cx
-        .slots(None)
-        .unwrap_or_default()
-        .into_iter()
-        .find(|it| it.space() == Some(kit.signpost.space));
-    let mut present = None;
-    if let Some(slot) = &slot {
-        present = Some(cx.current(slot).await?.space.status().epoch);
-    }
-    let tried = cx.retry(|| cx.device().try_kit(kit));
-    let reached = cx.showing(|| "Trying the kit".to_owned(), tried).await.map_err(if_outdated)?;
-    if reached < present {
-        return Err(Failure::error("the kit does not lead to the space's present keys")
-            .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")
-            .into());
-    }
-    let homes =
-        cx.showing(|| "Trying its stores".to_owned(), cx.retry(|| cx.device().try_kits_homes(kit)));
-    homes.await.map_err(|failure| {
-        failure.and_hint(format!(
-            "The kit is sound, but a recovery would wait for that store. {IF_GONE}"
-        ))
-    })?;
-    let has_logins = cx.device().own_credentials().is_ok_and(|it| !it.is_empty());
-    let needs_login = has_logins
-        && !matches!(cx.within(cx.device().try_kit_alone(kit)).await, Some(Ok(it)) if it >= reached);
-    let folder = slot.map(|slot| words::path(slot.folder()));
-    let space = folder.as_deref().unwrap_or("its space");
-    if !needs_login {
-        let text = format!("The kit works, and would restore {space}.");
-        cx.say(json!({"kit_works": true, "folder": folder}), text);
-        return Ok(());
-    }
-    cx.say(
-        json!({"kit_works": false, "folder": folder, "needs_login": true}),
-        format!("The kit would restore {space}, but NOT BY ITSELF."),
-    );
-    Err(Failure::error("the kit got in only with this device's own login")
-        .hint(
-            "If the shared credential has changed, put the latest `cranny signpost` after the kit. \
-             Otherwise keep a login with it: a new device needs `cranny store login URL` first.",
-        )
-        .into())
-}
-
-fn if_outdated(failure: Failure) -> Failure {
-    if failure.kind != Kind::Unfinished {
-        return failure;
-    }
-    failure.and_hint(
-        "If the stores or their credentials have changed, put the latest signpost after the kit."
-            .into(),
-    )
 }

@@ -6,16 +6,12 @@ use std::{
 };
 
 use anyhow::Result;
+use cranny_api::{Failure, Kind};
 use cranny_format::Hash;
 use cranny_platform::files;
 use cranny_store::server::{self, Faults, Options};
 
-use crate::{
-    Globals,
-    context::timed_out,
-    failure::{Failure, Kind},
-    words,
-};
+use crate::{Globals, words};
 
 /// Host a plain store: put, get and delete over HTTP, kept in a directory
 ///
@@ -42,7 +38,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
         // The store is safe against a stop at any point.
         thread::spawn(move || {
             thread::sleep(timeout);
-            crate::render::failure(&timed_out());
+            crate::render::failure(&Failure::timed_out());
             process::exit(Kind::Unfinished as i32);
         });
     }

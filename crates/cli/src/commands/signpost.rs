@@ -1,7 +1,6 @@
 use std::path::PathBuf;
 
 use cranny_api::{Request, spaces::Signpost};
-pub use cranny_service::untyped::show_if_owed;
 
 /// Print a code that keeps the recovery kit working. Keep it with the kit
 ///

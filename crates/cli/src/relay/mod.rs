@@ -71,7 +71,6 @@ pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(
             is_daemon: manner == Manner::Daemon,
             swap,
             purge: may_hold_keys.then(|| begin(purge.clone())),
-            untyped: crate::commands::run_untyped,
         };
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, vigil, &purge, &settings) => outcome,

@@ -32,5 +32,15 @@ pub fn show(reply: Reply, out: &mut Printer) {
             out.say(json!({"locked": false}), text);
         }
         Reply::Unasked(question) => out.warn(super::question::confirmation(question)),
+        Reply::Passphrase { is_set: false } => {
+            out.say(json!({"passphrase": false}), "This device has no passphrase now.")
+        }
+        Reply::Passphrase { is_set: true } => out.say(
+            json!({"passphrase": true}),
+            "The passphrase is set. If you forget it, this device must start anew and join again.",
+        ),
+        Reply::OldCopiesOpen(folder) => {
+            out.warn(format!("What is read back from this disk can STILL OPEN {folder}."))
+        }
     }
 }

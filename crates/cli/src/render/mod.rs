@@ -2,19 +2,25 @@
 //!
 //! Each area of [`cranny_api`] has a file of the same name here.
 
+mod details;
 mod device;
 mod events;
 mod exposure;
 mod files;
+mod invites;
+mod links;
 mod pairing;
 mod past;
 mod people;
 mod printer;
 mod progress;
 mod question;
+mod revoke;
 mod spaces;
+mod status;
+mod stores;
+mod travel;
 mod upkeep;
-#[allow(dead_code)] // Until `status` has a typed request.
 mod vault;
 
 use std::env;
@@ -38,7 +44,12 @@ impl Printer {
             Reply::People(reply) => people::show(reply, self),
             Reply::Spaces(reply) => spaces::show(reply, self),
             Reply::Pairing(reply) => pairing::show(reply, self),
-            Reply::Untyped(reply) => self.untyped(reply),
+            Reply::Invites(reply) => invites::show(reply, self),
+            Reply::Links(reply) => links::show(reply, self),
+            Reply::Stores(reply) => stores::show(reply, self),
+            Reply::Revoke(reply) => revoke::show(reply, self),
+            Reply::Travel(reply) => travel::show(reply, self),
+            Reply::Status(reply) => status::show(reply, self),
             Reply::Upkeep(reply) => upkeep::show(reply, self),
         }
     }

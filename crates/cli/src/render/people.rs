@@ -51,7 +51,7 @@ pub fn cause_name(cause: &Cause) -> &'static str {
 
 /// One notice as a sentence.
 pub fn notice(Notice { device, cause }: &Notice) -> String {
-    let (name, role, when) = (device.name(), device.role, words::entered(device));
+    let (name, role, when) = (device.name(), device.role, words::enrolled(device));
     match cause {
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {folder}, and is STILL IN this space.")
@@ -92,7 +92,7 @@ fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
         let activity = match device.active_at {
             _ if it.is_this_device => "this device".to_owned(),
             Some(moment) => format!("last seen {}", words::ago(moment)),
-            None => format!("joined {}", words::entered(device)),
+            None => format!("joined {}", words::enrolled(device)),
         };
         let (name, Device { id, role, person, .. }) = (name(it), device);
         let remark = if it.has_namesake { format!("; person {person:.4}") } else { String::new() };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_api::{Failure, Progress, untyped};
+use cranny_api::{Failure, Progress};
 use serde_json::Value;
 
 use crate::terminal::{self, Terminal};
@@ -77,6 +77,13 @@ impl Printer {
         }
     }
 
+    /// Prints a line that only scripts need.
+    pub(super) fn tell_scripts(&mut self, json: Value) {
+        if self.json {
+            self.line(json.to_string());
+        }
+    }
+
     /// Prints a line on standard error, for people and scripts alike.
     pub(super) fn warn(&mut self, text: impl AsRef<str>) {
         self.make_way();
@@ -92,18 +99,6 @@ impl Printer {
     pub(super) fn make_way(&mut self) {
         self.terminal.clear_progress();
         self.terminal.flush();
-    }
-
-    pub(super) fn untyped(&mut self, reply: untyped::Reply) {
-        match reply {
-            untyped::Reply::Warning(text) => self.warn(text),
-            untyped::Reply::Line { key, json, text } => {
-                let line = if self.json { json } else { text };
-                if let Some(line) = line.filter(|_| key.is_none_or(|key| self.is_first(key))) {
-                    self.line(line);
-                }
-            }
-        }
     }
 
     fn line(&mut self, line: String) {

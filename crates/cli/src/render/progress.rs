@@ -19,6 +19,25 @@ pub fn in_words(progress: Progress) -> String {
         }
         Progress::LettingIn(name) => format!("Letting {name} in"),
         Progress::Space(name, activity) => format!("{name}: {activity}"),
-        Progress::Untyped(text) => text,
+        Progress::SavingInvite => "Saving the invite".into(),
+        Progress::SavingChanges => "Saving changes".into(),
+        Progress::CopyingForLink => "Copying it for the link".into(),
+        Progress::TryingStores => "Trying each store".into(),
+        Progress::CopyingVault => "Copying the vault to it".into(),
+        Progress::MovingVaultOff => "Moving the vault off it".into(),
+        Progress::LookingForEveryFile => "Looking for every file".into(),
+        Progress::Sweeping => "Sweeping and refilling it".into(),
+        Progress::Recovering => "Recovering the space".into(),
+        Progress::TryingKit => "Trying the kit".into(),
+        Progress::TryingKitsStores => "Trying its stores".into(),
+        Progress::AwaitingInviter => {
+            "Waiting for the inviter's device to sync (and an admin's, if it is not one)".into()
+        }
+        Progress::MovingData(moving) => format!("Moving data: {moving}"),
+        Progress::LookingForDevice => "Looking for that device".into(),
+        Progress::WaitingFor(what) => format!("Waiting for {what}"),
+        Progress::DestroyingKeys => "Destroying this device's keys".into(),
+        Progress::RetiringOldKeys => "Making the old keys worthless".into(),
+        Progress::LookingForChanges => "Looking for changes".into(),
     }
 }

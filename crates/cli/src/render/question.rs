@@ -1,6 +1,6 @@
 use std::io;
 
-use cranny_api::{Answer, Confirmation, Question, Secret};
+use cranny_api::{Answer, Confirmation, Question, Secret, spaces::IF_REFUSED};
 use tokio::task::spawn_blocking;
 
 use super::{Printer, listed};
@@ -32,8 +32,22 @@ impl Printer {
                 Some(error) => return Err(error.kind().into()),
                 None => Answer::Yes,
             },
-            Question::Line(text) => Answer::Text(prompt(text).await?),
+            Question::LostSince { who, let_in } => {
+                moment(super::revoke::lost_since(&who, &let_in)).await?
+            }
         })
+    }
+}
+
+/// Asks until it is given a moment, or nothing.
+async fn moment(mut question: String) -> io::Result<Answer> {
+    loop {
+        let answer = prompt(question).await?;
+        match crate::when::moment(&answer) {
+            Ok(when) => return Ok(Answer::Moment(when)),
+            Err(_) if answer.is_empty() => return Ok(Answer::No),
+            Err(how) => question = format!("{answer:?} is not a time: {how}:"),
+        }
     }
 }
 
@@ -89,6 +103,68 @@ pub fn confirmation(what: Confirmation) -> String {
              Is {device} your own device, and should it get them?",
             listed(&folders)
         ),
-        Confirmation::Untyped(text) => text,
+        Confirmation::RemoveStore(url) => {
+            format!("This space can never use {url} again. Move everything off it?")
+        }
+        Confirmation::StoreDestroyed(url) => {
+            format!("This cannot be undone. Is everything on {url} gone for good?")
+        }
+        Confirmation::StoreWiped(url) => format!(
+            "With that credential, {url} shows nothing of the space. If the space lies in another user's \
+             folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?"
+        ),
+        Confirmation::StrongLogin { has_joined: false } => String::from(
+            "This credential can list or undelete, which may be more than the space's can do. Once \
+             this device has joined, revoking it waits until you have cancelled the credential. Use \
+             it all the same?",
+        ),
+        Confirmation::StrongLogin { has_joined: true } => String::from(
+            "This credential can do more than the space's, so revoking this device will wait until \
+             you have cancelled it. Use it all the same?",
+        ),
+        Confirmation::FetchAll => String::from(
+            "Download every file to this computer? On a borrowed one, say no: names are enough to \
+             revoke a device, and `cranny follow` fetches files later.",
+        ),
+        Confirmation::FirstUseOfKit { unheard } => format!(
+            "{unheard} does not answer, and may be the only store that remembers an earlier recovery. \
+             Is this the first time that this kit is used? If not, this waits for that store."
+        ),
+        Confirmation::AdminStays(admin) => format!(
+            "Does {} ({:.8}, last seen {}) stay? Say no if it is lost, or was ever revoked.",
+            admin.name(),
+            admin.id,
+            words::ago(admin.active_at.unwrap_or(admin.enrolled_at))
+        ),
+        Confirmation::RecoverWithout { url, refuses } => {
+            let trouble = match refuses {
+                true => format!("refuses this device. {IF_REFUSED}"),
+                false => "does not answer.".to_owned(),
+            };
+            format!(
+                "{url} {trouble} To go on without it cannot be undone. Is everything on it gone for good?"
+            )
+        }
+        Confirmation::Revoke(going) => format!("{}\nGo ahead?", super::revoke::going(&going)),
+        Confirmation::Travel { folders, is_unchecked } => {
+            let doubt = is_unchecked.then_some(
+                "Nothing has checked that the stores still hold the files, or that you can get back in.\n",
+            );
+            let (list, doubt) = (listed(&folders), doubt.unwrap_or_default());
+            format!("This removes from this device, and from no other:\n{list}{doubt}Go ahead?")
+        }
+        Confirmation::DeleteUnsynced { folder, left } => format!(
+            "These are left in {folder}, and may be nowhere else:\n{}Delete them?",
+            listed(&left)
+        ),
+        Confirmation::Forget { folder, is_unchecked } => {
+            let way_back = match is_unchecked {
+                true => {
+                    "Nothing has checked that anything but the recovery kit can let it back in."
+                }
+                false => "Coming back takes a new invite.",
+            };
+            format!("Stop syncing {folder}? {way_back}")
+        }
     }
 }

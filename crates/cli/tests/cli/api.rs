@@ -1,16 +1,18 @@
 //! A client that is not the command line, on the socket of `cranny run`.
 
 use std::{
+    fmt::Display,
     io::{BufRead, BufReader, Write},
     os::unix::net::UnixStream,
     time::Duration,
 };
 
 use cranny_api::{
-    Answer, Call, Caller, Greeting, Kind, Message, Question, Reply, Request, VERSION,
+    Answer, Call, Caller, Confirmation, Greeting, Kind, Message, Question, Reply, Request, VERSION,
     events::{self, Cursor, Event, Events, FileEvent, SpaceEvent},
+    revoke::Revoke,
 };
-use serde_json::{Value, json};
+use serde_json::json;
 
 use crate::harness::{Device, World};
 
@@ -23,7 +25,7 @@ impl Client {
         Self::raw(device, json!(Call { greeting: Greeting::new(""), caller, request }))
     }
 
-    fn raw(device: &Device, line: Value) -> Self {
+    fn raw(device: &Device, line: impl Display) -> Self {
         let stream = UnixStream::connect(device.home().join("socket")).unwrap();
         stream.set_read_timeout(Some(Duration::from_secs(120))).unwrap();
         let mut client = Self(BufReader::new(stream));
@@ -31,7 +33,7 @@ impl Client {
         client
     }
 
-    fn send(&mut self, line: Value) {
+    fn send(&mut self, line: impl Display) {
         self.0.get_mut().write_all(format!("{line}\n").as_bytes()).unwrap();
     }
 
@@ -118,4 +120,25 @@ fn the_service_refuses_other_versions_and_bad_requests_by_itself() {
         let Message::End(Err(failure)) = Client::raw(&desk, line).next() else { panic!("served") };
         assert!(failure.kind == kind && failure.message.contains(words), "{failure:?}");
     }
+}
+
+#[test]
+fn a_question_is_data_and_only_a_yes_that_follows_it_counts() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    let _daemon = desk.daemon();
+    for answer in [Answer::No, Answer::Text("yes".into())] {
+        let request =
+            Request::Revoke(Revoke { devices: vec!["laptop".into()], ..Revoke::default() });
+        let call = json!({"version": VERSION, "caller": {"can_ask": true}, "request": request});
+        let mut client = Client::raw(&desk, format!("{call}\n{}", json!(Answer::Yes)));
+        let Message::Ask(Question::Confirm(Confirmation::Revoke(going))) = client.next() else {
+            panic!("it did not ask")
+        };
+        assert_eq!(going.leavers[0].device.name().0, "ben/laptop");
+        client.send(json!(answer));
+        assert!(matches!(client.next(), Message::End(Err(_))));
+    }
+    assert_eq!(desk.state_of("news", "laptop"), ["active"]);
 }

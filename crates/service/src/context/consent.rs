@@ -18,7 +18,7 @@ impl Context {
     }
 
     /// Fails unless the user agrees to something that the request names.
-    pub async fn confirm(&self, question: impl Into<Confirmation>) -> Result<()> {
+    pub async fn confirm(&self, question: Confirmation) -> Result<()> {
         if !self.will_ask() {
             return self.check_can_confirm(question);
         }
@@ -27,18 +27,18 @@ impl Context {
     }
 
     /// Fails, showing the question, if it could be neither asked nor taken as answered.
-    pub fn check_can_confirm(&self, question: impl Into<Confirmation>) -> Result<()> {
+    pub fn check_can_confirm(&self, question: Confirmation) -> Result<()> {
         if self.is_interactive() || self.has_yes() {
             return Ok(());
         }
-        self.reply(Reply::Unasked(question.into()));
+        self.reply(Reply::Unasked(question));
         let failure = Failure::error("that needs your yes, and there is no terminal to ask on");
         Err(failure.hint("NOTHING WAS DONE. Run this in a terminal, or add --yes.").into())
     }
 
     /// Whether the user agrees to something that the workflow can do without. [`Consent::Named`] is a
     /// yes only if the request `names_it`.
-    pub async fn agrees(&self, question: impl Into<Confirmation>, names_it: bool) -> Result<bool> {
+    pub async fn agrees(&self, question: Confirmation, names_it: bool) -> Result<bool> {
         match self.will_ask() {
             true => self.is_told_yes(question).await,
             false => Ok(self.caller.consent == Consent::All || self.has_yes() && names_it),
@@ -46,8 +46,8 @@ impl Context {
     }
 
     /// Whether a person says yes. No consent that came with the request answers for them.
-    pub async fn is_told_yes(&self, question: impl Into<Confirmation>) -> Result<bool> {
+    pub async fn is_told_yes(&self, question: Confirmation) -> Result<bool> {
         Ok(self.is_interactive()
-            && matches!(self.ask(Question::Confirm(question.into())).await?, Answer::Yes))
+            && matches!(self.ask(Question::Confirm(question)).await?, Answer::Yes))
     }
 }

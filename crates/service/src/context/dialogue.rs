@@ -36,20 +36,29 @@ impl Context {
         self.send(Message::Reply(Box::new(reply.into())));
     }
 
+    /// Sends a reply unless this has sent an equal one, for a workflow that looks again and again.
+    pub fn reply_once(&self, reply: impl Into<Reply>) {
+        let (reply, mut told) = (reply.into(), self.told.lock());
+        if !told.contains(&reply) {
+            told.push(reply.clone());
+            self.reply(reply);
+        }
+    }
+
     /// Numbers an event, and sends it to this client and to all that follow events.
     pub fn publish(&self, event: Event) {
         self.reply(events::Reply::Event(self.shared.events.add(event.clone()), event));
     }
 
     /// Says what the workflow is doing.
-    pub fn progress(&self, progress: impl Into<Progress>) {
-        self.send(Message::Progress(progress.into()));
+    pub fn progress(&self, progress: Progress) {
+        self.send(Message::Progress(progress));
     }
 
     /// Shows progress for as long as `work` takes.
-    pub async fn showing<T, P: Into<Progress>>(
+    pub async fn showing<T>(
         &self,
-        describe: impl Fn() -> P,
+        describe: impl Fn() -> Progress,
         work: impl Future<Output = T>,
     ) -> T {
         let mut work = pin!(work);
@@ -99,7 +108,7 @@ impl Context {
         Ok(codes::parse(kind, &text)?)
     }
 
-    pub(crate) async fn ask_for_text(&self, question: Question) -> Result<Zeroizing<String>> {
+    async fn ask_for_text(&self, question: Question) -> Result<Zeroizing<String>> {
         match self.ask(question).await? {
             Answer::Text(text) => Ok(text.into()),
             _ => bail!("it was not given"),

@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use cranny_api::{Answer, Caller, Manner, Message, Request, Secret};
+use cranny_api::{Answer, Caller, Manner, Message, Reply, Request, Secret};
 use cranny_device::{Device, Error};
 use cranny_platform::memory::Swap;
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
@@ -42,11 +42,11 @@ pub struct Context {
     messages: UnboundedSender<Message>,
     answers: tokio::sync::Mutex<Answers>,
     passphrase: OnceLock<Zeroizing<String>>,
-    pub(crate) columns: Option<usize>,
+    told: parking_lot::Mutex<Vec<Reply>>,
 }
 
 impl Context {
-    pub(crate) fn new(
+    pub fn new(
         shared: Arc<Shared>,
         caller: Caller,
         messages: UnboundedSender<Message>,
@@ -54,14 +54,11 @@ impl Context {
     ) -> Self {
         let deadline = caller.timeout.map(|timeout| Instant::now() + timeout.min(TIMEOUT_MAX));
         let (answers, passphrase) = (Answers::from(answers).into(), OnceLock::new());
-        Self { shared, caller, deadline, messages, answers, passphrase, columns: None }
+        Self { shared, caller, deadline, messages, answers, passphrase, told: Default::default() }
     }
 
     /// Carries out a request, first asking for the passphrase if it needs one.
-    pub(crate) async fn run(mut self, request: Request) -> Result<(), Failure> {
-        if let Request::CommandLine(line) = &request {
-            self.columns = line.columns;
-        }
+    pub async fn run(self, request: Request) -> Result<(), Failure> {
         let work = async {
             let needs_keys = matches!(request.manner(), Manner::Once | Manner::Resumable);
             if needs_keys && self.is_locked() && self.device().home().has_passphrase()? {
@@ -82,7 +79,7 @@ impl Context {
     }
 
     /// What all commands in this process share.
-    pub(crate) fn shared(&self) -> &Shared {
+    pub fn shared(&self) -> &Shared {
         &self.shared
     }
 
@@ -114,13 +111,12 @@ impl Context {
 
     /// A moment as this user reads it.
     pub fn moment(&self, moment: u64) -> String {
-        let zone = self.zone().and_then(|name| DateTimeParser::new().parse_time_zone(name).ok());
+        let zone = self
+            .caller
+            .zone
+            .as_deref()
+            .and_then(|name| DateTimeParser::new().parse_time_zone(name).ok());
         crate::words::moment_in(zone.unwrap_or_else(TimeZone::system), moment)
-    }
-
-    /// The name of the user's time zone.
-    pub fn zone(&self) -> Option<&str> {
-        self.caller.zone.as_deref()
     }
 
     /// Refuses to reach a new store by another way than the user's proxy, which could expose them.

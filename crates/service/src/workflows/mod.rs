@@ -1,26 +1,41 @@
 //! One file for each request.
 
+mod attach;
 mod check;
 mod compact;
+mod create;
 mod deletions;
 mod devices;
 mod events;
 mod evict;
 mod exposure;
 mod follow;
+mod forget;
 mod get;
 mod history;
 mod init;
+mod invite;
+mod join;
 mod lender;
 mod limit;
 mod lock;
-pub mod ls;
+mod ls;
+pub mod open;
 mod pair;
+mod passphrase;
+mod recover;
 mod restore;
+mod revoke;
 mod role;
 mod run;
-pub mod signpost;
+mod share;
+mod signpost;
+mod status;
+mod store;
+mod sync;
+mod travel;
 mod undo;
+mod unshare;
 mod upgrade;
 
 use anyhow::Result;
@@ -31,30 +46,54 @@ use crate::context::Context;
 
 pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
     match request {
+        Request::AccessCancelled(args) => store::credentials::cancelled(args, cx).boxed(),
+        Request::AddStore(args) => store::membership::add(args, cx).boxed(),
+        Request::Attach(args) => attach::run(args, cx).boxed(),
+        Request::CancelInvite(args) => invite::cancel(args, cx).boxed(),
         Request::Check(args) => check::run(args, cx).boxed(),
-        Request::CommandLine(line) => (cx.shared().settings.untyped)(line.args, cx),
+        Request::CheckKit(args) => recover::check(args, cx).boxed(),
+        Request::CheckStores(args) => store::inspect::check(args, cx).boxed(),
         Request::Compact(args) => compact::run(args, cx).boxed(),
+        Request::Create(args) => create::run(args, cx).boxed(),
+        Request::Deletions(args) => deletions::run(args, cx).boxed(),
+        Request::Devices(args) => devices::run(args, cx).boxed(),
         Request::Events(args) => events::run(args, cx).boxed(),
         Request::Evict(args) => evict::run(args, cx).boxed(),
+        Request::Exposure(args) => exposure::run(args, cx).boxed(),
+        Request::Follow(args) => follow::run(args, cx).boxed(),
+        Request::Forget(args) => forget::run(args, cx).boxed(),
+        Request::Get(args) => get::run(args, cx).boxed(),
         Request::History(args) => history::run(args, cx).boxed(),
         Request::Init(args) => init::run(args, cx).boxed(),
-        Request::Limit(args) => limit::run(args, cx).boxed(),
-        Request::Lock => lock::lock(cx).boxed(),
-        Request::Ls(args) => ls::run(args, cx).boxed(),
-        Request::Get(args) => get::run(args, cx).boxed(),
-        Request::Follow(args) => follow::run(args, cx).boxed(),
-        Request::Deletions(args) => deletions::run(args, cx).boxed(),
-        Request::Restore(args) => restore::run(args, cx).boxed(),
-        Request::Undo(args) => undo::run(args, cx).boxed(),
-        Request::Exposure(args) => exposure::run(args, cx).boxed(),
-        Request::Devices(args) => devices::run(args, cx).boxed(),
-        Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
+        Request::Invite(args) => invite::run(args, cx).boxed(),
+        Request::Join(args) => join::run(args, cx).boxed(),
         Request::LenderOff(args) => lender::turn_off(args, cx).boxed(),
+        Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
+        Request::Limit(args) => limit::run(args, cx).boxed(),
+        Request::ListInvites(args) => invite::list(args, cx).boxed(),
+        Request::ListStores(args) => store::inspect::list(args, cx).boxed(),
+        Request::Lock => lock::lock(cx).boxed(),
+        Request::Login(args) => store::credentials::login(args, cx).boxed(),
+        Request::Ls(args) => ls::run(args, cx).boxed(),
         Request::Pair(args) => pair::run(args, cx).boxed(),
+        Request::Passphrase(args) => passphrase::run(args, cx).boxed(),
+        Request::Recover(args) => recover::run(args, cx).boxed(),
+        Request::RemoveStore(args) => store::membership::remove(args, cx).boxed(),
+        Request::ReplaceCredential(args) => store::credentials::replace(args, cx).boxed(),
+        Request::Restore(args) => restore::run(args, cx).boxed(),
+        Request::Revoke(args) => revoke::run(args, cx).boxed(),
         Request::Run => run::run(cx).boxed(),
         Request::SetRole(args) => role::run(args, cx).boxed(),
+        Request::Share(args) => share::run(args, cx).boxed(),
         Request::Signpost(args) => signpost::run(args, cx).boxed(),
-        Request::Upgrade(args) => upgrade::run(args, cx).boxed(),
+        Request::Status(args) => status::run(args, cx).boxed(),
+        Request::StoreDestroyed(args) => store::membership::destroyed(args, cx).boxed(),
+        Request::StoreRestored(args) => store::restored::run(args, cx).boxed(),
+        Request::SyncOnce(args) => sync::run(args, cx).boxed(),
+        Request::Travel(args) => travel::run(args, cx).boxed(),
+        Request::Undo(args) => undo::run(args, cx).boxed(),
         Request::Unlock => lock::unlock(cx).boxed(),
+        Request::Unshare(args) => unshare::run(args, cx).boxed(),
+        Request::Upgrade(args) => upgrade::run(args, cx).boxed(),
     }
 }

@@ -49,7 +49,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
         tokio::select! {
             played = story::play(&mut stage, &narrator) => played,
             () = tokio::time::sleep(globals.timeout.unwrap_or(PATIENCE)) => {
-                Err(crate::failure::Failure::unfinished("the demo ran out of time").into())
+                Err(cranny_api::Failure::unfinished("the demo ran out of time").into())
             }
             () = stop => Err(anyhow!("the demo was interrupted")),
             () = hangup => Err(anyhow!("the demo's terminal closed")),

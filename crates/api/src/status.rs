@@ -1,0 +1,136 @@
+//! Whether the work in each space is safe.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Failure, LocalPath, Moving, Reason, Role, Stage, Text,
+    links::Link,
+    people::Notices,
+    revoke::{Remembered, Witness},
+    upkeep::{HeldGarbage, Vault},
+};
+
+/// Reports on a space, or on each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub folder: Option<LocalPath>,
+    /// Whether to look for unsaved changes even in a very large folder.
+    pub look: bool,
+}
+
+/// Makes one pass both ways over a space, or over each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SyncOnce {
+    pub folder: Option<LocalPath>,
+    /// Whether to read every file, and trust no size or time.
+    pub verify: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    NoSpaces,
+    Status(Report),
+    /// How a pass has left a space.
+    Synced(Report),
+    /// A paired device has offered a new space, which is to be at this folder.
+    Offered(LocalPath),
+    Notices(LocalPath, Notices),
+    /// This file has changed, and its link keeps the version that was shared.
+    LinkOutgrown(Text),
+    Remembered(Remembered),
+    /// Nothing keeps the spaces in step.
+    NotRunning,
+    /// Keys stay in memory while the computer sleeps.
+    SleepUnguarded {
+        why: String,
+    },
+    /// Keys in memory may be swapped to the disk.
+    MaySwap,
+}
+
+/// What is known about one space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub folder: LocalPath,
+    pub state: State,
+    /// Changes that are on this device alone. `None` if they could not be counted.
+    pub queued: Option<u64>,
+    pub trouble: Option<Failure>,
+    pub open: Option<Details>,
+}
+
+/// The answer to "is my work safe?".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum State {
+    InSync,
+    Fetching,
+    Unchecked,
+    Queued,
+    NeedsAttention,
+    Joining,
+    Offline,
+    Stopped,
+    Revoked,
+}
+
+/// What only an open space can tell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Details {
+    /// This device's.
+    pub role: Role,
+    pub format: u8,
+    pub can_be_upgraded: bool,
+    pub files: u64,
+    pub saved: u64,
+    pub fetching: u64,
+    /// How much looks unchanged and was not read, on a disk that can hide an edit.
+    pub unread_bytes: u64,
+    pub held_deletions: u64,
+    pub held_overwrites: u64,
+    pub queued_paths: Vec<Text>,
+    pub waiting: Vec<(Text, Reason)>,
+    pub skipped: Vec<(Text, Reason)>,
+    pub conflicts: Vec<Conflict>,
+    pub space_warnings: Vec<Text>,
+    pub folder_warnings: Vec<Text>,
+    pub notices: Notices,
+    /// How many are in.
+    pub devices: usize,
+    /// Those that wait for an admin to let them in.
+    pub joining: Vec<Text>,
+    pub revocations: Vec<Revocation>,
+    pub moving: Option<Moving>,
+    pub stores: Vec<Store>,
+    pub links: Vec<Link>,
+    pub vault: Vault,
+    /// `None` if it was not counted.
+    pub held_garbage: Option<Vec<HeldGarbage>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Conflict {
+    pub path: Text,
+    /// Whose version it is, if it is a copy.
+    pub author: Option<Text>,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub device: Text,
+    pub stage: Stage,
+    /// Whether lenders have nothing left to move.
+    pub is_moved: bool,
+    pub waiting_for: Option<Text>,
+    pub absent: Vec<Witness>,
+    /// What to do about the first few of those.
+    pub next_steps: Vec<Text>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Store {
+    pub url: Text,
+    pub is_home: bool,
+    pub trouble: Option<Text>,
+}

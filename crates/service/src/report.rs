@@ -1,0 +1,142 @@
+//! One space at a glance.
+
+use cranny_api::{
+    Text,
+    links::{Link, Showing},
+    status::{Conflict, Details, Report, Revocation, State, Store},
+};
+use cranny_device::{Session, Slot};
+use cranny_engine::{LinkInfo, LinkStage};
+use cranny_folder::{ConflictKind, FolderStatus};
+use cranny_format::{DeviceId, Format};
+
+use crate::{
+    describe,
+    failure::{Failure, Kind},
+    notices, passes, witnesses,
+};
+
+/// A space that is open and working.
+pub fn of_open(
+    session: &Session,
+    files: FolderStatus,
+    held: Option<Vec<(DeviceId, u64)>>,
+) -> Report {
+    let has_lost_files = session.space.lost_files().is_ok_and(|lost| !lost.is_empty());
+    let state = match &files {
+        FolderStatus { paused: Some(_), .. } => State::Stopped,
+        _ if files.queued > files.held_deletions => State::Queued,
+        FolderStatus { scanning: true, .. } => State::Unchecked,
+        _ if files.needs_attention() || has_lost_files => State::NeedsAttention,
+        _ if !files.is_in_sync() => State::Fetching,
+        _ => State::InSync,
+    };
+    Report {
+        folder: session.root().into(),
+        state,
+        queued: Some(files.queued).filter(|_| files.paused.is_none()),
+        trouble: files.paused.as_ref().map(cranny_api::Failure::unfinished),
+        open: Some(details(session, files, held)),
+    }
+}
+
+/// The same, for a folder that has not been looked at. What is known to be unsaved stays so.
+pub fn unchecked(report: Report) -> Report {
+    match report.state {
+        State::Queued | State::Stopped => report,
+        _ => Report { state: State::Unchecked, queued: None, ..report },
+    }
+}
+
+/// A space that could not open, or could not finish its work.
+pub async fn of_troubled(slot: &Slot, session: Option<&Session>, failure: &Failure) -> Report {
+    let state = match failure.kind {
+        Kind::Revoked => State::Revoked,
+        Kind::Unfinished if session.is_none() && slot.is_joining() => State::Joining,
+        Kind::Unfinished => State::Offline,
+        Kind::Error | Kind::Usage => State::Stopped,
+    };
+    let trouble = Some(failure.0.clone());
+    if let Some(session) = session.filter(|_| state != State::Revoked)
+        && let Ok(files) = session.folder.scan().await
+    {
+        let open = of_open(session, files, None);
+        let busy = matches!(open.state, State::Queued | State::Stopped);
+        return Report { state: if busy { open.state } else { state }, trouble, ..open };
+    }
+    let queued = cranny_folder::count_unsaved(slot.folder()).ok();
+    Report { folder: slot.folder().into(), state, queued, trouble, open: None }
+}
+
+fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Details {
+    let space = &session.space;
+    let (notices, status, roster) = (notices::of(session), space.status(), space.devices());
+    let name = |id| describe::name_in(&roster, id);
+    let conflicts = files.conflicts.iter().map(|it| {
+        let copy = matches!(it.kind, ConflictKind::CopyOf(_)).then(|| space.entry(&it.path));
+        let author = copy.and_then(|entry| Some(name(entry.ok()??.author)));
+        Conflict { path: Text::of(&it.path), author, reason: describe::reason(&it.kind) }
+    });
+    let revocations = status.revocations.iter().map(|it| {
+        let absent = space.absent_witnesses(it.device);
+        Revocation {
+            device: name(it.device),
+            stage: describe::stage(it.stage),
+            is_moved: it.is_moved,
+            waiting_for: it.waiting_for.as_ref().map(Text::of),
+            absent: describe::witnesses(&absent),
+            next_steps: describe::texts(witnesses::steps(it.device, &absent, &roster)),
+        }
+    });
+    let stores = status.stores.iter().map(|it| Store {
+        url: Text::of(&it.url),
+        is_home: it.home,
+        trouble: it.trouble.clone().map(Text),
+    });
+    Details {
+        role: describe::role(status.role),
+        format: space.format() as u8,
+        can_be_upgraded: space.format() < Format::LATEST,
+        files: files.files,
+        saved: files.saved,
+        fetching: files.fetching,
+        unread_bytes: files.unread_bytes,
+        held_deletions: files.held_deletions,
+        held_overwrites: files.held_overwrites(),
+        queued_paths: describe::texts(&files.queued_paths),
+        waiting: files
+            .waiting
+            .iter()
+            .map(|it| (Text::of(&it.path), describe::reason(&it.reason)))
+            .collect(),
+        skipped: files
+            .skipped
+            .iter()
+            .map(|it| (Text::of(&it.path), describe::reason(&it.reason)))
+            .collect(),
+        conflicts: conflicts.collect(),
+        space_warnings: describe::texts(&status.warnings),
+        folder_warnings: describe::texts(&files.warnings),
+        notices,
+        devices: roster.iter().filter(|device| !device.revoked).count(),
+        joining: passes::joiners(space),
+        revocations: revocations.collect(),
+        moving: status.moving.map(describe::moving),
+        stores: stores.collect(),
+        links: space.links().into_iter().filter_map(link).collect(),
+        vault: describe::vault(&status.vault, &roster),
+        held_garbage: held.map(|held| describe::held_garbage(&roster, &held)),
+    }
+}
+
+fn link(link: LinkInfo) -> Option<Link> {
+    let showing = match link.showing {
+        cranny_engine::Showing::Present => Showing::Present,
+        cranny_engine::Showing::Earlier => Showing::Earlier,
+        cranny_engine::Showing::LastWhole => Showing::LastWhole,
+        cranny_engine::Showing::Nothing => Showing::Nothing,
+        cranny_engine::Showing::Unknown => Showing::Unknown,
+    };
+    let is_ending = link.stage == LinkStage::Ending;
+    Some(Link { path: Text::of(link.path?), is_ending, follows: link.follows, showing })
+}

@@ -1,0 +1,76 @@
+use anyhow::Result;
+use cranny_api::{
+    Progress,
+    invites::{CancelInvite, Effect, Invite, ListInvites, Reply, Unused},
+};
+use cranny_engine::{InviteId, InviteTerms};
+use cranny_format::{Format, enrolment::Role};
+
+use crate::{
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+    words,
+};
+
+pub async fn run(args: Invite, cx: &Context) -> Result<()> {
+    let session = cx.whole_session(&args.folder).await?;
+    // An invite ends with any revocation of its user that this device does not know of by now.
+    cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;
+    let own_role = session.space.status().role;
+    let role =
+        args.role.map_or(if args.mine { own_role } else { Role::Writer }, describe::asked_role);
+    let invite =
+        session.space.invite(InviteTerms { role, mine: args.mine, valid_for: args.valid_for })?;
+    let saving = cx.retry(|| session.space.announce_invite(&invite));
+    cx.showing(|| Progress::SavingInvite, saving).await?;
+    cx.reply(Reply::Invited {
+        code: invite.code_for(session.space.format()),
+        id: InviteId::of(&invite).to_string(),
+        role: describe::role(role),
+        expires: invite.expires,
+        valid_for: args.valid_for,
+        is_admin_unasked: role == Role::Admin && args.role.is_none(),
+        is_running: cx.is_running(),
+        needs_an_admin: own_role < Role::Admin,
+    });
+    Ok(())
+}
+
+pub async fn list(args: ListInvites, cx: &Context) -> Result<()> {
+    let session = cx.whole_session(&args.folder).await?;
+    cx.catch_up(&session).await?;
+    let roster = session.space.devices();
+    let invites = session.space.unused_invites()?.into_iter().map(|it| Unused {
+        id: it.id.to_string(),
+        by: describe::name_in(&roster, it.by),
+        role: describe::role(it.role),
+        expires: it.expires,
+        is_for_paired_device: it.only.is_some(),
+    });
+    let are_only_own = session.space.format() < Format::Three;
+    cx.reply(Reply::Unused { invites: invites.collect(), are_only_own });
+    Ok(())
+}
+
+pub async fn cancel(args: CancelInvite, cx: &Context) -> Result<()> {
+    let id: InviteId = args.id.parse().map_err(|_| {
+        Failure::new(Kind::Usage, "an id has 12 hex digits, as `cranny invite FOLDER --list` shows")
+    })?;
+    let session = cx.whole_session(&args.folder).await?;
+    cx.catch_up(&session).await?;
+    let invite = session.space.unused_invites()?.into_iter().find(|it| it.id == id);
+    let invite = invite.ok_or_else(|| {
+        Failure::error(format!("{} has no unused invite {id}", words::path(session.root())))
+            .hint("`cranny invite FOLDER --list` shows them, and `cranny devices` who has joined.")
+    })?;
+    cx.retry(|| session.space.cancel_invite(&invite)).await?;
+    let effect = match session.space.revocation(invite.by) {
+        _ if invite.by == session.space.device() => Effect::Ended,
+        None => Effect::EndsAtMakersSync,
+        Some(_) => Effect::NotAwaited,
+    };
+    let by = describe::name_in(&session.space.devices(), invite.by);
+    cx.reply(Reply::Cancelled { id: id.to_string(), by, effect });
+    Ok(())
+}

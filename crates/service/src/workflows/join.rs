@@ -1,0 +1,79 @@
+use anyhow::Result;
+use cranny_api::{
+    Progress, Text,
+    spaces::{Join, Keep, Reply},
+};
+use cranny_folder::Selection;
+use cranny_format::{DocPath, code::Invite};
+
+use crate::{
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+};
+
+pub async fn run(args: Join, cx: &Context) -> Result<()> {
+    let only = kept_paths(args.keep)?;
+    let chosen = only.clone().map(Selection::only);
+    let selection = chosen.clone().unwrap_or_else(Selection::all);
+    let invite: Invite = cx.read_code(args.invite, "invite").await?;
+    let (device, folder) = (cx.device(), cx.path(&args.folder));
+    cx.check_proxy()?;
+    super::store::check_folder_for(&folder, &invite.homes, cx)?;
+    cx.confirm_adoption(&folder, invite.space).await?;
+    let slot =
+        cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
+    if let Some(chosen) = chosen.clone() {
+        device.choose_before_entry(slot.id, chosen).await?;
+    }
+    // An invite that has expired gets no request, so no answer will come.
+    let has_asked =
+        slot.anchor().is_none_or(|anchor| anchor.unsent.is_none()) || cx.now() <= invite.expires;
+    let admitted = async { if has_asked { cx.within(device.admitted(&slot)).await } else { None } };
+    let waiting = || Progress::AwaitingInviter;
+    let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
+        let failure = Failure::unfinished("this device has not been let in yet");
+        // The inviter's clock decides, and it may have taken the request in time.
+        if cx.now() > invite.expires {
+            return failure.hint(
+                "By this device's clock, the invite has expired. Unless the inviter's device has \
+                 taken the request already, ask for a new one.",
+            );
+        }
+        failure.hint(
+            "The request stands. Run `cranny sync` on the inviter's device, which says if it needs \
+             an admin's too. Then run `cranny sync` here.",
+        )
+    })??;
+    if chosen.is_some_and(|chosen| chosen != session.folder.selection()) {
+        let failure = Failure::error("this folder has joined already, and keeps other files");
+        return Err(failure
+            .hint("`cranny evict` and `cranny follow` change what it keeps.")
+            .into());
+    }
+    cx.catch_up(&session).await?;
+    super::store::check_logins(&session, cx).await?;
+    // Files are fetched only once this is saved. If it fails here, the first fetch does it.
+    let _ = cx.within(session.space.publish_holdings()).await;
+    let role = describe::role(session.space.status().role);
+    cx.reply(Reply::Joined { folder: session.root().into(), role });
+    let namesakes = cranny_device::namesakes(&session.space.devices());
+    if let Some(me) = session.me().filter(|me| namesakes.contains(&me.member)) {
+        cx.reply(Reply::Namesake(Text(me.profile.member)));
+    }
+    only.iter().flatten().try_for_each(|path| super::ls::warn_if_empty(&session, path, cx))?;
+    if !cx.is_running() {
+        cx.reply(Reply::NothingFetchesYet);
+    }
+    super::store::shed_shared(cx).await
+}
+
+/// The paths that a new device is to keep, unless the request leaves that open.
+pub fn kept_paths(keep: Option<Keep>) -> Result<Option<Vec<DocPath>>, Failure> {
+    let parse = |text: &String| {
+        DocPath::new(text.trim_start_matches("./").trim_matches('/')).map_err(|error| {
+            Failure::new(Kind::Usage, format!("{text:?} is no path in a space: {error}"))
+        })
+    };
+    keep.map(|keep| keep.only.iter().map(parse).collect()).transpose()
+}

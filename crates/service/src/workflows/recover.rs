@@ -1,0 +1,224 @@
+use std::path::Path;
+
+use anyhow::Result;
+use cranny_api::{
+    Confirmation, Progress, Text,
+    spaces::{CheckKit, IF_REFUSED, Recover, Reply},
+};
+use cranny_device::{Session, resolve};
+use cranny_engine::{Error, Recovery, StoreErrorKind};
+use cranny_folder::Selection;
+use cranny_format::code::Kit;
+use parking_lot::Mutex;
+
+use crate::{
+    codes,
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+    passes::{check_in_step, progress},
+};
+
+const IF_GONE: &str = "If that store is gone for good, run `cranny recover` in a terminal, with no \
+                       --timeout, and say so when it asks.";
+
+pub async fn run(args: Recover, cx: &Context) -> Result<()> {
+    let only = super::join::kept_paths(args.keep)?;
+    let kit = read_kit(&args.kit_file, cx).await?;
+    let folder = cx.path(&args.folder);
+    super::store::check_folder_for(&folder, &kit.signpost.homes, cx)?;
+    let inside = resolve(&folder)?;
+    let is_inside = resolve(&cx.path(&args.kit_file)).is_ok_and(|kit| kit.starts_with(inside));
+    if is_inside && args.kit_file.as_os_str() != "-" {
+        let failure = Failure::error("a kit in a synced folder would go to everyone there");
+        return Err(failure.hint("Move its file out of the folder first.").into());
+    }
+    cx.confirm_adoption(&folder, kit.signpost.space).await?;
+    let selection = match only {
+        Some(paths) => Selection::only(paths),
+        None if cx.will_ask() && !cx.is_told_yes(Confirmation::FetchAll).await? => {
+            Selection::names_only()
+        }
+        None => Selection::all(),
+    };
+    let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, cx).await?;
+    let recovery = Recovery { hears_every_home, ..Recovery::default() };
+    let session = enter(&kit, &folder, &selection, recovery, cx).await?;
+    super::store::check_logins(&session, cx).await?;
+    review_admins(&session, cx).await?;
+    let fetched = cx.retry(|| session.folder.sync());
+    let synced = cx.showing(|| progress(&session), fetched).await;
+    let synced = synced
+        .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
+        .map(|files| check_in_step(&session, &files));
+    let is_whole = matches!(synced, Ok(Ok(())));
+    cx.reply(Reply::Recovered { folder: session.root().into(), is_whole });
+    let in_step = synced?;
+    if session.has_unfinished_revocation() {
+        cx.reply(Reply::CarryingOnRevocation);
+        let carried = cx.retry(|| cx.device().carry_on_revocations(&session));
+        let carried = cx.showing(|| progress(&session), carried).await;
+        carried.map_err(|failure| failure.hint("Run `cranny sync` to finish the revocation."))?;
+    }
+    super::store::shed_shared(cx).await?;
+    Ok(in_step?)
+}
+
+/// Asks whether the kit has been used, if a recovery could go on without a home that may know of that.
+async fn may_miss_an_earlier_use(kit: &Kit, cx: &Context) -> Result<bool> {
+    if !cx.will_ask() {
+        return Ok(false);
+    }
+    let looked = cx.within(cx.device().kits_unheard_home(kit));
+    // Whatever fails here fails the recovery too, which says why.
+    let Some(Ok(Some(url))) = cx.showing(|| Progress::TryingKitsStores, looked).await else {
+        return Ok(false);
+    };
+    let question = Confirmation::FirstUseOfKit { unheard: Text(url) };
+    Ok(!cx.is_told_yes(question).await?)
+}
+
+/// Asks which of the other admins stay, and cuts the rest off before anything is saved.
+async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
+    let mut going = Vec::new();
+    for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
+        cx.reply_once(Reply::OtherAdmins);
+        let question = Confirmation::AdminStays(Box::new(describe::device(admin)));
+        if !cx.is_told_yes(question).await? {
+            going.push(admin.id);
+        }
+    }
+    if !going.is_empty()
+        && let Err(error) = super::revoke::cut_off(&going, session.root(), cx).await
+    {
+        cx.reply(Reply::AdminsNotCutOff(Failure::from(error).0));
+    }
+    Ok(())
+}
+
+async fn read_kit(file: &Path, cx: &Context) -> Result<Kit> {
+    let text = cx.read_text(file).await?;
+    let kits = Kit::read_all(&text).map_err(|error| codes::refusal("kit", &text, error))?;
+    cx.check_proxy()?;
+    Ok(choose(&kits, cx).await.clone())
+}
+
+/// The latest of [`Kit::read_all`], unless its stores have no trace of it and an earlier one leads somewhere,
+/// as after a restore. An outage is no reason to go back.
+async fn choose<'a>(kits: &'a [Kit], cx: &Context) -> &'a Kit {
+    let (likeliest, last, earlier) = (&kits[0], &kits[1], &kits[2..]);
+    let tried = |kit| async move { cx.within(cx.device().try_kit(kit)).await };
+    if likeliest != last && matches!(tried(likeliest).await, Some(Ok(_))) {
+        return likeliest;
+    }
+    let is_traceless = !earlier.is_empty()
+        && matches!(tried(last).await, Some(Err(cranny_device::Error::Engine(it))) if it == Error::no_trace());
+    for kit in earlier.iter().filter(|_| is_traceless) {
+        if matches!(tried(kit).await, Some(Ok(_))) {
+            cx.reply(Reply::EarlierSignpost);
+            return kit;
+        }
+    }
+    last
+}
+
+/// Recovers, and asks of each store that holds that up whether it is gone for good. No option answers
+/// that: it cannot be undone, and the command line names no store.
+async fn enter(
+    kit: &Kit,
+    folder: &Path,
+    selection: &Selection,
+    mut recovery: Recovery,
+    cx: &Context,
+) -> Result<Session> {
+    loop {
+        let out = Mutex::new(None);
+        let attempt = || async {
+            let entered =
+                cx.device().recover_only(kit.clone(), folder, selection.clone(), &recovery).await;
+            entered.inspect_err(|error| *out.lock() = unreachable_store(error))
+        };
+        let failure = match cx.showing(|| Progress::Recovering, cx.retry(attempt)).await {
+            Ok(session) => return Ok(session),
+            Err(failure) => if_outdated(failure),
+        };
+        let leaves_a_home = |(url, _): &(String, _)| {
+            kit.signpost
+                .homes
+                .iter()
+                .any(|home| home.url != *url && !recovery.destroyed.contains(&home.url))
+        };
+        let Some((url, kind)) = out.into_inner().filter(leaves_a_home) else {
+            return Err(failure.into());
+        };
+        let refuses = kind == StoreErrorKind::Refused;
+        let failure = if refuses { failure.and_hint(IF_REFUSED.into()) } else { failure };
+        let question = Confirmation::RecoverWithout { url: Text::of(&url), refuses };
+        if cx.timeout().is_some() || !cx.is_told_yes(question).await? {
+            return Err(failure.and_hint(IF_GONE.into()).into());
+        }
+        recovery.destroyed.push(url);
+    }
+}
+
+fn unreachable_store(error: &cranny_device::Error) -> Option<(String, StoreErrorKind)> {
+    match error {
+        cranny_device::Error::Engine(Error::Unavailable { url, cause })
+            if matches!(cause.kind, StoreErrorKind::Unreachable | StoreErrorKind::Refused) =>
+        {
+            Some((url.clone(), cause.kind))
+        }
+        _ => None,
+    }
+}
+
+pub async fn check(args: CheckKit, cx: &Context) -> Result<()> {
+    let kit = &read_kit(&args.kit_file, cx).await?;
+    // A device that is in the space can also tell whether the kit keeps up with it.
+    let slot = cx
+        .slots(None)
+        .unwrap_or_default()
+        .into_iter()
+        .find(|it| it.space() == Some(kit.signpost.space));
+    let mut present = None;
+    if let Some(slot) = &slot {
+        present = Some(cx.current(slot).await?.space.status().epoch);
+    }
+    let tried = cx.retry(|| cx.device().try_kit(kit));
+    let reached = cx.showing(|| Progress::TryingKit, tried).await.map_err(if_outdated)?;
+    if reached < present {
+        return Err(Failure::error("the kit does not lead to the space's present keys")
+            .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")
+            .into());
+    }
+    let homes =
+        cx.showing(|| Progress::TryingKitsStores, cx.retry(|| cx.device().try_kits_homes(kit)));
+    homes.await.map_err(|failure| {
+        failure.and_hint(format!(
+            "The kit is sound, but a recovery would wait for that store. {IF_GONE}"
+        ))
+    })?;
+    let has_logins = cx.device().own_credentials().is_ok_and(|it| !it.is_empty());
+    let needs_login = has_logins
+        && !matches!(cx.within(cx.device().try_kit_alone(kit)).await, Some(Ok(it)) if it >= reached);
+    cx.reply(Reply::KitWorks { folder: slot.map(|slot| slot.folder().into()), needs_login });
+    if !needs_login {
+        return Ok(());
+    }
+    Err(Failure::error("the kit got in only with this device's own login")
+        .hint(
+            "If the shared credential has changed, put the latest `cranny signpost` after the kit. \
+             Otherwise keep a login with it: a new device needs `cranny store login URL` first.",
+        )
+        .into())
+}
+
+fn if_outdated(failure: Failure) -> Failure {
+    if failure.kind != Kind::Unfinished {
+        return failure;
+    }
+    failure.and_hint(
+        "If the stores or their credentials have changed, put the latest signpost after the kit."
+            .into(),
+    )
+}

@@ -1,0 +1,178 @@
+//! Which stores a space uses.
+
+use std::collections::BTreeSet;
+
+use anyhow::Result;
+use cranny_api::{
+    Confirmation, Progress, Text,
+    stores::{AddStore, Place, Reply},
+};
+use cranny_device::Session;
+use cranny_engine::{Check, Error};
+use cranny_format::epoch::{StoreSpec, StoreState};
+
+use super::{Age, carry_out, locate, restate, try_store, typed_store_for};
+use crate::{context::Context, describe, failure::Failure, words};
+
+const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
+const NOT_MOVED: &str = "a lender has yet to move the older files off that store";
+
+pub async fn add(args: AddStore, cx: &Context) -> Result<()> {
+    let session = cx.session(&args.folder).await?;
+    let spec = typed_store_for(session.root(), &args.url, cx)?;
+    cx.look_around(&session).await?;
+    let staleness_before = session.staleness();
+    let look_up = || session.space.stores().into_iter().find(|store| store.id == spec.id);
+    let mut tried = spec.clone();
+    if look_up().is_none() {
+        tried = try_store(tried, args.staleness, Age::MayBeNew, cx).await?;
+        if let Err(twin) = super::place::require_other(&session, &tried, cx).await {
+            // Another admin may have added this very store during the probe.
+            cx.look_around(&session).await?;
+            look_up().ok_or(twin)?;
+        }
+    }
+    let known = look_up();
+    if let Some(known) = known.as_ref().filter(|it| it.state == StoreState::Active) {
+        refuse_changed_options(known, &spec)?;
+        if spec.can_undelete {
+            session.space.declare_undelete(spec.id)?;
+        }
+    }
+    match known {
+        None => restate(&session, tried, cx).await?,
+        Some(known)
+            if known.state == StoreState::Active && spec.can_undelete && !known.can_undelete =>
+        {
+            restate(&session, StoreSpec { can_undelete: true, ..known }, cx).await?;
+        }
+        // An earlier run may have been interrupted.
+        Some(known) if known.state == StoreState::Active => {
+            let is_leaving = |it: &StoreSpec| it.id == known.id && it.state != known.state;
+            match session.space.planned_stores().iter().any(is_leaving) {
+                true => restate(&session, known, cx).await?,
+                false => carry_out(&session, cx).await?,
+            }
+        }
+        Some(_) => {
+            let failure = Failure::error("that store was removed from this space for good");
+            return Err(failure.hint("Add another path on the same server.").into());
+        }
+    }
+    let copied = cx
+        .retry(|| await_lender(&session, || session.space.status().vault.lacks_copies, NOT_COPIED));
+    cx.showing(|| Progress::CopyingVault, copied).await?;
+    cx.reply(Reply::Added(Text::of(&spec.url)));
+    if session.staleness() > staleness_before {
+        cx.reply(Reply::SlowsSpace { staleness: session.staleness() });
+    }
+    Ok(())
+}
+
+/// Of a store's options, only `undelete` can be given later.
+fn refuse_changed_options(known: &StoreSpec, typed: &StoreSpec) -> Result<(), Failure> {
+    if let Some(option) = cranny_store::changed_option(&known.url, &typed.url) {
+        let url = words::safe(&known.url);
+        let why =
+            format!("the space has that store as {url}, and its `{option}` cannot be changed");
+        return Err(Failure::error(why).hint("Add another path on it, and remove this one."));
+    }
+    Ok(())
+}
+
+pub async fn remove(args: Place, cx: &Context) -> Result<()> {
+    let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
+    if store.state == StoreState::Active {
+        advise_backup(&session, &store, cx);
+        cx.confirm(Confirmation::RemoveStore(Text::of(&store.url))).await?;
+    }
+    let state = store.state.max(StoreState::Retired);
+    restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
+    let is_due = || is_in_use(&session, &store.url) && session.space.status().vault.is_moving;
+    let moved = cx.retry(|| await_lender(&session, is_due, NOT_MOVED));
+    cx.showing(|| Progress::MovingVaultOff, moved).await?;
+    if is_in_use(&session, &store.url) {
+        let failure = Failure::unfinished("some data is still on that store");
+        return Err(failure.hint("Keep it running, and run this again.").into());
+    }
+    require_nothing_lost(&session, "that store is emptied", cx).await?;
+    cx.reply(Reply::Removed(Text::of(&store.url)));
+    if was_home && session.space.is_vacated(store.id) {
+        cx.reply(Reply::Vacated);
+    } else if was_home {
+        cx.reply(Reply::HoldsKeys(describe::place(session.root(), &store)));
+    }
+    super::place::open_spaces(cx).await?;
+    let neighbours = super::place::neighbours(&store, cx);
+    for (folder, it) in neighbours.iter().filter(|(folder, _)| folder != session.root()) {
+        cx.reply(Reply::StillUsed(describe::place(folder, it)));
+    }
+    Ok(())
+}
+
+/// Asks for a backup of the store that stays, if only one does. It has every file already.
+fn advise_backup(session: &Session, leaving: &StoreSpec, cx: &Context) {
+    let mut others = session.space.stores();
+    others.retain(|it| it.state == StoreState::Active && it.id != leaving.id);
+    if let [last] = &others[..] {
+        cx.reply(Reply::LastStore(Text::of(&last.url)));
+    }
+}
+
+/// Fails, naming the files, unless the stores have every version or this device can save it again.
+pub(super) async fn require_nothing_lost(
+    session: &Session,
+    done: &str,
+    cx: &Context,
+) -> Result<()> {
+    let damaged = cx.retry(|| session.space.find_losses());
+    let damaged = cx.showing(|| Progress::LookingForEveryFile, damaged).await?;
+    if damaged.is_empty() {
+        return Ok(());
+    }
+    session.folder.note_losses()?;
+    let mut lost = BTreeSet::from_iter(damaged.iter().cloned());
+    let (live, found) = (session.space.lost_files()?, Check { damaged, ..Check::default() });
+    let saved = cx.retry(|| session.folder.mend(&found)).await?;
+    lost.retain(|it| !(live.contains(it) && saved.contains(&it.0)));
+    let lost = BTreeSet::from_iter(lost.into_iter().map(|(path, _)| path));
+    if lost.is_empty() {
+        return Ok(());
+    }
+    cx.reply(Reply::Lost(describe::texts(&lost)));
+    let files = words::count(lost.len(), "file");
+    let failure =
+        Failure::error(format!("{done}, but no store has some or all versions of {files}"));
+    let hint = "Run `cranny check --repair` on a device that holds those files, or copy a newer backup's \
+                objects onto a store that is in use and run it here.";
+    Err(failure.hint(hint).into())
+}
+
+fn is_in_use(session: &Session, url: &str) -> bool {
+    session.space.status().stores.iter().any(|status| status.url == url)
+}
+
+/// Fails while something is due that only a lender can do.
+async fn await_lender(
+    session: &Session,
+    is_due: impl Fn() -> bool,
+    cause: &'static str,
+) -> cranny_engine::Result<()> {
+    if is_due() {
+        session.space.refresh().await?;
+        session.space.tend_vault().await?;
+    }
+    match is_due() {
+        true => Err(Error::Waiting(cause)),
+        false => Ok(()),
+    }
+}
+
+pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
+    let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    cx.confirm(Confirmation::StoreDestroyed(Text::of(&store.url))).await?;
+    restate(&session, StoreSpec { state: StoreState::Destroyed, ..store.clone() }, cx).await?;
+    cx.reply(Reply::Destroyed(Text::of(&store.url)));
+    Ok(())
+}

@@ -1,0 +1,434 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::Result;
+use cranny_api::{
+    Confirmation, LocalPath, Progress, Text,
+    travel::{self, KeysLeft, Obstacle, Reply, Travel},
+};
+use cranny_device::{Leftover, Session, Slot, resolve};
+use cranny_engine::{Departure, EarlierPickups, Errand, Hindrance, Stage};
+use cranny_folder::{Cleared, Folder};
+use cranny_format::DeviceId;
+
+use crate::{context::Context, describe, failure::Failure, passes, words};
+
+pub async fn run(args: Travel, cx: &Context) -> Result<()> {
+    let (slots, leftovers) = choose(&args.folders, cx)?;
+    if args.revoked {
+        cx.device().forget_abandoned_keys()?;
+    }
+    // Whoever names only spaces that are in use asks about no others.
+    let minds_all =
+        args.folders.is_empty() || !leftovers.is_empty() || !slots.iter().all(Slot::is_in_use);
+    let of_slots = slots.iter().map(|slot| slot.folder().to_owned());
+    let folders = Vec::from_iter(of_slots.chain(leftovers));
+    if folders.is_empty() {
+        cx.reply(Reply::NothingToRemove);
+        return check_keys_gone(&args, cx);
+    }
+    // Unsaved work or no way back, in any space, refuses the lot.
+    for slot in slots.iter().filter(|slot| slot.is_in_use()) {
+        let ready = prepare(slot, &args, cx).await;
+        ready.map_err(|error| still_here(error.into(), &folders))?;
+    }
+    // A space that this device is not in cannot save what its folder holds.
+    let is_outside = |slot: &&Slot| slot.is_joining() || slot.anchor().is_none();
+    let outside = slots.iter().filter(is_outside).map(Slot::folder).filter(|it| it.is_dir());
+    // Nor can a folder that its space has moved out of.
+    let former = cx.device().leftovers()?;
+    let former = former.iter().filter(|it| !it.was_synced && !it.is_absent && !it.is_taken_over());
+    let former = former.map(Leftover::folder).filter(|it| Folder::owner_of(it).is_some());
+    let former = former.filter(|it| folders.iter().any(|chosen| chosen == it));
+    for folder in outside.chain(former).filter(|_| args.delete_unsynced) {
+        check_saved(folder, &args).map_err(|error| still_here(error.into(), &folders))?;
+    }
+    for slot in slots.iter().filter(|slot| !slot.is_in_use()) {
+        check_present(slot, cx).map_err(|error| still_here(error.into(), &folders))?;
+        check_requests(slot, true, cx)?;
+    }
+    let all = folders.iter().cloned().map(Into::into).collect();
+    let question = Confirmation::Travel { folders: all, is_unchecked: args.offline };
+    cx.confirm(question).await.map_err(|error| still_here(error.into(), &folders))?;
+    let (mut unclear, mut can_return, mut is_in_doubt) = (Vec::new(), false, false);
+    for (index, folder) in folders.iter().enumerate() {
+        let removed = async {
+            let is_resumed = leftover_at(folder, cx)?.is_some();
+            let mut unread = None;
+            let removed = match slots.get(index) {
+                Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
+                Some(slot) => {
+                    let session = cx.device().open_session(slot.id);
+                    unread = session.map(|it| it.space.unread_changes()).transpose()?;
+                    let (removed, earlier) = leave(slot, args.force, cx).await?;
+                    can_return |= earlier == EarlierPickups::Restorable;
+                    is_in_doubt |= earlier == EarlierPickups::Unknown;
+                    removed
+                }
+                None => 0,
+            };
+            finish(folder, (removed, unread), is_resumed, &args, cx).await
+        };
+        match removed.await {
+            Ok(is_clear) => unclear.extend((!is_clear).then(|| folder.clone())),
+            Err(error) => {
+                return Err(
+                    still_here(error.into(), &[&unclear, &folders[index..]].concat()).into()
+                );
+            }
+        }
+    }
+    cx.reply(Reply::Travelled);
+    if unclear.is_empty() {
+        return match can_return {
+            true if args.force => Ok(()),
+            true => Err(keys_can_return().into()),
+            false if minds_all || is_in_doubt => check_keys_gone(&args, cx),
+            false => Ok(()),
+        };
+    }
+    let failure = Failure::error("files are left that may hold the spaces' text");
+    let hint = "Move what you need off this device, and run this again with --delete-unsynced. To keep a \
+                folder, run `cranny forget FOLDER`.";
+    Err(still_here(failure.hint(hint), &unclear).into())
+}
+
+/// Ends a journey. Options that let keys stay in the stores make a warning of that.
+fn check_keys_gone(args: &Travel, cx: &Context) -> Result<()> {
+    match check_abandoned(cx) {
+        Err(failure) if args.force || args.offline => cx.reply(Reply::Overridden(failure.0)),
+        checked => checked?,
+    }
+    Ok(())
+}
+
+/// Fails while backups may open a space that this device has left. It has no way left to look.
+pub fn check_abandoned(cx: &Context) -> Result<(), Failure> {
+    if !cx.device().has_abandoned_keys()? {
+        return Ok(());
+    }
+    let why = "older backups of this device may still open a space that it left without destroying its keys";
+    Err(Failure::error(why)
+        .hint("Have an admin there revoke it, and run this again with --revoked."))
+}
+
+/// The spaces that are meant, and the folders that an earlier journey has left of others.
+fn choose(typed: &[LocalPath], cx: &Context) -> Result<(Vec<Slot>, Vec<PathBuf>)> {
+    let mut leftovers =
+        Vec::from_iter(cx.device().leftovers()?.iter().map(|it| it.folder().to_owned()));
+    leftovers.retain(|folder| cx.device().slot_of(folder).is_err());
+    if typed.is_empty() {
+        return Ok((cx.chosen_slots(typed)?, leftovers));
+    }
+    let (mut spaces, mut chosen) = (Vec::new(), Vec::new());
+    for typed in typed {
+        match resolve(&cx.path(typed))? {
+            folder if chosen.contains(&folder) => {}
+            folder if leftovers.contains(&folder) => chosen.push(folder),
+            _ => spaces.push(typed.clone()),
+        }
+    }
+    Ok((if spaces.is_empty() { Vec::new() } else { cx.chosen_slots(&spaces)? }, chosen))
+}
+
+/// Saves a space's work if it can, and fails if removing the space would lose any.
+async fn prepare(slot: &Slot, args: &Travel, cx: &Context) -> Result<()> {
+    let folder = || LocalPath::from(slot.folder());
+    if args.offline {
+        check_saved(slot.folder(), args)?;
+        return check_requests(slot, args.force, cx);
+    }
+    let session = cx.open(slot).await.map_err(suggest_offline)?;
+    let files = passes::pass(cx, &session).await.map_err(suggest_offline)?;
+    passes::check_saved(&files)?;
+    check_requests(slot, args.force, cx)?;
+    if !args.force {
+        check_can_leave(cx, &session).await?;
+    } else if session.space.hindrance_to_leaving().await? == Some(Hindrance::Revocation) {
+        let roster = session.space.devices();
+        for it in session.space.status().revocations.iter().filter(|it| it.stage < Stage::Done) {
+            let who = describe::name_in(&roster, it.device);
+            cx.reply(Reply::RevocationUnfinished { folder: folder(), who });
+        }
+    }
+    check_other_entries(&session, args.force, cx).await?;
+    if args.force && session.signpost_owed()?.is_some() {
+        cx.reply(Reply::SignpostOwed(folder()));
+    }
+    if let unread @ 1.. = session.space.unread_changes()? {
+        cx.reply(Reply::Unread { folder: folder(), changes: unread });
+    }
+    Ok(session.space.secure_own_log().await?)
+}
+
+/// Refuses to promise that backups open nothing while an earlier entry of this device may have keys.
+async fn check_other_entries(session: &Session, force: bool, cx: &Context) -> Result<()> {
+    let Some((why, cure)) = other_entries(session, cx).await? else { return Ok(()) };
+    if force {
+        cx.reply(Reply::Overridden(Failure::error(why).hint(format!("{cure}.")).0));
+        return Ok(());
+    }
+    Err(Failure::error(why)
+        .hint(format!("Nothing was removed. {cure}, and --force goes ahead."))
+        .into())
+}
+
+/// Why an earlier entry of this device may let its backups open a space, and what ends that.
+pub async fn other_entries(
+    session: &Session,
+    cx: &Context,
+) -> Result<Option<(String, String)>, Failure> {
+    let list = |ids: &[DeviceId]| Vec::from_iter(ids.iter().map(DeviceId::to_string)).join(" ");
+    let folder = words::path(session.root());
+    let entries = cx.retry(|| session.earlier_entries()).await?;
+    let mut namesakes = cx.retry(|| session.space.namesakes_with_keys()).await?;
+    namesakes.retain(|it| !entries.contains(it));
+    // Only its user knows whether that is another computer.
+    if !namesakes.is_empty() {
+        let ids = namesakes.iter().map(DeviceId::to_string).collect();
+        cx.reply(Reply::Namesakes { folder: session.root().into(), ids });
+    }
+    let ids = list(&entries);
+    let why = format!("older backups of this device may still open {folder}, by an earlier entry");
+    Ok((!entries.is_empty()).then(|| (why, format!("`cranny revoke {ids}` on an admin ends that"))))
+}
+
+/// Fails if a folder has work that was never saved, unless the user gives that up. It needs no store.
+fn check_saved(root: &Path, args: &Travel) -> Result<()> {
+    let unsaved = cranny_folder::count_unsaved(root)?;
+    if unsaved == 0 || args.force && args.delete_unsynced {
+        return Ok(());
+    }
+    let (folder, changes) = (words::path(root), words::count(unsaved, "change"));
+    Err(Failure::unfinished(format!("{folder} has {changes} that no store has"))
+        .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
+        .into())
+}
+
+/// Fails if the folder of a space that is not in use may be on a drive that is not mounted.
+fn check_present(slot: &Slot, cx: &Context) -> Result<()> {
+    // A folder has its marker at least, once its device has been let in.
+    let is_there =
+        slot.folder().read_dir().is_ok_and(|mut it| slot.is_joining() || it.next().is_some());
+    if is_there || leftover_at(slot.folder(), cx)?.is_some() {
+        return Ok(());
+    }
+    let folder = words::path(slot.folder());
+    Err(Failure::error(format!("{folder} is missing or empty, so its drive may not be mounted"))
+        .hint(
+            "Nothing was removed. Mount it, or run `cranny forget FOLDER` if it is gone for good.",
+        )
+        .into())
+}
+
+/// Why a folder cannot be cleared now, and what to do about that.
+fn obstacle(leftover: &Leftover, cx: &Context) -> Result<Option<Obstacle>> {
+    let slots = cx.device().slots()?;
+    let inner = slots.iter().find(|slot| slot.folder().starts_with(leftover.folder()));
+    Ok(if leftover.is_absent {
+        Some(Obstacle::WasAway)
+    } else if let Some(place) = leftover.missing_drive() {
+        Some(Obstacle::NotMounted(place.into()))
+    } else if leftover.is_taken_over() {
+        Some(Obstacle::AnotherHome)
+    } else {
+        inner.map(|it| Obstacle::HoldsSpace(it.folder().into()))
+    })
+}
+
+fn suggest_offline(failure: Failure) -> Failure {
+    failure.and_hint("If no store can be reached, add --offline.".to_owned())
+}
+
+/// Removes a space's files if it is syncing, and then its keys. Returns how many files that was, and
+/// what has become of the keys.
+async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<(u64, EarlierPickups), Failure> {
+    let (mut removed, shut) = (0, || cx.device().begin_journey(slot));
+    let mut _departure = None;
+    if slot.is_in_use() {
+        let session = cx.open(slot).await?;
+        _departure = Some(depart(&session, force, cx).await?);
+        let clearing = cx.retry(|| session.folder.clear_for_travel(shut));
+        removed = cx.showing(|| Progress::CheckingFilesAreStored, clearing).await?;
+    } else {
+        shut()?;
+    }
+    let leaving = cx.retry(|| cx.device().leave(slot.id));
+    let left = cx.showing(|| Progress::DestroyingKeys, leaving).await;
+    let earlier = left.map_err(suggest_offline)?;
+    warn_of(earlier, cx);
+    Ok((removed, earlier))
+}
+
+/// Drops a space with no store. It goes before its files, or it would take them for deleted.
+async fn abandon(slot: &Slot, cx: &Context) -> Result<(), Failure> {
+    if slot.anchor().is_some() {
+        cx.reply(Reply::Abandoned(slot.folder().into()));
+    }
+    cx.device().begin_journey(slot)?;
+    Ok(cx.device().abandon(slot.id).await?)
+}
+
+/// Removes what is left of a folder whose space has gone, reports on it, and says whether it is clear.
+async fn finish(
+    root: &Path,
+    (removed, unread): (u64, Option<usize>),
+    is_resumed: bool,
+    args: &Travel,
+    cx: &Context,
+) -> Result<bool> {
+    let leftover = leftover_at(root, cx)?
+        .ok_or_else(|| Failure::error("a space has moved into that folder"))?;
+    if let Some(why) = obstacle(&leftover, cx)? {
+        cx.reply(Reply::NotCleared(root.into(), why));
+        return Ok(false);
+    }
+    let Cleared { removed: more, mut left } = match leftover.was_synced {
+        true => cranny_folder::clear_unchecked(root)?,
+        false => Cleared::default(),
+    };
+    let (removed, folder) = (removed + more, || LocalPath::from(root));
+    if left.is_empty() {
+        let names = root.read_dir().into_iter().flatten().flatten().map(|it| it.file_name());
+        left.extend(names.map(|name| name.to_string_lossy().into_owned()));
+    }
+    let question = Confirmation::DeleteUnsynced { folder: folder(), left: describe::texts(&left) };
+    // Its user may have gone on working there since an earlier run.
+    let is_given_up =
+        args.delete_unsynced && (args.force || !is_resumed || !leftover.has_later_files());
+    if args.delete_unsynced && !is_given_up {
+        cx.reply(Reply::HasLaterFiles(folder()));
+    }
+    if !left.is_empty() && (is_given_up || cx.is_told_yes(question).await?) {
+        match cranny_folder::remove_contents(root) {
+            Ok(()) => left.clear(),
+            Err(error) => {
+                left.retain(|name| root.join(name).symlink_metadata().is_ok());
+                cx.reply(Reply::NotEmptied { folder: folder(), why: Text::of(error) });
+            }
+        }
+    }
+    // The folder's own name says what the space is. It stays if it holds anything or is a mount.
+    let is_gone = fs::remove_dir(root).is_ok() || !root.exists();
+    cranny_folder::flush_removals(root)?;
+    cx.reply(Reply::Removed {
+        folder: folder(),
+        removed,
+        unread,
+        left: describe::texts(left),
+        is_gone,
+    });
+    let is_clear = is_gone || root.read_dir().is_ok_and(|mut entries| entries.next().is_none());
+    if is_clear && !is_gone {
+        cx.reply(Reply::EmptyFolderStays(folder()));
+    }
+    if is_clear {
+        cx.device().drop_leftover(root)?;
+    }
+    Ok(is_clear)
+}
+
+/// What an earlier journey has left at a folder.
+pub fn leftover_at(root: &Path, cx: &Context) -> Result<Option<Leftover>> {
+    Ok(cx.device().leftovers()?.into_iter().find(|it| it.folder() == root))
+}
+
+/// Says so if a backup of this device may still open a space that it has left.
+pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
+    cx.reply(Reply::KeysLeft(match earlier {
+        EarlierPickups::Destroyed => return,
+        EarlierPickups::Unrecorded => KeysLeft::Unrecorded,
+        EarlierPickups::Restorable => KeysLeft::Restorable,
+        EarlierPickups::LeftToRevoker => KeysLeft::LeftToRevoker,
+        EarlierPickups::Unknown => KeysLeft::Unknown,
+    }));
+}
+
+/// The failure of a command that has done all that a device can.
+pub fn keys_can_return() -> Failure {
+    Failure::error("this device's deleted keys can be brought back from the stores")
+        .hint("The rest is done. Empty the stores' trash, or replace their credential and cancel the old one.")
+}
+
+/// Nobody may cross a border thinking that a space is gone when it is not.
+fn still_here(failure: Failure, folders: &[PathBuf]) -> Failure {
+    let folders: Vec<_> = folders.iter().map(|folder| words::path(folder)).collect();
+    failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
+}
+
+/// Refuses to drop a request that only this device knows of, or else says that it is dropped.
+pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
+    let folder = words::path(slot.folder());
+    if let Some(session) = cx.device().open_session(slot.id) {
+        session.forget_finished_requests()?;
+    }
+    for request in cx.device().all_requests()?.iter().filter(|it| it.slots.contains(&slot.id)) {
+        let name = Text::of(&request.label);
+        if !force {
+            let failure =
+                Failure::unfinished(format!("the revocation of {name} in {folder} is not done"));
+            return Err(failure
+                .hint("Run `cranny sync` first, or add --force to drop that.")
+                .into());
+        }
+        cx.reply(Reply::RevocationDropped { folder: slot.folder().into(), who: name });
+    }
+    for errand in cx.device().errands(slot.id)? {
+        let what = match errand {
+            Errand::Unshare => travel::Errand::Unshare,
+            Errand::Role => travel::Errand::Role,
+            Errand::Store => travel::Errand::Store,
+        };
+        if !force {
+            return Err(Failure::unfinished(format!("{what} in {folder} is not saved"))
+                .hint("Run `cranny sync` first, or add --force to drop that.")
+                .into());
+        }
+        cx.reply(Reply::ErrandDropped(slot.folder().into(), what));
+    }
+    Ok(())
+}
+
+/// Tells the other devices that this one leaves, and refuses if the last that it counted on does too.
+pub async fn depart(session: &Session, force: bool, cx: &Context) -> Result<Departure, Failure> {
+    let departure = cx.retry(|| session.space.announce_departure()).await?;
+    if force || cx.retry(|| session.space.has_way_back()).await? {
+        return Ok(departure);
+    }
+    let _ = cx.within(departure.withdraw()).await;
+    let folder = words::path(session.root());
+    Err(Failure::error(format!(
+        "the device that could let this one back into {folder} is leaving too"
+    ))
+    .hint("Let one of them stay, or add --force if you have the kit."))
+}
+
+/// Refuses to strand a revocation or the recovery kit, or to leave with no way back.
+pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
+    let folder = words::path(session.root());
+    let failure = match cx.retry(|| session.space.hindrance_to_leaving()).await? {
+        // The other admins may leave too, each counting on another to print it.
+        None if session.signpost_owed()?.is_some() => {
+            Failure::error(format!("the recovery kit of {folder} needs a new signpost, which only an admin can print"))
+                .hint("Nothing was removed. Run `cranny signpost FOLDER`, and keep that with the kit. If you have one, --force goes ahead.")
+        }
+        None => return Ok(()),
+        Some(Hindrance::Revocation) => {
+            Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
+                .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
+        }
+        Some(Hindrance::Lender) => Failure::error(format!("this device lends the older files of {folder}"))
+            .hint("Nothing was removed. Run `cranny lender off` first, or add --force if you have the kit."),
+        Some(Hindrance::StoreOut) => Failure::unfinished(format!(
+            "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
+        ))
+        .hint("Nothing was removed. Try again, or add --offline and have this device revoked. If that store is gone for good, an admin can say so with `cranny store destroyed`."),
+        Some(Hindrance::NoWayBack) => Failure::error(format!(
+            "no other device could let this one back into {folder} in its present role"
+        ))
+        .hint("Nothing was removed. Pair a device that stays behind, sync one whose `travel` was stopped, or add --force if you have the kit."),
+    };
+    Err(failure.into())
+}

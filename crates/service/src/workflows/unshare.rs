@@ -1,0 +1,157 @@
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::Result;
+use cranny_api::{
+    Progress, Text,
+    links::{Reply, Unshare},
+};
+use cranny_device::Session;
+use cranny_engine::{LinkStage, Space};
+use cranny_folder::Folder;
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    context::Context,
+    failure::{Failure, Kind},
+};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+const RECORDED: &str = "The request is kept. `cranny run` or `cranny sync` finishes it.";
+
+/// Only the encrypted database may hold a title, and it opens only when the home stores answer.
+const NOT_RECORDED: &str = "The request is NOT kept. Run this again when the stores answer.";
+
+pub async fn run(args: Unshare, cx: &Context) -> Result<()> {
+    let mut is_recorded = false;
+    match unshare(&args, &mut is_recorded, cx).await.map_err(Failure::from) {
+        Err(failure) if failure.kind == Kind::Unfinished => {
+            cx.reply_once(Reply::Ending);
+            Err(failure.hint(if is_recorded { RECORDED } else { NOT_RECORDED }).into())
+        }
+        ended => Ok(ended?),
+    }
+}
+
+async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result<()> {
+    let (session, path, target) = locate(args, cx).await?;
+    let space = &session.space;
+    let paths = Vec::from_iter([&path].into_iter().chain(&target));
+    let mut request = |docs: &BTreeSet<DocId>| {
+        for doc in docs {
+            space.unshare(*doc)?;
+            session.note_errands()?;
+            *is_recorded = true;
+            cx.reply_once(Reply::Ending);
+        }
+        anyhow::Ok(())
+    };
+    // What is known already is recorded at once, so that an outage cannot lose the request.
+    let mut docs = BTreeSet::new();
+    for path in &paths {
+        docs.extend(linked(&session.folder, path)?);
+    }
+    request(&docs)?;
+    cx.retry(|| space.read_saved()).await?;
+    for path in paths {
+        if docs.is_empty() && session.folder.has_unsaved_file(path)? {
+            // It may be a shared file under a new name.
+            cx.showing(|| Progress::SavingChanges, cx.retry(|| session.folder.sync())).await?;
+        }
+        let mut more = &linked(&session.folder, path)? - &docs;
+        if docs.is_empty() && more.is_empty() && space.entry(path)?.is_none() {
+            more = once_linked(space, path)?;
+        }
+        request(&more)?;
+        docs.extend(more);
+    }
+    if docs.is_empty() {
+        let was_shared = |doc| space.links().iter().any(|link| link.doc == doc);
+        let entry = space.entry(&path)?.filter(|entry| entry.file.is_some()).ok_or_else(|| {
+            Failure::error(format!("the space has no file {path}"))
+                .hint("Name the file that was shared.")
+        })?;
+        cx.reply(Reply::NoLink { path: Text::of(path), was_shared: was_shared(entry.version.doc) });
+        return Ok(());
+    }
+
+    let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
+    let step = || async {
+        space.take_up_unshares().await?;
+        space.tend().await?;
+        if waiting_for().is_some() {
+            tokio::time::sleep(LOOK_EVERY).await;
+            space.refresh().await?;
+        }
+        let waiting = cranny_engine::Error::Waiting(
+            "a device of the sharer's or of an admin's must come online",
+        );
+        waiting_for().map_or(Ok(()), |_| Err(waiting))
+    };
+    let describe = || Progress::WaitingFor(Text::of(waiting_for().unwrap_or_default()));
+    // Other duties can fail after the link has ended.
+    if let (Err(failure), Some(step)) = (cx.showing(describe, cx.retry(step)).await, waiting_for())
+    {
+        return Err(match failure.kind {
+            Kind::Unfinished => Failure::unfinished(format!("the link waits for {step}")),
+            _ => failure,
+        }
+        .into());
+    }
+    cx.reply(Reply::Ended(Text::of(path)));
+    Ok(())
+}
+
+/// A symbolic link stands for its target. If it has taken the place of a file of the space, it stands
+/// for that file too, and the target is the second path.
+async fn locate(args: &Unshare, cx: &Context) -> Result<(Session, DocPath, Option<DocPath>)> {
+    let typed = cx.path(&args.file);
+    if let Some((above, name)) =
+        typed.parent().zip(typed.file_name()).filter(|_| typed.is_symlink())
+        && let Ok((session, above)) = cx.locate(above).await
+        && let above = above.map(|it| format!("{it}/")).unwrap_or_default()
+        && let Ok(path) = DocPath::new(&(above + &name.to_string_lossy()))
+        && (session.space.entry(&path)?.is_some() || !linked(&session.folder, &path)?.is_empty())
+    {
+        let target = session.doc_path(&typed);
+        if target.is_err()
+            && cx.device().slot_of(&typed).is_ok_and(|it| it.folder() != session.root())
+        {
+            return Err(Failure::error(format!("{path} is a symbolic link into another space"))
+                .hint("Name its target, or remove it to name the file that it replaced.")
+                .into());
+        }
+        return Ok((session, path, target.ok().flatten()));
+    }
+    let (session, path) = cx.locate_file(&args.file).await?;
+    Ok((session, path, None))
+}
+
+/// The documents with a link that are at `path` in the space or on the disk, were there last, or
+/// were shared there.
+fn linked(folder: &Folder, path: &DocPath) -> Result<BTreeSet<DocId>> {
+    let space = folder.space();
+    let shown = space.entry(path)?.map(|entry| entry.version.doc);
+    let mut docs = BTreeSet::new();
+    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
+        let paths = [link.path, link.shared_as];
+        if shown == Some(link.doc)
+            || paths.iter().flatten().any(|it| it == path)
+            || folder.holds_at(path, link.doc)?
+        {
+            docs.insert(link.doc);
+        }
+    }
+    Ok(docs)
+}
+
+/// The documents with a link that have ever had `path`.
+fn once_linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
+    let mut docs = BTreeSet::new();
+    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
+        if space.history(link.doc)?.iter().any(|one| one.path.as_ref() == Some(path)) {
+            docs.insert(link.doc);
+        }
+    }
+    Ok(docs)
+}
