@@ -147,7 +147,8 @@ impl Space {
         }
         let disputed = state.disputed_authors(&self.db).into_iter();
         warnings.extend(disputed.map(|id| Warning::Disputed(state.full_name(id))));
-        if self.has_lost_history(state) {
+        let has_orphans = || self.orphans().is_ok_and(|it| !it.is_empty());
+        if self.has_lost_history(state) || state.role(self.me) < Role::Writer && has_orphans() {
             warnings.push(Warning::LostHistory);
         }
         warnings.sort_by_cached_key(Warning::to_string);

@@ -156,7 +156,7 @@ pub enum Table {
     Superseded = 0x5e,
     /// Epoch: the id of one that is on no chain, once this admin has emptied it.
     SweptEpoch = 0x50,
-    /// Document, version: a live one that no archive holds, until another takes its place.
+    /// Whether this device has failed to publish it again, document, version: one that no archive holds.
     Orphan,
     /// No key: the signs that the stores have forgotten a revocation or a recovery.
     Misgivings,

@@ -75,8 +75,8 @@ struct Object {
 enum Mover {
     #[default]
     Idle,
-    SharesPut,
-    Announced(u8),
+    Announced,
+    SharesPut(u8),
     /// The disk now has the names of the new pickup too.
     Moved,
 }
@@ -133,7 +133,7 @@ impl State {
         let others = [&mut self.notice, &mut self.announcement];
         self.pickups.iter_mut().chain(others).for_each(Object::tick);
         count_down(&mut self.lease);
-        if let Mover::Announced(wait) = &mut self.mover {
+        if let Mover::SharesPut(wait) = &mut self.mover {
             count_down(wait);
         }
         for revoker in &mut self.revokers {
@@ -157,14 +157,14 @@ impl CutOff {
         let sees_notice = self.keeps(Safeguard::NoticeCheck) && state.notice.must_show(stores);
         state.mover = match state.mover {
             Mover::Idle => {
-                state.pickups[1].set(0b111);
-                Mover::SharesPut
-            }
-            Mover::SharesPut => {
                 state.announcement.set(stores);
-                Mover::Announced(self.wait(Safeguard::AnnouncementWait, STALENESS))
+                Mover::Announced
             }
-            Mover::Announced(0) if !sees_notice => Mover::Moved,
+            Mover::Announced => {
+                state.pickups[1].set(0b111);
+                Mover::SharesPut(self.wait(Safeguard::AnnouncementWait, STALENESS))
+            }
+            Mover::SharesPut(0) if !sees_notice => Mover::Moved,
             _ => return None,
         };
         Some(())

@@ -89,7 +89,7 @@ impl Space {
     }
 
     /// The files whose saved content no store holds any more, and that could not be made again.
-    /// Saving them anew mends that.
+    /// So are those that no archive holds. Saving them anew mends that.
     pub fn lost_files(&self) -> Result<Vec<(DocPath, VersionRef)>> {
         let losses = self.losses()?;
         let documents = BTreeSet::from_iter(losses.values().flatten());
@@ -100,7 +100,9 @@ impl Space {
                 files.extend(row.path().map(|path| (path.clone(), version)));
             }
         }
+        files.extend(self.orphans()?.into_iter().filter_map(|(path, it)| Some((path?, it))));
         files.sort();
+        files.dedup();
         Ok(files)
     }
 

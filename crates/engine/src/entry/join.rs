@@ -51,7 +51,7 @@ impl Space {
         read_answer(&reach, &invite, &keys).await?;
         let lease = suitable_lease(&reach, &invite.homes, invite.lease).await?;
         let mut anchor =
-            make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease, false).await?;
+            make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease).await?;
         // A request that seems to have failed may still land and spend the invite, so the keys in it
         // must be on the disk first.
         (anchor.joining, anchor.unsent) = (Some(invite), Some(profile));

@@ -16,7 +16,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     reach::{Cover, Need, Reach},
     state::{State, roster::Papers},
     tables::{self, Table},
@@ -56,8 +56,7 @@ pub(super) async fn suitable_lease(
     Ok(lease.max(least))
 }
 
-/// Stores `root` as a new pickup on a write quorum of `homes`, or with `everywhere` on all of them.
-/// The returned anchor is not on disk yet.
+/// Stores `root` as a new pickup on a write quorum of `homes`. The returned anchor is not on disk yet.
 ///
 /// Two shares of three would not outlast one lost disk. So with a home out, the pickup is one of two
 /// stores, either of which opens it, until [`Space::mend_pickup`] can move it to all three.
@@ -68,50 +67,55 @@ pub(super) async fn make_pickup(
     root: &Secret,
     homes: &[StoreSpec],
     lease: Duration,
-    everywhere: bool,
 ) -> Result<Anchor> {
-    let mut rng = reach.runtime().rng();
     let (mut homes, quorum) = (homes.to_vec(), write_quorum(homes.len()));
     // One dropped request is no outage, and a second try is cheap unless a store is silent.
     let mut retry_until = Some(reach.now() + lease);
     loop {
-        let ticket = Ticket {
-            seed: Secret::random(&mut rng),
-            homes: homes.iter().map(|home| home.id).collect(),
-            lease,
+        let anchor = draw_anchor(reach, space, homes.clone(), lease);
+        let Err((error, usable)) = put_shares(reach, &anchor, root).await else {
+            return Ok(anchor);
         };
-        let unwrap_key = Secret::random(&mut rng);
-        let shares = Share::split(root, homes.len(), &mut rng);
-        let cover = Cover::READ_LEASE;
-        let puts = (0..homes.len()).map(|index| {
-            let place = ticket.share(index, &unwrap_key);
-            let put = reach.put(
-                &cover,
-                homes[index].id,
-                place.name,
-                place.seal(&shares[index], &mut rng),
-                Traffic::Control,
-            );
-            async move { put.await.err().map(|error| (index, error)) }
-        });
-        let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
-        let Some((_, error)) = failed.first() else {
-            return Ok(Anchor { space, unwrap_key, ticket, homes, joining: None, unsent: None });
-        };
-        // A failed put may land after a deletion, so this ticket must never reach the disk.
-        let mut usable = Vec::from_iter(0..homes.len());
-        usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));
-        let deletions = usable
-            .iter()
-            .map(|&i| reach.delete(homes[i].id, ticket.share_name(i), Traffic::Control));
-        concurrently(homes.len(), deletions).await;
-        if everywhere || usable.len() < quorum {
-            return Err(error.clone());
+        if usable.len() < quorum {
+            return Err(error);
         }
         if retry_until.take().is_none_or(|until| reach.now() > until) {
-            homes = usable.into_iter().map(|index| homes[index].clone()).collect();
+            homes = usable;
         }
     }
+}
+
+/// The anchor of a pickup that has no shares yet.
+fn draw_anchor(reach: &Reach, space: SpaceId, homes: Vec<StoreSpec>, lease: Duration) -> Anchor {
+    let rng = &mut reach.runtime().rng();
+    let ids = homes.iter().map(|home| home.id).collect();
+    let ticket = Ticket { seed: Secret::random(rng), homes: ids, lease };
+    Anchor { space, unwrap_key: Secret::random(rng), ticket, homes, joining: None, unsent: None }
+}
+
+/// Puts each of an anchor's shares. If any fails, it deletes the others, and returns their stores too.
+async fn put_shares(
+    reach: &Reach,
+    anchor: &Anchor,
+    root: &Secret,
+) -> Result<(), (Error, Vec<StoreSpec>)> {
+    let (Anchor { ticket, unwrap_key, homes, .. }, mut rng) = (anchor, reach.runtime().rng());
+    let (shares, cover) = (Share::split(root, homes.len(), &mut rng), Cover::READ_LEASE);
+    let puts = (0..homes.len()).map(|index| {
+        let place = ticket.share(index, unwrap_key);
+        let sealed = place.seal(&shares[index], &mut rng);
+        let put = reach.put(&cover, homes[index].id, place.name, sealed, Traffic::Control);
+        async move { put.await.err().map(|error| (index, error)) }
+    });
+    let failed: Vec<_> = concurrently(homes.len(), puts).await.into_iter().flatten().collect();
+    let Some((_, error)) = failed.first() else { return Ok(()) };
+    // A failed put may land after a deletion, so this ticket must never reach the disk.
+    let mut usable = Vec::from_iter(0..homes.len());
+    usable.retain(|index| failed.iter().all(|(failed, _)| failed != index));
+    let deletions =
+        usable.iter().map(|&i| reach.delete(homes[i].id, ticket.share_name(i), Traffic::Control));
+    concurrently(homes.len(), deletions).await;
+    Err((error.clone(), usable.into_iter().map(|index| homes[index].clone()).collect()))
 }
 
 impl State {
@@ -274,8 +278,9 @@ impl Space {
         Ok(false)
     }
 
-    /// Announces a new pickup on every home, waits S, looks for a notice, and only then writes it
-    /// to disk. The revoker puts its notice, waits S and looks for announcements, so one of them
+    /// Announces a new pickup on every home before it puts any share, so that a backup with a share has
+    /// its record too. It then waits S, looks for a notice and for the old pickup, and only then writes
+    /// the new one to disk. The revoker puts its notice, deletes, waits S and looks again, so one of them
     /// sees the other.
     #[boxed]
     pub(super) async fn move_pickup(
@@ -295,8 +300,7 @@ impl Space {
         let homes: Vec<_> =
             top.stratum.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
         let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;
-        let anchor =
-            make_pickup(&self.reach, self.space, self.keys.root(), &homes, lease, true).await?;
+        let anchor = draw_anchor(&self.reach, self.space, homes, lease);
         self.note_forwarded([&old.ticket, &anchor.ticket])?;
         let owner = self.with(|state| state.local.member_key.clone());
         let ticket =
@@ -304,7 +308,11 @@ impl Space {
         self.publish(vec![Fact::Pickup { ticket, lease }]).await?;
         self.show_own_log_everywhere().await?;
         self.reach.heed_notice(&old).await?;
-        self.reach.hold_lease().await?;
+        put_shares(&self.reach, &anchor, self.keys.root()).await.map_err(|(error, _)| error)?;
+        // A revoker may have deleted these names before they were put, and a lease may be older than that.
+        self.clock().sleep_until(self.now() + self.staleness()).await;
+        self.reach.heed_notice(&old).await?;
+        self.reach.fetch_pickup().await?;
         self.with(State::check_writable)?;
         // The old shares may go only at a later move, when the key to this forward is long gone.
         if keeps_backups {

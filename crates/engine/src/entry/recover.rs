@@ -150,7 +150,7 @@ impl Space {
         let homes = reach.existing(&top.stratum.homes).into_iter();
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
-        let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease, false);
+        let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease);
         let anchor = as_kit.with_room(pickup).await?;
 
         let root =

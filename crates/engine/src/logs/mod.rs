@@ -13,6 +13,7 @@ mod greeting;
 mod leaderless;
 mod leads;
 
+mod lost_closing;
 mod members;
 mod mend;
 mod omissions;

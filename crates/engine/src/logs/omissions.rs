@@ -3,15 +3,13 @@
 //! A device forgets a manifest once a closing's heads claim it. A stolen admin's pages can leave it
 //! out all the same, and later closings inherit those pages. So after an admin's revocation each
 //! writer compares the archive with what it wrote, and each admin with all that it knows.
-//!
-//! Stores that go back to a backup can lose a closing's pages before any admin that is left has read
-//! them. A writer whose chain the next closing cuts short compares too, and fills the gap.
+//! So does any device that may have read a [lost closing](super::lost_closing).
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId, Hash,
-    checkpoint::{Closing, Head, Page, Record},
+    checkpoint::{Page, Record},
     decode,
     document::UploadId,
     encode,
@@ -65,7 +63,7 @@ impl Item {
 
 impl State {
     /// Whether no closing or move is under way, and this device can add to the space.
-    fn is_at_rest(&self) -> bool {
+    pub(super) fn is_at_rest(&self) -> bool {
         self.standing.is_settled()
             && self.knows_roster()
             && !self.owes_move()
@@ -82,22 +80,6 @@ impl State {
         new.filter(|id| self.ever_was(*id, Role::Admin)).collect()
     }
 
-    /// The closing that holds most of this device's chain, if the latest holds less, and where
-    /// the latest ends. An admin checks the whole archive instead. A reader could not say again what it
-    /// once wrote, and the gap is what makes others ask for that.
-    fn cut_short(&self) -> Option<(Arc<Closing>, Head)> {
-        let is_writer = self.role(self.me) == Role::Writer;
-        if self.archive.unchecked.is_empty() || !is_writer || !self.is_at_rest() {
-            return None;
-        }
-        let head = |closing: &Closing| closing.heads.get(&self.me).copied().unwrap_or_default();
-        let closings = || self.archive.current.values();
-        let latest = closings().filter(|it| !self.is_astray(it.below)).max_by_key(|it| it.below)?;
-        let longer = closings()
-            .filter(|it| it.below != latest.below && head(it).sequence > head(latest).sequence);
-        Some((longer.max_by_key(|it| head(it).sequence)?.clone(), head(latest)))
-    }
-
     fn owes_rewrite(&self) -> bool {
         self.doubts.found_omissions && self.is_acting_admin() && self.is_at_rest()
     }
@@ -111,12 +93,9 @@ impl State {
 impl Space {
     pub(crate) fn owes_omissions(&self) -> bool {
         let is_due = |state: &State| {
-            state.owes_papers()
-                || state.owes_rewrite()
-                || state.cut_short().is_some()
-                || !state.doubted_closers().is_empty()
+            state.owes_papers() || state.owes_rewrite() || !state.doubted_closers().is_empty()
         };
-        self.is_caught_up() && self.with(is_due)
+        self.is_caught_up() && (self.with(is_due) || self.owes_lost_closings())
     }
 
     /// Publishes what this device knows and a joiner could not learn.
@@ -131,18 +110,14 @@ impl Space {
         if self.with(State::owes_rewrite) {
             return self.archive_again().await.map(|()| Next::Again);
         }
-        if self.with(State::cut_short).is_some() {
-            return Box::pin(self.replace_lost_closing()).await.map(|()| Next::Again);
+        if self.owes_lost_closings() {
+            return self.replace_lost_closings().await;
         }
-        let (closers, is_admin, crowd) = self.with(|state| {
-            (state.doubted_closers(), state.is_acting_admin(), state.active().count() as u32)
-        });
-        let (top, is_leisurely) = (self.top().id(), self.is_resident() && !is_admin);
-        let turn = (SPREAD * crowd * is_leisurely.into()).mul_f64(self.draw("omissions", top));
-        if let Some(wait) = self.wait_left(turn, Wait::Omissions, top) {
+        if let Some(wait) = self.turn_to_compare() {
             return Ok(Next::After(wait));
         }
-        let omitted = self.omitted((!is_admin).then_some(self.me)).await?;
+        let (closers, is_admin) = self.with(|it| (it.doubted_closers(), it.is_acting_admin()));
+        let (omitted, _) = self.omitted((!is_admin).then_some(self.me)).await?;
         let authors = BTreeSet::from_iter(omitted.iter().map(|record| record.author));
         if !omitted.is_empty() {
             self.reach.rare("the archive had left something out");
@@ -163,23 +138,12 @@ impl Space {
         })
     }
 
-    /// Publishes what only a closing whose pages are gone held of this device's chain. Until then all
-    /// its later manifests wait, on every device that never read those pages.
-    async fn replace_lost_closing(&self) -> Result<()> {
-        // An admin may have written the archive anew, and freed those pages.
-        self.refresh().await?;
-        let (due, unchecked) = self.with(|it| (it.cut_short(), it.archive.unchecked.clone()));
-        let Some((closing, head)) = due else { return Ok(()) };
-        if self.lacks_pages(std::slice::from_ref(&closing)).await? {
-            self.reach.rare("a lost closing had left a gap in this device's chain");
-            // Readers apply nothing of these until the gap is filled, and then all at once.
-            self.restate(self.omitted(Some(self.me)).await?).await?;
-            self.bridge_for_others(head, &closing).await?;
-        }
-        self.update(|state, update| {
-            state.archive.mark_checked(update, &unchecked);
-            Ok(())
-        })
+    /// How long this device still leaves the reading of the archive to others.
+    pub(super) fn turn_to_compare(&self) -> Option<Duration> {
+        let (is_admin, crowd) = self.with(|it| (it.is_acting_admin(), it.active().count() as u32));
+        let (top, is_leisurely) = (self.top().id(), self.is_resident() && !is_admin);
+        let turn = (SPREAD * crowd * is_leisurely.into()).mul_f64(self.draw("omissions", top));
+        self.wait_left(turn, Wait::Omissions, top)
     }
 
     /// Without a device's papers nobody can check its manifests, or cut it off.
@@ -195,7 +159,12 @@ impl Space {
     }
 
     /// What this device holds of one author's, or of anyone's, that is in no page and no open log.
-    async fn omitted(&self, author: Option<DeviceId>) -> Result<Vec<Record>> {
+    /// Also returns the closings of which it found pages gone.
+    #[boxed]
+    pub(super) async fn omitted(
+        &self,
+        author: Option<DeviceId>,
+    ) -> Result<(Vec<Record>, BTreeSet<Hash>)> {
         // No manifest is forgotten meanwhile.
         let _alone = self.reader.archiving.lock().await;
         let is_wanted = |record: &Record| author.is_none_or(|id| record.author == id);
@@ -210,14 +179,18 @@ impl Space {
             let Manifest { author, facts, .. } = signed.unverified()?;
             facts.iter().flat_map(|it| Item::of(author, it)).for_each(|it| _ = unseen.remove(&it));
         }
-        let closings = self.with(|state| Vec::from_iter(state.archive.current.values().cloned()));
-        for layer in closings.iter().flat_map(|closing| &closing.layers) {
+        let (closings, mut damaged) = (self.with(|it| it.archive.current.clone()), BTreeSet::new());
+        let layers = closings.iter().flat_map(|(hash, it)| std::iter::repeat(hash).zip(&it.layers));
+        for (closing, layer) in Vec::from_iter(layers) {
             let may_hold = |page: &&Page| {
                 !unseen.is_empty() && author.is_none_or(|id| page.covers.contains_key(&id))
             };
             let pages = Vec::from_iter(layer.pages.iter().filter(may_hold));
             let pages = match self.fetch_pages(layer, &pages).await {
-                Err(Error::Missing | Error::Format(_)) => continue,
+                Err(Error::Missing | Error::Format(_)) => {
+                    damaged.insert(*closing);
+                    continue;
+                }
                 pages => pages?,
             };
             for record in pages.iter().filter_map(|page| decode::<Vec<Record>>(page).ok()).flatten()
@@ -234,10 +207,11 @@ impl Space {
                 omitted.push(record);
             }
         }
-        Ok(omitted)
+        Ok((omitted, damaged))
     }
 
-    async fn archive_again(&self) -> Result<()> {
+    #[boxed]
+    pub(super) async fn archive_again(&self) -> Result<()> {
         if !self.with(|state| state.local.trim) {
             self.edit_local(|local| local.trim = true)?;
         }
@@ -249,7 +223,8 @@ impl Space {
     }
 
     /// Says again what this device said before, once the blobs are out of the closed epochs.
-    async fn restate(&self, omitted: Vec<Record>) -> Result<()> {
+    #[boxed]
+    pub(super) async fn restate(&self, omitted: Vec<Record>) -> Result<()> {
         // A blob that a compactor has just freed may still be served, and would look rescued.
         self.refresh().await?;
         let mut records = omitted.into_iter().peekable();

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{
+    VersionId,
     document::{Body, Chunk, Version},
     enrolment::Role,
     manifest::Fact,
@@ -60,7 +61,7 @@ impl Space {
         });
         let mut freed = Vec::new();
         for version in self.exposed_versions()? {
-            if !(may_save && self.save_again(&version).await?) {
+            if !(may_save && self.save_again(&version, &[]).await?) {
                 let blobs = BTreeSet::from_iter(chunks_of(&version).flat_map(Chunk::blobs));
                 // A compaction that was stopped may have deleted more than it has said.
                 self.note_shortfalls(blobs.iter().copied().map(Shortfall::Blob))?;
@@ -114,8 +115,19 @@ impl Space {
         Ok(is_exposed || !self.unsound(chunks_of(version).flat_map(Chunk::blobs))?.is_empty())
     }
 
+    /// A version that says the same as `old`, and supersedes it and these `forebears` of it.
+    pub(super) fn repeat(&self, old: &Version, forebears: &[VersionId]) -> Result<Version> {
+        Ok(Version {
+            id: self.unused_repack_id(old.doc)?,
+            parents: [&[old.id], forebears].concat(),
+            generation: old.generation.saturating_add(1),
+            ..old.clone()
+        })
+    }
+
     /// Uploads a version's bytes anew, and says whether this disk had them.
-    async fn save_again(&self, old: &Version) -> Result<bool> {
+    #[boxed]
+    pub(super) async fn save_again(&self, old: &Version, forebears: &[VersionId]) -> Result<bool> {
         let (Some(node), Some(content)) = (&old.node, old.content()) else { return Ok(false) };
         let this = VersionRef { doc: old.doc, id: old.id };
         for path in [node.path.clone(), self.conflict_name(&node.path, this)?] {
@@ -126,12 +138,7 @@ impl Space {
                 content::store(&runtime, &self.content_key(), &transfer, vec![item]).await?;
             let same = stored.contents.remove(0).ok().filter(|new| new.hash == content.hash);
             let (Some(new), Body::File(_, attributes)) = (same, &node.body) else { continue };
-            let mut repack = Version {
-                id: self.unused_repack_id(old.doc)?,
-                parents: vec![old.id],
-                generation: old.generation.saturating_add(1),
-                ..old.clone()
-            };
+            let mut repack = self.repeat(old, forebears)?;
             repack.node.iter_mut().for_each(|it| it.body = Body::File(new.clone(), *attributes));
             let draft = |state: &State| {
                 transfer.clearance.check(state, self.now())?;
@@ -147,6 +154,6 @@ impl Space {
     }
 }
 
-fn chunks_of(version: &Version) -> impl Iterator<Item = &Chunk> {
+pub(super) fn chunks_of(version: &Version) -> impl Iterator<Item = &Chunk> {
     version.content().into_iter().flat_map(|content| &content.chunks)
 }

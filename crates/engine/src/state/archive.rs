@@ -101,6 +101,12 @@ impl Archive {
         update.tx.remove(Table::NewClosing.key(hash));
     }
 
+    /// Does without a closing that has been read.
+    pub fn forget(&mut self, update: &mut Update, hash: Hash) {
+        self.current.remove(&hash);
+        update.tx.remove(Table::Closing.key(hash));
+    }
+
     pub fn mark_checked(&mut self, update: &mut Update, closings: &BTreeSet<Hash>) {
         for hash in self.unchecked.extract_if(.., |hash| closings.contains(hash)) {
             update.tx.remove(Table::Unchecked.key(hash));
@@ -235,8 +241,7 @@ impl State {
         // A sleeper's closing is replaced too, though by one that it never saw.
         for (old_hash, old) in self.archive.current.clone() {
             if replaces(closing, old_hash, &old) || self.supersedes(closing, &old) {
-                self.archive.current.remove(&old_hash);
-                update.tx.remove(Table::Closing.key(old_hash));
+                self.archive.forget(update, old_hash);
             }
         }
         self.archive.discard_unread(update, hash);

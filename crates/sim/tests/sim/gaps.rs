@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Stage, StoreErrorKind::Unreachable};
+use cranny_engine::{
+    Stage,
+    StoreErrorKind::{Full, Unreachable},
+};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Cluster, Setup, StoreProfile, Verb, simulate};
+use cranny_sim::{Action, Setup, StoreProfile, Verb};
 
 use crate::script::*;
 
@@ -196,27 +199,58 @@ fn a_cut_off_finds_a_moved_pickup_with_one_home_out_and_another_rolled_back() {
     }
 }
 
+/// Two homes go back to the first moment at which they had the new shares, and the third is out.
 #[test]
-fn limit_a_cut_off_misses_a_moved_pickup_if_one_home_is_out_and_both_others_lost_its_record() {
-    simulate(0, async |world| {
-        let cluster = &Cluster::create(&world, setup()).await;
+fn a_cut_off_finds_a_moved_pickup_in_any_backups_that_have_its_shares() {
+    play(setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         admin.crash();
-        let (log, seed) = (log_of(&laptop), anchor(&laptop).ticket.seed);
-        let end = log_end(cluster, &laptop);
+        let (seed, mut backups) = (anchor(&laptop).ticket.seed, Vec::new());
+        let homes = [1, 2].map(|home| cluster.store(home));
         cluster.store(0).poke(shares(&laptop)[0], None);
-        until(cluster, "a new pickup", || anchor(&laptop).ticket.seed != seed).await;
+        while anchor(&laptop).ticket.seed == seed {
+            backups.push(homes.each_ref().map(|home| home.backup()));
+            cluster.world().sleep(Duration::from_millis(5)).await;
+        }
+        laptop.steal_keys();
         laptop.go_away();
-        for home in [1, 2] {
-            log[end..].iter().for_each(|name| cluster.store(home).poke(*name, None));
+        for (at, home) in homes.iter().enumerate() {
+            let share = shares(&laptop)[home.index()];
+            let first = backups.iter().find(|both| both[at].contains_key(&share)).unwrap();
+            home.restore(first[at].clone());
         }
         cluster.store(0).stop();
         cluster.world().sleep(STALENESS).await;
         admin.start();
-        let space = admin.opened().await.unwrap();
-        space.revoke(&[laptop.id()], Some(0)).unwrap();
-        let is_cut_off = || space.revocation(laptop.id()).unwrap().stage == Stage::CutOff;
-        until(cluster, "cut off", is_cut_off).await;
-        assert!(shares(&laptop).into_iter().all(|share| is_stored(cluster, share)));
+        admin.opened().await.unwrap();
+        admin.revoke(&laptop).await.unwrap();
+        admin.reach(&laptop, Stage::CutOff).await;
+        let left = shares(&laptop).into_iter().filter(|share| is_stored(cluster, *share));
+        assert!(left.count() < 2);
+    });
+}
+
+#[test]
+fn shares_that_land_after_a_cut_off_never_reach_the_disk() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let (log, seed) = (named(log_of(&laptop)), anchor(&laptop).ticket.seed);
+        let end = log_end(cluster, &laptop);
+        cluster.store(0).poke(shares(&laptop)[0], None);
+        until(cluster, "an announcement", || log_end(cluster, &laptop) > end).await;
+        let puts = on(cluster, Action::Hold, (&laptop, Verb::Put), move |it| !log(it));
+        caught(cluster, &puts, 3).await;
+        laptop.machine().pause();
+        let notice = named([anchor(&laptop).ticket.notice().name]);
+        let full = on(cluster, Action::Fail(Full), (&admin, Verb::Put), notice);
+        admin.revoke(&laptop).await.unwrap();
+        admin.reach(&laptop, Stage::CutOff).await;
+        puts.release();
+        laptop.machine().resume();
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(anchor(&laptop).ticket.seed, seed);
+        full.release();
+        admin.reach(&laptop, Stage::Done).await;
+        assert!(!puts.caught().iter().any(|put| is_stored(cluster, put.name)));
     });
 }
