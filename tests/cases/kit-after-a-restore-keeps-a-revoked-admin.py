@@ -3,7 +3,8 @@
 After the backup Ana revokes Eve, who is an admin too, and Cai's device follows. The store is restored. The kit lets in a new admin, which
 revokes Ana's. It never hears of Eve's revocation, and her device reads what it saves.
 
-Right: a revocation that a remaining device knows of stands (docs/security.md). CONTROL=1 has the new admin revoke Eve again.
+Right: a revocation that a remaining device knows of is not forgotten (docs/security.md). The new admin saves nothing, and names Eve,
+until she is revoked again. CONTROL=1 says that she belongs.
 """
 
 import rig
@@ -29,10 +30,13 @@ def check() -> str:
         spare.do("revoke", "ana", "--since", "now")
         for device in (cai, spare):
             device.attempt("sync", timeout=15)
-        if CONTROL:
-            spare.do("revoke", "eve", "--since", "now")
         put(spare, "plan.txt", b"from after the recovery")
-        spare.do("sync")
+        status, _, text = spare.attempt("sync", timeout=15)
         figure = f"Eve's sync exits {eve.attempt('sync', timeout=15)[0]}, and she has {sorted(tree(eve))}"
         rig.expect("plan.txt" not in tree(eve), figure)
+        rig.expect(status == 75 and "owner-of-eve/eve" in text, f"the new admin's sync exits {status}: {text!r}")
+        spare.do(*(("devices", "--checked") if CONTROL else ("revoke", "eve", "--since", "now")))
+        spare.do("sync")
+        figure = f"Eve's sync exits {eve.attempt('sync', timeout=15)[0]}, and she has {sorted(tree(eve))}"
+        rig.expect(("plan.txt" in tree(eve)) == CONTROL, figure)
         return figure

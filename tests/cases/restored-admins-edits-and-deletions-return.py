@@ -41,8 +41,9 @@ def check() -> str:
         expect(CONTROL or state == "needs-attention", f"the reader is {state}, while Ana has {tree(ana)}")
         for device in (cai, ana) * 2:
             device.attempt("sync")
-        settle(ana, cai, reader)
-        trees = [tree(device) for device in (ana, cai, reader, join(world, ana, "new"))]
+        new = join(world, ana, "new")
+        settle(ana, cai, reader, new)
+        trees = [tree(device) for device in (ana, cai, reader, new)]
         expect(trees == [saved] * 4, f"the folders hold {trees}")
         checks = [device.attempt("check", device.folder) for device in (ana, cai, reader)]
         expect(not any(status for status, _, _ in checks), f"the checks say {checks}")

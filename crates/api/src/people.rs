@@ -70,6 +70,8 @@ pub struct Notice {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cause {
+    /// This other device knows it as revoked, which the stores may have forgotten.
+    RevokedBefore(Text),
     /// The space at this folder has revoked it.
     RevokedFrom(LocalPath),
     /// The recovery kit let it in.

@@ -13,7 +13,7 @@ use cranny_engine::Errand;
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
-    envelope::Place, keys::Secret, pickup::Anchor,
+    envelope::Place, keys::Secret, pickup::Anchor, testimony::SealedTestimony,
 };
 use rand::{RngExt, rngs::StdRng};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -46,9 +46,12 @@ pub struct DeviceFile {
     /// Stored after those, and only if there are any.
     #[serde(skip)]
     pub(crate) leftovers: Vec<Leftover>,
-    /// Stored last, and only if there are any.
+    /// The same.
     #[serde(skip)]
     pub(crate) loose_ends: Box<LooseEnds>,
+    /// Stored last, and only if there are any.
+    #[serde(skip)]
+    pub(crate) testimonies: BTreeMap<SlotId, Vec<SealedTestimony>>,
 }
 
 /// What a device must not forget when it clears itself.
@@ -110,6 +113,10 @@ impl DeviceFile {
     /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
         let body = match self.leftovers.is_empty() {
+            _ if !self.testimonies.is_empty() => {
+                let Self { memos, leftovers, loose_ends, testimonies, .. } = self;
+                Body::of(&(self, memos, leftovers, loose_ends, testimonies), key)
+            }
             _ if *self.loose_ends != LooseEnds::default() => {
                 Body::of(&(self, &self.memos, &self.leftovers, &self.loose_ends), key)
             }
@@ -225,6 +232,9 @@ impl Body {
     }
 
     fn open(&self, key: Option<&PassphraseKey>) -> Result<DeviceFile, FormatError> {
+        if let Ok((file, memos, leftovers, loose_ends, testimonies)) = self.record(key) {
+            return Ok(DeviceFile { memos, leftovers, loose_ends, testimonies, ..file });
+        }
         if let Ok((file, memos, leftovers, loose_ends)) = self.record(key) {
             return Ok(DeviceFile { memos, leftovers, loose_ends, ..file });
         }
@@ -358,6 +368,7 @@ mod tests {
             memos: [(SlotId(7), memo)].into(),
             leftovers: Vec::new(),
             loose_ends: Box::default(),
+            testimonies: BTreeMap::new(),
         }
     }
 

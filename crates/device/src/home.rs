@@ -43,7 +43,7 @@ enum Contents {
     Unnamed,
     Damaged(PathBuf),
     Locked,
-    Open(DeviceFile, Option<PassphraseKey>),
+    Open(Box<DeviceFile>, Option<PassphraseKey>),
 }
 
 impl Home {
@@ -59,7 +59,7 @@ impl Home {
             TryLockError::Error(cause) => Error::Io { path, cause },
         })?;
         let contents = match Stored::read(&dir).and_then(|stored| stored.open(None)) {
-            Ok((file, key)) => Contents::Open(file, key),
+            Ok((file, key)) => Contents::Open(file.into(), key),
             Err(Error::Unnamed) => Contents::Unnamed,
             Err(Error::Damaged(path)) => Contents::Damaged(path),
             Err(Error::Locked) => Contents::Locked,
@@ -98,9 +98,10 @@ impl Home {
                 memos: Default::default(),
                 leftovers: Vec::new(),
                 loose_ends: Default::default(),
+                testimonies: Default::default(),
             };
             self.write(&file, None)?;
-            *contents = Contents::Open(file, None);
+            *contents = Contents::Open(file.into(), None);
             return Ok(());
         }
         drop(contents);
@@ -132,6 +133,8 @@ impl Home {
         let result = change(&mut changed);
         changed.memos.retain(|slot, _| changed.slots.contains_key(slot));
         changed.loose_ends.errands.retain(|slot, _| changed.slots.contains_key(slot));
+        let is_anchored = |slot| changed.slots.get(&slot).is_some_and(|it| it.anchor().is_some());
+        changed.testimonies.retain(|slot, _| is_anchored(*slot));
         changed.drop_reused_leftovers();
         if changed != *file {
             self.write(&changed, key.as_ref())?;
@@ -176,7 +179,7 @@ impl Home {
         if let Contents::Locked = *contents {
             let (file, key) = Stored::read(&self.dir)?.open(passphrase)?;
             self.move_in(&file, key.as_ref());
-            *contents = Contents::Open(file, key);
+            *contents = Contents::Open(file.into(), key);
         }
         Ok(())
     }

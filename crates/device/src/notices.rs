@@ -29,6 +29,8 @@ pub struct Notice {
 /// Why a device deserves a look.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Cause {
+    /// This other device knows it as revoked, which the stores may have forgotten.
+    RevokedBefore(DeviceId),
     /// The space at this folder has revoked it.
     RevokedFrom(PathBuf),
     /// The recovery kit let it in.
@@ -64,13 +66,20 @@ impl Session {
         let Some(checked) = self.note(Note::Checked)? else { return Ok(Vec::new()) };
         let elsewhere = self.revoked_elsewhere()?;
         let now = self.space.runtime().wall().as_secs();
-        Ok(notices(&roster, self.space.device(), &checked, &elsewhere, now))
+        let questioned = self.space.questioned_devices().into_iter().filter_map(|(id, witness)| {
+            let device = roster.iter().find(|it| it.id == id && !it.revoked)?.clone();
+            Some(Notice { device, cause: Cause::RevokedBefore(witness) })
+        });
+        Ok(questioned
+            .chain(notices(&roster, self.space.device(), &checked, &elsewhere, now))
+            .collect())
     }
 
     /// There are no new [notices](Self::notices) until this changes.
     pub(crate) fn grounds_for_notices(&self) -> Result<impl PartialEq + Send + use<>> {
         Ok((
             self.space.roster_stamp(),
+            self.space.questioned_devices(),
             self.revoked_elsewhere()?,
             self.home().read(|file| file.slots.len())?,
         ))
@@ -91,6 +100,9 @@ impl Session {
     pub fn dismiss(&self, notices: &[Notice]) -> Result<()> {
         let Some(mut checked) = self.note::<Checked>(Note::Checked)? else { return Ok(()) };
         for Notice { device, cause } in notices {
+            if matches!(cause, Cause::RevokedBefore(_)) {
+                self.space.keep_device(device.id)?;
+            }
             checked.known.insert(device.id);
             checked.staying.extend(matches!(cause, Cause::RevokedFrom(_)).then_some(device.id));
         }

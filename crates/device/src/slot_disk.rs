@@ -8,7 +8,7 @@ use std::{
 };
 
 use cranny_engine::{Db, Disk, DiskError};
-use cranny_format::{Name, keys::Secret, pickup::Anchor};
+use cranny_format::{Name, keys::Secret, pickup::Anchor, testimony::SealedTestimony};
 use cranny_platform::files;
 use parking_lot::Mutex;
 
@@ -57,6 +57,14 @@ impl SlotDisk {
 impl Disk for SlotDisk {
     fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
         Ok(self.set_state(SlotState::Anchored(Box::new(anchor.clone())))?)
+    }
+
+    fn save_testimonies(&self, testimonies: Vec<SealedTestimony>) -> Result<(), DiskError> {
+        Ok(self.home.update(|file| drop(file.testimonies.insert(self.slot.id, testimonies)))?)
+    }
+
+    fn testimonies(&self) -> Result<Vec<SealedTestimony>, DiskError> {
+        Ok(self.home.read(|file| file.testimonies.get(&self.slot.id).cloned())?.unwrap_or_default())
     }
 
     fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {

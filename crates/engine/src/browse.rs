@@ -142,7 +142,10 @@ impl Space {
     pub(crate) fn let_lapse(&self, version: VersionRef) -> Result<bool> {
         let (period, now) = (self.top().settings.history.as_secs(), self.wall());
         let ended_at = self.version_row(version)?.superseded.map(|by| by.time.min(by.seen_at));
-        let has_lapsed = ended_at.is_some_and(|at| at.saturating_add(period) <= now);
+        // The space's history never had it, so no admin would put it back or drop it.
+        let is_unarchived = self.db.get(&Table::Unarchived.key(version).0)?.is_some();
+        let has_lapsed =
+            ended_at.is_some_and(|at| is_unarchived || at.saturating_add(period) <= now);
         if has_lapsed {
             self.db
                 .write(Batch::from([(Table::Lapsed.key(version).0, Some(Vec::new()))]), false)?;

@@ -6,7 +6,9 @@ use std::{collections::BTreeMap, ops::Bound, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_format::{Hash, Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
+use cranny_format::{
+    Hash, Name, epoch::StoreSpec, keys::Secret, pickup::Anchor, testimony::SealedTestimony,
+};
 use futures::future::BoxFuture;
 
 use crate::Lease;
@@ -278,6 +280,12 @@ pub enum StoreErrorKind {
 pub trait Disk: Send + Sync {
     /// Replaces the space's part of the device file, atomically and durably.
     fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError>;
+
+    /// Keeps these beside the anchor, in place of any earlier ones.
+    fn save_testimonies(&self, testimonies: Vec<SealedTestimony>) -> Result<(), DiskError>;
+
+    /// What [`Self::save_testimonies`] was last given.
+    fn testimonies(&self) -> Result<Vec<SealedTestimony>, DiskError>;
 
     /// Opens the encrypted database, creating it if need be.
     fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError>;

@@ -62,6 +62,7 @@ impl Space {
         }
         self.settle().await?;
         self.catch_up_once().await?;
+        self.with(State::check_misgivings)?;
         let mut transfer = Transfer::to_save(self);
         let epoch = self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id();
         self.look_behind(epoch).await?;

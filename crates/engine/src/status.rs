@@ -112,7 +112,12 @@ impl Space {
     }
 
     fn warnings(&self, state: &State, news_age: Option<Duration>) -> Vec<Warning> {
-        let refusal = self.reach.check_running().and(state.check_writable()).err();
+        let refusal = self
+            .reach
+            .check_running()
+            .and(state.check_writable())
+            .and(state.check_misgivings())
+            .err();
         let troubles = refusal.into_iter().chain(self.duties.troubles().into_values());
         let mut warnings: Vec<_> = troubles.map(Warning::from).collect();
         if state.authority.is_forked {

@@ -158,8 +158,11 @@ pub enum Table {
     SweptEpoch = 0x50,
     /// Whether this device has failed to publish it again, document, version: one that no archive holds.
     Orphan,
-    /// No key: the signs that the stores have forgotten a revocation or a recovery.
+    /// No key: the signs that the stores have forgotten a revocation or a recovery. `true`: what this
+    /// device's testimonies were made from.
     Misgivings,
+    /// Document, version: nothing, for one that was lost with a closing.
+    Unarchived,
     /// Document, version: nothing, for one that is kept although a later one is dropped.
     Outlived = 0x5c,
     /// Blob: one that a read has found in no store, and the documents that need it.

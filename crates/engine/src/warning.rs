@@ -86,6 +86,10 @@ pub enum Obstacle {
     NoWardenKey,
     /// Some content is vaulted, and no lender answers.
     NoLender,
+    /// A device is in that another knows as revoked, and this admin's user has not said whether it stays.
+    ForgottenRevocation,
+    /// A home that was out when the kit let this device in knows of another use of the kit.
+    EarlierRecovery,
 }
 
 impl Obstacle {
@@ -110,6 +114,12 @@ impl Obstacle {
             }
             Self::NoWardenKey => {
                 "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`"
+            }
+            Self::ForgottenRevocation => {
+                "saving is paused, because the stores may have forgotten a revocation. `cranny devices` names that device: revoke it again, or run `cranny devices --checked` if it belongs"
+            }
+            Self::EarlierRecovery => {
+                "saving is paused, because a store that was out knows of an earlier use of the recovery kit. With every store up, run `cranny recover --used-before` on another computer, or with another --home"
             }
             Self::NoLender => {
                 "older files are waiting for a lender to come online; start `cranny run` on one"

@@ -23,6 +23,7 @@ pub mod parity;
 pub mod pickup;
 pub mod pin;
 pub mod remark;
+pub mod testimony;
 pub mod vault;
 pub mod warden;
 

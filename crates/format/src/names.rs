@@ -175,6 +175,11 @@ impl Ticket {
         Place::derive(&self.seed, "departure", &())
     }
 
+    /// The device's [testimony](crate::testimony), if the stores have lost its later pickups.
+    pub fn testimony(&self) -> Place {
+        Place::derive(&self.seed, "testimony", &())
+    }
+
     /// The notice that tells the device that it is revoked.
     pub fn notice(&self) -> Place {
         Place::derive(&self.seed, "notice", &())

@@ -60,7 +60,11 @@ pub fn json(open: Option<&Details>) -> Value {
 /// With the notices that are known to be wrong, unless the user says otherwise.
 fn warnings(it: &Details) -> Value {
     let plain = it.space_warnings.iter().chain(&it.folder_warnings).map(|text| text.0.clone());
-    let grave = it.notices.devices.iter().filter(|it| matches!(it.cause, Cause::RevokedFrom(_)));
+    let grave = it
+        .notices
+        .devices
+        .iter()
+        .filter(|it| matches!(it.cause, Cause::RevokedBefore(_) | Cause::RevokedFrom(_)));
     plain
         .chain(grave.map(people::notice))
         .chain(it.notices.chores.iter().map(people::chore))

@@ -43,6 +43,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
 /// A cause, as JSON spells it.
 pub fn cause_name(cause: &Cause) -> &'static str {
     match cause {
+        Cause::RevokedBefore(_) => "revoked-before",
         Cause::RevokedFrom(_) => "revoked-elsewhere",
         Cause::Recovered => "recovered",
         Cause::LetInBy(_) => "new-device",
@@ -53,6 +54,9 @@ pub fn cause_name(cause: &Cause) -> &'static str {
 pub fn notice(Notice { device, cause }: &Notice) -> String {
     let (name, role, when) = (device.name(), device.role, words::enrolled(device));
     match cause {
+        Cause::RevokedBefore(witness) => {
+            format!("{witness} knows {name} ({role}) as revoked, and it is STILL IN this space.")
+        }
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {folder}, and is STILL IN this space.")
         }

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use cranny_engine::{
     Batch, Connector, Db, Disk, DiskError, Env, Lease, Row, Runtime, Store, StoreError, Traffic,
 };
-use cranny_format::{Name, epoch::StoreSpec, keys::Secret, pickup::Anchor};
+use cranny_format::{
+    Name, epoch::StoreSpec, keys::Secret, pickup::Anchor, testimony::SealedTestimony,
+};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -95,6 +97,14 @@ struct MemoryDisk(Arc<Mutex<BTreeMap<Vec<u8>, Vec<u8>>>>, Arc<Mutex<BTreeMap<Nam
 impl Disk for MemoryDisk {
     fn save_anchor(&self, _: &Anchor) -> Result<(), DiskError> {
         Ok(())
+    }
+
+    fn save_testimonies(&self, _: Vec<SealedTestimony>) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    fn testimonies(&self) -> Result<Vec<SealedTestimony>, DiskError> {
+        Ok(Vec::new())
     }
 
     fn open(&self, _: &Secret) -> Result<Arc<dyn Db>, DiskError> {

@@ -75,6 +75,7 @@ impl Space {
     /// Hears of every chain beside `epoch` that an admin has published, or a device has saved under.
     #[boxed]
     pub(crate) async fn look_for_rivals(&self, epoch: EpochId) -> Result<()> {
+        self.look_for_earlier_recovery().await?;
         let is_kit = self.with(State::is_kit);
         let need = if is_kit { Need::Wary } else { Need::All };
         let reports = async {
@@ -199,6 +200,10 @@ impl Space {
                             heed == Heed::Forgotten && state.authority.roster().is_in(device);
                         if counts { state.revoked_only_on(&branch) } else { Vec::new() }
                     });
+                    // The fork may be a thief's, so only this admin's user can cost another its place.
+                    let is_admin =
+                        |id: &DeviceId| self.with(|it| it.authority.roster().may_sign(*id));
+                    let (admins, lost): (Vec<_>, Vec<_>) = lost.into_iter().partition(is_admin);
                     if !lost.is_empty() {
                         self.reach
                             .rare("a report showed a revocation that the stores had forgotten");
@@ -209,6 +214,7 @@ impl Space {
                         state.epochs.set_swept(&mut update.tx, report.epoch, false);
                         update.standing_changed = true;
                         state.note_void(update, &branch);
+                        state.question(update, admins, device);
                         match heed {
                             Heed::All => state.hear_of(update, branch),
                             Heed::Forgotten => state.recall_epoch(update, branch),

@@ -5,6 +5,7 @@ mod changes;
 mod lacks;
 mod last_look;
 mod mail;
+mod misgivings;
 mod publish;
 mod regrant;
 mod sponsors;
@@ -25,7 +26,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 
 use self::mail::Outboxes;
-pub(crate) use self::regrant::GrantSite;
+pub(crate) use self::{misgivings::Misgivings, regrant::GrantSite};
 use crate::{
     Result, Space,
     reach::Need,

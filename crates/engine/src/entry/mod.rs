@@ -14,6 +14,7 @@ mod recover;
 mod retired;
 mod room;
 mod sponsor;
+mod testimony;
 mod unread;
 
 pub use departure::Departure;

@@ -318,6 +318,7 @@ impl Space {
         if keeps_backups {
             self.reach.put_forward(&old, &anchor).await?;
         }
+        self.prepare_testimonies()?;
         self.reach.set_anchor(anchor)?;
         self.reach.rare("a pickup was moved");
         self.update(|state, update| {

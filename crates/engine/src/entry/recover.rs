@@ -126,11 +126,12 @@ impl Space {
         let (db, owner) =
             (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
         let local = Local::new(owner.clone(), warden, wall);
+        let mut commits = Vec::new();
         match reached {
-            // The first look for grants then weighs the others against it.
             Reached::Chains(chains) => {
                 let epochs = Vec::from_iter(chains[0].epoch.as_deref().cloned());
                 Self::initialise(&db, &local, ((*chains[0].chain).clone(), epochs), wall)?;
+                commits = chains;
             }
             Reached::Former(epochs) => upgrade::initialise(&db, space, &local, (epochs, wall))?,
         }
@@ -141,7 +142,12 @@ impl Space {
         }
         let first = as_kit.top();
         weigh_homes(&reach, &first).await?;
-        as_kit.read_as_kit().await?;
+        // A look for grants finds the later commits again, and none that has the first one's number.
+        commits.retain(|it| it.roster().epochs().all(|id| id != first.id()));
+        as_kit.update(|state, update| state.hear_commits(update, commits))?;
+        let (read, out) =
+            tokio::join!(biased; as_kit.read_as_kit(), unheard(&reach, &first.stratum.homes));
+        read?;
         let top = as_kit.top();
         // A home that went back to the time of the first keys has their marker.
         if top.id() != first.id() {
@@ -150,6 +156,7 @@ impl Space {
         let homes = reach.existing(&top.stratum.homes).into_iter();
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
+        let grants = as_kit.with(|it| it.authority.roster().rotations().get(&it.me).copied());
         let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease);
         let anchor = as_kit.with_room(pickup).await?;
 
@@ -177,6 +184,9 @@ impl Space {
                 .note(update, |notes| (notes.granted, notes.reported) = Default::default());
             Ok(())
         })?;
+        if !out.is_empty() {
+            as_kit.remember_kits_grant(grants.unwrap_or(0) + 1, out)?;
+        }
         as_kit.close().await;
 
         env.disk.save_anchor(&anchor)?;

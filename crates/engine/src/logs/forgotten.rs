@@ -72,7 +72,7 @@ impl State {
     }
 
     /// The devices that are in, and that a void fork by revoked admins has put out. A device that follows
-    /// that fork waits until they are revoked here too. It may be a thief's, so it costs no admin its place.
+    /// that fork waits until they are revoked here too.
     pub fn revoked_only_on(&self, fork: &Branch) -> Vec<DeviceId> {
         let (own, roster) = (self.authority.own.chain.chain(), self.authority.roster());
         let is_by_revoked = self.signers_apart(fork).iter().all(|id| !roster.is_in(*id));
@@ -80,8 +80,7 @@ impl State {
             return Vec::new();
         }
         let is_known = |id: &DeviceId| self.roster.devices.contains_key(id);
-        let stays = |id: &DeviceId| roster.is_in(*id) && !roster.may_sign(*id);
-        fork.roster().revoked().filter(is_known).filter(stays).collect()
+        fork.roster().revoked().filter(is_known).filter(|id| roster.is_in(*id)).collect()
     }
 
     /// Whether a manifest of this device's may be from the time that such an epoch recalls, and so
@@ -235,6 +234,7 @@ impl Space {
     /// Puts back the commit and tells the admins, if the stores have forgotten the newest epoch.
     #[boxed]
     pub(crate) async fn tell_of_forgotten_epoch(&self) -> Result<()> {
+        self.prepare_testimonies()?;
         self.report_side_of_fork().await?;
         let is_look_due = |state: &State| {
             state.doubts.sole_homes_due <= self.now() && !state.former_sole_homes().is_empty()
@@ -299,7 +299,9 @@ impl Space {
         let is_due = self.with(|state| state.doubts.hearing_due) <= self.now();
         if is_due && self.is_caught_up() && self.with(State::may_hear_reports) {
             self.state.lock().doubts.hearing_due = pause;
-            if let Err(error) = self.read_reports_of_forgotten_epochs().await {
+            let reports = self.read_reports_of_forgotten_epochs();
+            let (reports, testimonies) = tokio::join!(biased; reports, self.read_testimonies());
+            if let Err(error) = reports.and(testimonies) {
                 self.state.lock().doubts.hearing_due = retry_pause;
                 return error.unless_transient();
             }

@@ -121,7 +121,7 @@ impl Space {
         let (is_admin, is_compared) =
             self.with(|state| (state.is_acting_admin(), state.archive.unchecked.is_empty()));
         if is_admin {
-            self.archive_orphans().await?;
+            self.release_orphans()?;
         } else if is_compared {
             self.adopt_orphans().await?;
         } else {
@@ -184,9 +184,16 @@ impl Space {
         self.update(|state, update| {
             update.rare.extend(orphans.first().map(|_| "a lost closing had held others' saves"));
             orphans.iter().for_each(|it| update.tx.put(Table::Orphan.key((false, it.id())), it));
+            for fact in omitted.iter().flat_map(|record| &record.facts) {
+                if let Fact::Version(Version { doc, id, .. }) = *fact {
+                    update.tx.put(Table::Unarchived.key(VersionRef { doc, id }), &());
+                }
+            }
             lost.iter().for_each(|closing| state.archive.forget(update, *closing));
             state.archive.mark_checked(update, &unchecked);
-            update.standing_changed = true;
+            // The rest of what was lost comes back if this device is made an admin.
+            let has_more = !lost.is_empty() || !omitted.is_empty();
+            state.doubts.edit(update, |doubts| doubts.found_omissions |= has_more);
             Ok(())
         })
     }
@@ -219,14 +226,10 @@ impl Space {
         })
     }
 
-    /// Has a device that has since become an admin put its orphans in the archive as they are.
-    async fn archive_orphans(&self) -> Result<()> {
-        let orphans = self.orphans()?;
-        for (_, version) in &orphans {
+    /// Has a device that has since become an admin, and so has archived its orphans, see to their content.
+    fn release_orphans(&self) -> Result<()> {
+        for (_, version) in &self.orphans()? {
             self.note_shortfalls(blobs_of(&self.version_row(*version)?).map(Shortfall::Blob))?;
-        }
-        if !orphans.is_empty() {
-            self.archive_again().await?;
         }
         self.update(|_, update| {
             for row in tables::rows(&self.db, Table::Orphan.key(())) {

@@ -210,8 +210,7 @@ impl Space {
         Ok((omitted, damaged))
     }
 
-    #[boxed]
-    pub(super) async fn archive_again(&self) -> Result<()> {
+    async fn archive_again(&self) -> Result<()> {
         if !self.with(|state| state.local.trim) {
             self.edit_local(|local| local.trim = true)?;
         }

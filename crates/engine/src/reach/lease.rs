@@ -37,12 +37,16 @@ const TIGHT_RENEWALS_MAX: usize = 6;
 /// How many forwards one renewal follows. Each is kept, so the next goes on from there.
 const FORWARDS_MAX: usize = 16;
 
+const TESTIMONY_PAUSE: Duration = Duration::from_secs(600);
+
 pub(super) struct Lease {
     anchor: Option<Anchor>,
     until: Duration,
     /// Until then, missing shares prove nothing. Fresh ones may come and go for S, and a revoker's
     /// notice may show later than its deletions.
     doubt_until: Duration,
+    /// When a device whose pickup is lost may next [testify](Reach::testify).
+    testifies_at: Duration,
     /// Advances with each renewal, so that the device does not always ask the same stores.
     turn: usize,
     /// Home stores that have lost this device's share. Their "not found" proves nothing.
@@ -72,6 +76,7 @@ impl Lease {
             anchor,
             doubt_until,
             until: Duration::ZERO,
+            testifies_at: Duration::ZERO,
             turn,
             discounted,
             hears_every_home: false,
@@ -343,6 +348,10 @@ impl Reach {
             match result {
                 Err(Error::PickupLost) if !last => {
                     self.runtime().sleep(self.lease_length() / 4).await
+                }
+                Err(Error::PickupLost) if self.now() >= self.lease.lock().testifies_at => {
+                    self.lease.lock().testifies_at = self.now() + TESTIMONY_PAUSE;
+                    return self.testify().await.and(result);
                 }
                 result => return result,
             }

@@ -7,6 +7,7 @@ mod lease;
 mod quorum;
 mod repeat;
 mod survey;
+mod testify;
 mod thrift;
 mod vacated;
 

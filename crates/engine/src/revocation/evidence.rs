@@ -34,7 +34,7 @@ impl State {
         let mut resurfaced = self.local.resurfaced.iter();
         Keys {
             is_revoked: self.standing.revoked.contains(&device),
-            is_forked: self.authority.is_forked,
+            is_forked: self.authority.is_forked || self.has_rival_recovery(),
             holds_newest: !self.standing.top.stratum.excluded.contains(&device),
             holds_open: !self.is_gone(device),
             holds_live: self.live_epochs().chain(self.void_epochs()).any(holds),

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, Update};
 use crate::{
     Db, DiskError, Result,
+    admin::Misgivings,
     tables::{self, Table, Tx},
     upgrade::Former,
 };
@@ -41,6 +42,7 @@ pub(crate) struct Authority {
     /// Whether no chain stands in for all the others.
     pub is_forked: bool,
     pub notes: Notes,
+    pub misgivings: Misgivings,
     /// The devices whose sponsors' word this run has looked for.
     pub sought: BTreeSet<DeviceId>,
     /// The admins that this run has listened to after cutting them off.
@@ -95,8 +97,18 @@ impl Branch {
 
 impl Authority {
     pub fn new(own: Branch, notes: Notes) -> Self {
-        let (granted, told, sought, heard) = Default::default();
-        Self { own, granted, told, is_forked: false, notes, sought, heard, former: None }
+        let (granted, told, misgivings, sought, heard) = Default::default();
+        Self {
+            own,
+            granted,
+            told,
+            is_forked: false,
+            notes,
+            misgivings,
+            sought,
+            heard,
+            former: None,
+        }
     }
 
     pub fn load(db: &dyn Db, space: SpaceId) -> Result<Self> {
@@ -112,6 +124,7 @@ impl Authority {
             let chain = Proven::new(space, history, Some(&authority.own.chain));
             authority.told.push(Branch { chain: chain.map_err(|_| damaged())?.into(), epoch });
         }
+        authority.misgivings = tables::get(db, &Table::Misgivings.key(()))?.unwrap_or_default();
         authority.is_forked = !authority.told.is_empty();
         Ok(authority)
     }

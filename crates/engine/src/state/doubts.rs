@@ -39,7 +39,7 @@ pub(crate) struct Doubts {
     pub drained: BTreeSet<EpochId>,
     /// The revoked admins after whose going this device has looked for what the archive leaves out.
     pub compared_after: BTreeSet<DeviceId>,
-    /// Whether this admin found some, and has yet to write the archive anew.
+    /// Whether this device found some, and has yet to write the archive anew as an admin.
     pub found_omissions: bool,
     /// The devices whose papers came in no sponsor's manifest, and whether any log has had them.
     pub loose_papers: BTreeMap<DeviceId, bool>,

@@ -13,7 +13,7 @@ mod user;
 
 use std::{collections::BTreeMap, fmt, sync::Arc, time::Duration};
 
-use cranny_engine::{Env, InviteTerms, NewSpace, Result, Space};
+use cranny_engine::{Env, InviteTerms, NewSpace, Recovery, Result, Space};
 use cranny_format::{
     DeviceTag, Format,
     code::{Invite, Kit},
@@ -186,11 +186,16 @@ impl Cluster {
 
     /// Starts a device that enters with the recovery kit.
     pub fn recover(&self) -> Node {
+        self.recover_with(Recovery::default())
+    }
+
+    /// The same, with its user's word on the stores.
+    pub fn recover_with(&self, recovery: Recovery) -> Node {
         let (node, kit) = (self.add_node(), self.kit());
         node.launch(true, move |node, env| {
             // Each attempt needs an empty disk.
             node.machine().with_disk(|disk| *disk = DiskImage::default());
-            Space::recover(env, node.profile(), kit.clone())
+            Space::recover_with(env, node.profile(), kit.clone(), recovery.clone())
         });
         node
     }

@@ -1,6 +1,6 @@
 //! What the manual tells users to do once every fault has ended, and what they wait for.
 
-use cranny_engine::{Error, Obstacle, Outstanding, Space, Stage, Warning, WitnessId};
+use cranny_engine::{Error, Obstacle, Outstanding, Recovery, Space, Stage, Warning, WitnessId};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -33,6 +33,12 @@ impl Cluster {
         };
         let opening = nodes.iter().filter(is_opening).find(|node| node.device().is_some());
         let all_open = opening.map_or(Ok(()), |node| Err(format!("{node} does not open")));
+        // Whoever is lost is revoked below.
+        for space in open.iter().filter_map(|node| node.try_space()) {
+            for (device, _) in space.questioned_devices() {
+                space.keep_device(device).map_err(|error| error.to_string())?;
+            }
+        }
         // Admins that have revoked each other ask for the kit, like a space with no admin.
         let is_admin = |node: &&&Node| {
             node.space().status().role == Role::Admin
@@ -139,7 +145,10 @@ impl Cluster {
             if self.nodes().iter().filter_map(Node::try_space).any(is_forked) {
                 self.history().count("the kit had to end a fork");
             }
-            self.recover();
+            let earlier = Warning::Obstacle(Obstacle::EarlierRecovery);
+            let mut spaces = self.nodes().into_iter().filter_map(|node| node.try_space());
+            let hears_every_home = spaces.any(|it| it.status().warnings.contains(&earlier));
+            self.recover_with(Recovery { hears_every_home, ..Recovery::default() });
         }
     }
 
@@ -194,7 +203,10 @@ fn asks_for_kit(node: &Node) -> bool {
     let needs_kit = |warning: &Warning| {
         matches!(
             warning,
-            Warning::Feud(_) | Warning::Obstacle(Obstacle::NoAdmin | Obstacle::UpgraderUnknown)
+            Warning::Feud(_)
+                | Warning::Obstacle(
+                    Obstacle::NoAdmin | Obstacle::UpgraderUnknown | Obstacle::EarlierRecovery
+                )
         )
     };
     node.space().status().warnings.iter().any(needs_kit)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use cranny_engine::{Batch, Db, Disk, DiskError, Row};
-use cranny_format::{Name, keys::Secret, pickup::Anchor};
+use cranny_format::{Name, keys::Secret, pickup::Anchor, testimony::SealedTestimony};
 use rand::RngExt;
 
 use super::{Process, SimRng};
@@ -13,6 +13,8 @@ use super::{Process, SimRng};
 pub struct DiskImage {
     /// The space's part of the device file.
     pub anchor: Option<Anchor>,
+    /// What it keeps beside that.
+    pub testimonies: Vec<SealedTestimony>,
     /// Whether the engine has marked the device as revoked.
     pub revoked: bool,
     /// The key under which a real disk would encrypt [`Self::rows`].
@@ -68,6 +70,15 @@ impl Disk for Process {
     fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
         self.step();
         self.disk(|disk| disk.anchor = Some(anchor.clone()))
+    }
+
+    fn save_testimonies(&self, testimonies: Vec<SealedTestimony>) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| disk.testimonies = testimonies)
+    }
+
+    fn testimonies(&self) -> Result<Vec<SealedTestimony>, DiskError> {
+        self.disk(|disk| disk.testimonies.clone())
     }
 
     fn open(&self, key: &Secret) -> Result<Arc<dyn Db>, DiskError> {

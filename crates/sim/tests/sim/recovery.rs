@@ -1,9 +1,9 @@
 //! The recovery kit, used while admins rotate and stores fail.
 
 use cranny_crack::Kind;
-use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_engine::{Obstacle, Recovery, Stage, StoreErrorKind::Unreachable};
 use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
-use cranny_sim::{Action, Cluster, Node, Rule, SimStore, Verb, simulate};
+use cranny_sim::{Action, Cluster, Node, Rule, SimStore, Verb};
 
 use crate::script::*;
 
@@ -357,7 +357,11 @@ fn the_kit_reaches_a_device_that_joined_after_it_had_read_the_space() {
 }
 
 /// Recovers while the last home is out. Then the first is out, and the second `forgets` that recovery.
-async fn recover_twice(cluster: &Cluster, forgets: impl FnOnce(&SimStore)) -> (Node, Node) {
+async fn recover_twice(
+    cluster: &Cluster,
+    recovery: Recovery,
+    forgets: impl FnOnce(&SimStore),
+) -> (Node, Node) {
     cluster.node(0).go_away();
     cluster.node(1).crash();
     cluster.store(2).stop();
@@ -368,7 +372,7 @@ async fn recover_twice(cluster: &Cluster, forgets: impl FnOnce(&SimStore)) -> (N
     forgets(&cluster.store(1));
     cluster.store(0).stop();
     cluster.world().sleep(STALENESS).await;
-    let second = cluster.recover();
+    let second = cluster.recover_with(recovery);
     cluster.world().sleep(secs(120)).await;
     (first, second)
 }
@@ -381,7 +385,24 @@ fn lists(by: &Node, device: &Node) -> bool {
 fn a_second_recovery_waits_for_the_home_that_is_out_if_another_has_lost_its_disk() {
     play(setup(), async |cluster| {
         team(cluster, [Writer]).await;
-        let (first, second) = recover_twice(cluster, SimStore::wipe).await;
+        let (first, second) = recover_twice(cluster, Recovery::default(), SimStore::wipe).await;
+        cluster.store(0).start();
+        second.opened().await.unwrap();
+        assert!(lists(&second, &first));
+    });
+}
+
+fn used_before() -> Recovery {
+    Recovery { hears_every_home: true, ..Recovery::default() }
+}
+
+#[test]
+fn a_second_recovery_that_is_known_for_one_waits_for_the_home_that_is_out() {
+    play(setup(), async |cluster| {
+        team(cluster, [Writer]).await;
+        let backup = cluster.store(1).backup();
+        let (first, second) = recover_twice(cluster, used_before(), |it| it.restore(backup)).await;
+        assert!(second.try_space().is_none());
         cluster.store(0).start();
         second.opened().await.unwrap();
         assert!(lists(&second, &first));
@@ -389,12 +410,24 @@ fn a_second_recovery_waits_for_the_home_that_is_out_if_another_has_lost_its_disk
 }
 
 #[test]
-fn limit_a_second_recovery_misses_the_first_if_one_home_is_out_and_another_is_rolled_back() {
-    simulate(0, async |world| {
-        let cluster = &Cluster::create(&world, setup()).await;
-        team(cluster, [Writer]).await;
+fn a_second_recovery_that_missed_the_first_says_no_done_until_the_kit_has_joined_them() {
+    play(setup(), async |cluster| {
+        let (founder, [_]) = team(cluster, [Writer]).await;
         let backup = cluster.store(1).backup();
-        let (first, second) = recover_twice(cluster, |store| store.restore(backup)).await;
-        assert!(!lists(&second, &first));
+        let (first, second) =
+            recover_twice(cluster, Recovery::default(), |it| it.restore(backup)).await;
+        second.revoke(&founder).await.unwrap();
+        second.reach(&founder, Stage::CutOff).await;
+        cluster.store(0).start();
+        cluster.world().sleep(secs(300)).await;
+        assert_eq!(second.stage(&founder), Some(Stage::CutOff));
+        assert_eq!(second.write("plan", "").await, Err(Obstacle::EarlierRecovery.error()));
+
+        let third = cluster.recover_with(used_before());
+        third.opened().await.unwrap();
+        assert!(lists(&third, &first) && lists(&third, &second));
+        second.reach(&founder, Stage::Done).await;
+        assert!(lists(&second, &first));
+        second.write("plan", "").await.unwrap();
     });
 }

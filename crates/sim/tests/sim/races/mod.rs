@@ -3,6 +3,7 @@
 
 mod compaction;
 mod delivery;
+mod forgotten_revocations;
 mod forwarding;
 mod known_epochs;
 pub mod lending;

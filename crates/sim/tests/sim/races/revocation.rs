@@ -67,17 +67,22 @@ fn r03_a_new_pickup_lands_after_the_read_back() {
 
 #[test]
 fn r03_a_new_pickup_is_announced_as_the_cut_off_begins() {
-    play(setup(), async |cluster| {
-        let (admin, [laptop]) = team(cluster, [Writer]).await;
-        let announcement = on(cluster, Action::Watch, (&laptop, Verb::Put), named(log_of(&laptop)));
-        let others = on(cluster, Action::Watch, (&laptop, Verb::Put), |_| true);
-        all_stale(cluster);
-        lose_share(cluster, &laptop);
-        caught(cluster, &announcement, 3).await;
-        revoke(&admin, &laptop).await;
-        let new_shares = &others.caught()[..3];
-        assert!(new_shares.iter().all(|put| !is_stored(cluster, put.name)));
-    });
+    for are_shares_put in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            let announcement =
+                on(cluster, Action::Watch, (&laptop, Verb::Put), named(log_of(&laptop)));
+            all_stale(cluster);
+            lose_share(cluster, &laptop);
+            caught(cluster, &announcement, 3).await;
+            let (old, loot) = (anchor(&laptop).ticket, laptop.steal_keys().unwrap());
+            let new = loot.tickets().iter().find(|it| it.seed != old.seed).unwrap().clone();
+            let stored = || (0..3).filter(|at| is_stored(cluster, new.share_name(*at))).count();
+            until(cluster, "the new shares", || !are_shares_put || stored() == 3).await;
+            revoke(&admin, &laptop).await;
+            assert_eq!(stored(), 0);
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,129 @@
+//! Signs that the stores have forgotten a revocation or a recovery. Each pauses this admin's saves.
+//!
+//! A forgotten revocation cannot be obeyed: the thief of an admin that has since been revoked could sign the
+//! same. So the user says whether that device stays. A forgotten recovery is a fork that only the kit can read.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{DeviceId, Hash, Name, StoreId, chain::Change, limits::RECORD_BYTES_MAX};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Obstacle, Result, Space, Traffic,
+    state::{State, Update},
+    tables::{self, Table},
+};
+
+/// The row of [`Table::Misgivings`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Misgivings {
+    /// The devices that are said to have been revoked, each with one that says so.
+    questioned: BTreeMap<DeviceId, DeviceId>,
+    /// Those that the user wants in all the same.
+    staying: BTreeSet<DeviceId>,
+    /// Kept from the recovery that let this device in, until every home has been asked.
+    recovery: Option<KitsGrant>,
+}
+
+/// The first grant that a recovery gave the kit. One that it had not heard of has used the same name.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct KitsGrant {
+    name: Name,
+    homes: Vec<StoreId>,
+    /// What this recovery put there.
+    hashes: BTreeSet<Hash>,
+    /// The depth of the newest epoch when a home was found to hold something else.
+    rivalled_at: Option<u32>,
+}
+
+impl State {
+    fn edit_misgivings(&mut self, update: &mut Update, edit: impl FnOnce(&mut Misgivings)) {
+        let (before, misgivings) =
+            (self.authority.misgivings.clone(), &mut self.authority.misgivings);
+        edit(misgivings);
+        if *misgivings != before {
+            update.tx.put(Table::Misgivings.key(()), misgivings);
+            update.standing_changed = true;
+        }
+    }
+
+    /// Notes that `witness` knows these devices as revoked.
+    pub fn question(&mut self, update: &mut Update, mut devices: Vec<DeviceId>, witness: DeviceId) {
+        devices.retain(|id| *id != self.me && self.active().any(|active| active == *id));
+        self.edit_misgivings(update, |it| {
+            let open = devices.into_iter().filter(|id| !it.staying.contains(id));
+            it.questioned.extend(open.map(|id| (id, witness)));
+        });
+    }
+
+    fn open_questions(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
+        let questioned = self.authority.misgivings.questioned.iter().map(|(id, by)| (*id, *by));
+        questioned.filter(|(id, _)| !self.standing.revoked.contains(id))
+    }
+
+    /// Whether an earlier recovery has turned up, and the kit has signed no reset since.
+    pub fn has_rival_recovery(&self) -> bool {
+        let (chain, grant) =
+            (self.authority.own.chain.chain(), &self.authority.misgivings.recovery);
+        grant.as_ref().and_then(|it| it.rivalled_at).is_some_and(|depth| {
+            let mut kits = chain.records().filter(|it| it.signer == chain.founding().kit);
+            !kits.any(|it| matches!(&it.change, Change::Reset(_, new) if new.epoch.depth > depth))
+        })
+    }
+
+    /// Fails while a device that should be out might read what this one saves, or others might miss it.
+    pub fn check_misgivings(&self) -> Result<()> {
+        if self.has_rival_recovery() {
+            return Err(Obstacle::EarlierRecovery.error());
+        }
+        self.open_questions().next().map_or(Ok(()), |_| Err(Obstacle::ForgottenRevocation.error()))
+    }
+}
+
+impl Space {
+    /// The devices that are in although another knows them as revoked, each with such a witness. Saves
+    /// wait until each is revoked, or [kept](Self::keep_device).
+    pub fn questioned_devices(&self) -> Vec<(DeviceId, DeviceId)> {
+        self.with(|state| state.open_questions().collect())
+    }
+
+    /// Takes the user's word that a questioned device belongs in the space.
+    pub fn keep_device(&self, device: DeviceId) -> Result<()> {
+        self.edit_misgivings(|it| it.staying.extend(it.questioned.remove(&device).map(|_| device)))
+    }
+
+    /// Has the kit leave the device that it lets in what it put as its own grant of this number.
+    pub(crate) fn remember_kits_grant(&self, number: u32, homes: Vec<StoreId>) -> Result<()> {
+        let name = self.keys.pair(&self.keys.identity()).grant(self.me, self.me, number);
+        let hashes = tables::get(&*self.db, &Table::GrantPut.key(name))?;
+        let grant = hashes.map(|hashes| KitsGrant { name, homes, hashes, rivalled_at: None });
+        self.edit_misgivings(|it| it.recovery = grant)
+    }
+
+    /// Asks the homes that the kit did not hear whether they know of an earlier recovery, and fails if so.
+    #[boxed]
+    pub(crate) async fn look_for_earlier_recovery(&self) -> Result<()> {
+        let grant = self.with(|state| state.authority.misgivings.recovery.clone());
+        if let Some(mut grant) = grant.filter(|it| it.rivalled_at.is_none()) {
+            for home in self.reach.existing(&grant.homes) {
+                let held =
+                    self.reach.get(home, grant.name, RECORD_BYTES_MAX, Traffic::Control).await?;
+                if held.is_some_and(|bytes| !grant.hashes.contains(&Hash::of(&bytes))) {
+                    grant.rivalled_at = Some(self.top().id().depth);
+                }
+            }
+            self.edit_misgivings(|it| it.recovery = grant.rivalled_at.map(|_| grant))?;
+        }
+        match self.with(State::has_rival_recovery) {
+            true => Err(Obstacle::EarlierRecovery.error()),
+            false => Ok(()),
+        }
+    }
+
+    fn edit_misgivings(&self, edit: impl FnOnce(&mut Misgivings)) -> Result<()> {
+        self.update(|state, update| {
+            state.edit_misgivings(update, edit);
+            Ok(())
+        })
+    }
+}
