@@ -32,8 +32,10 @@ struct KitsGrant {
     homes: Vec<StoreId>,
     /// What this recovery put there.
     hashes: BTreeSet<Hash>,
-    /// The depth of the newest epoch when a home was found to hold something else.
-    rivalled_at: Option<u32>,
+    /// The depth of the epoch that it ended in.
+    depth: u32,
+    /// Whether a home has been found to hold something else.
+    is_rivalled: bool,
 }
 
 impl State {
@@ -65,7 +67,7 @@ impl State {
     pub fn has_rival_recovery(&self) -> bool {
         let (chain, grant) =
             (self.authority.own.chain.chain(), &self.authority.misgivings.recovery);
-        grant.as_ref().and_then(|it| it.rivalled_at).is_some_and(|depth| {
+        grant.as_ref().filter(|it| it.is_rivalled).is_some_and(|&KitsGrant { depth, .. }| {
             let mut kits = chain.records().filter(|it| it.signer == chain.founding().kit);
             !kits.any(|it| matches!(&it.change, Change::Reset(_, new) if new.epoch.depth > depth))
         })
@@ -96,7 +98,9 @@ impl Space {
     pub(crate) fn remember_kits_grant(&self, number: u32, homes: Vec<StoreId>) -> Result<()> {
         let name = self.keys.pair(&self.keys.identity()).grant(self.me, self.me, number);
         let hashes = tables::get(&*self.db, &Table::GrantPut.key(name))?;
-        let grant = hashes.map(|hashes| KitsGrant { name, homes, hashes, rivalled_at: None });
+        let depth = self.top().id().depth;
+        let grant =
+            hashes.map(|hashes| KitsGrant { name, homes, hashes, depth, is_rivalled: false });
         self.edit_misgivings(|it| it.recovery = grant)
     }
 
@@ -104,15 +108,14 @@ impl Space {
     #[boxed]
     pub(crate) async fn look_for_earlier_recovery(&self) -> Result<()> {
         let grant = self.with(|state| state.authority.misgivings.recovery.clone());
-        if let Some(mut grant) = grant.filter(|it| it.rivalled_at.is_none()) {
+        if let Some(mut grant) = grant.filter(|it| !it.is_rivalled) {
             for home in self.reach.existing(&grant.homes) {
                 let held =
                     self.reach.get(home, grant.name, RECORD_BYTES_MAX, Traffic::Control).await?;
-                if held.is_some_and(|bytes| !grant.hashes.contains(&Hash::of(&bytes))) {
-                    grant.rivalled_at = Some(self.top().id().depth);
-                }
+                grant.is_rivalled |=
+                    held.is_some_and(|bytes| !grant.hashes.contains(&Hash::of(&bytes)));
             }
-            self.edit_misgivings(|it| it.recovery = grant.rivalled_at.map(|_| grant))?;
+            self.edit_misgivings(|it| it.recovery = grant.is_rivalled.then_some(grant))?;
         }
         match self.with(State::has_rival_recovery) {
             true => Err(Obstacle::EarlierRecovery.error()),

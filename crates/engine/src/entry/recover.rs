@@ -162,7 +162,8 @@ impl Space {
 
         let root =
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
-        let knew_everyone = as_kit.with(State::knows_everyone);
+        // An admin that an earlier recovery let in on another side is known only after the reset.
+        let knew_everyone = as_kit.with(|it| it.knows_everyone() && !it.authority.is_forked);
         as_kit.with_room(|| as_kit.let_in(&root)).await?;
         // The chain may have grown meanwhile.
         let knew_everyone = knew_everyone && as_kit.with(State::knows_everyone);
