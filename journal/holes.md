@@ -238,7 +238,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | hole | what comes of it | why it stays |
 |---|---|---|
 | A write is left only on a home that is out, and its restored author has forgotten it. | It shows only once that author runs or the epoch is closed. | 3 |
-| The kit is used a second time while one home is out and another has gone back to a backup. ([A lost disk is noticed](bugs/second-recovery-reuses-a-number.md).) It misses its own first rotation, and puts another under that number. | An admin that slept through both may never hear of the first recovered one, whose `done` leaves the second commit. | 3. Refusing would make the last resort wait for a store that may be gone. |
 | A revoked admin's last letters are erased or lost, and every admin of that time is lost before its last look. [With no such loss it is fixed](bugs/new-admin-misses-revoked-admins-rotation.md). | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
 | An admin demotes the only other at the moment at which that one revokes it. | The revoker has cut its target off when it hears that it is demoted, so the kit is needed. If the stores hide that record for longer than S, the chain forks too, and a device that joins one side misses the other's saves until then. | A loud stop. Each side is what a thief would sign. |
 | A device with two shares is leaving, and one of their stores is destroyed in the round trip between its look and its deletions. | It cannot finish. `travel --offline` and a revocation remain. | A loud stop. |

@@ -48,6 +48,9 @@ Waiting for every home would make the last resort depend on a minority, so `reco
 leaves the new device the name and hash of its own first grant, and that device asks the missed home before it closes anything. Giving it the kit's mailbox
 instead would have let its thief read every later recovery. It cannot open what it finds, so it stops and asks for the kit.
 
+Two guesses were wrong. The reset that ends this can go on from the *shorter* side, so it is known by its epoch's depth and not by its place in the chain. And the
+kit learns the earlier admin's keys only as it commits, so it must put its grants once more.
+
 ## A silent recovery
 
 In a replay, `recover` printed nothing for six minutes. It ran a whole `sync` for a pending revocation, and that went on to refill a wiped store beside the

@@ -8,6 +8,6 @@ went on missing one record, and his `travel` refused. Both sent him to `check --
 **Cause.** From the code, not from a fix. His device still counts the forgotten closing's pages as the archive's (`page_uploads`). The admin has given that archive up, and
 so does not look for them.
 
-**Fix.** Open.
+**Fix.** A colleague [publishes again](../what-a-restore-forgets.md#saves-that-only-a-lost-closing-held) what only that closing held, and then does without it.
 
 **Tests.** The case of this name.

@@ -8,7 +8,6 @@ backup while the others failed now and then. The writer saved again on its own s
 **Cause.** `hear_commits` in state/authority.rs keeps only the rivals that the latest look for grants found. In the narration the writer's fork comes
 and goes from the restore on, so the grant was most likely on one home only. The scripted test loses it outright.
 
-**Fix.** None, and none was tried. A device could keep a rival until a chain covers it, as an admin does with one that it is told of. That must first be
-tried against a thief who shows a device a fork that no admin ever sees.
+**Fix.** A device [keeps a rival](../known-epochs.md) until a chain covers it.
 
-**Tests.** `limit_a_device_saves_on_its_side_of_a_fork_once_the_stores_lose_its_grant_to_the_other` in the simulator.
+**Tests.** `crates/sim/tests/sim/races/known_epochs.rs`.

@@ -8,6 +8,7 @@ was told that the stores no longer hold his keys, and to join again.
 **Cause.** The colleague had moved his pickup after that revocation, and the backup lacks the new one, so he can tell nobody. A report would not do either:
 only the lost admin signed the revocation, and once that admin is revoked, its fork looks just like one that its thief made afterwards.
 
-**Fix.** Open. Taking the fork's word, as for other devices, would let that thief remove admins after `done`, and set two of them revoking each other.
+**Fix.** The colleague leaves a [testimony](../what-a-restore-forgets.md#a-forgotten-revocation-of-an-admin), and the new admin pauses its saves and asks.
+Taking the fork's word, as for other devices, would let that thief remove admins after `done`, and set two of them revoking each other.
 
 **Tests.** The case of this name.

@@ -12,7 +12,7 @@ is void, so a second admin ignored the report. The colleague never gives up a re
 
 **Fix.** A device also reports to the admins that the kit has let in on the other side, and to no other stranger, since a report holds its key. An admin that
 is told of a void fork by revoked admins revokes the devices that it put out, and the colleague can then follow. Nothing else of that fork is taken: a reset
-would let a revoked admin's thief appoint admins. For the same reason it revokes no admin, which leaves kit-after-a-restore-keeps-a-revoked-admin open.
+would let a revoked admin's thief appoint admins. For the same reason it revokes no admin: see kit-after-a-restore-keeps-a-revoked-admin.
 
 **Cost.** A revoked admin's thief can have devices that are not admins revoked after `done`, through a device that is still in and follows its fork.
 

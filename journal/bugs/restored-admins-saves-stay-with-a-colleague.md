@@ -8,6 +8,6 @@ never got it, while both `sync`s exited 0. His `check --repair` put its content 
 **Cause.** From the code, not from a fix. Only the forgotten closing's pages held that version. A writer says again what they held of its own chain
 (`replace_lost_closing`), and its author has forgotten it.
 
-**Fix.** Open.
+**Fix.** A colleague [publishes again](../what-a-restore-forgets.md#saves-that-only-a-lost-closing-held) what only that closing held, and then does without it.
 
 **Tests.** The case of this name.

@@ -15,5 +15,5 @@ what they would if there had been none. Only waiting for every home could tell, 
 
 **Cost.** A recovery with one home out also waits if another had merely missed the last change of keys, and no admin has refilled it.
 
-**Tests.** In `crates/sim/tests/sim/recovery.rs`: `a_second_recovery_waits_for_the_home_that_is_out_if_another_has_lost_its_disk`. The `limit_`
-test after it pins what is left.
+**Tests.** In `crates/sim/tests/sim/recovery.rs`: `a_second_recovery_waits_for_the_home_that_is_out_if_another_has_lost_its_disk`. The two
+after it cover [what was left](../what-a-restore-forgets.md#a-second-recovery).
