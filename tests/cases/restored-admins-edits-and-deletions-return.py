@@ -13,7 +13,8 @@ from world import World
 def check() -> str:
     with World(1) as world:
         store, ana = world.stores[0], found(world, "ana", world.stores)
-        cai, eve, reader = join(world, ana, "cai"), join(world, ana, "eve"), join(world, ana, "reader", ["--read-only"])
+        cai, reader = join(world, ana, "cai"), join(world, ana, "reader", ["--read-only"])
+        join(world, ana, "eve")
         for name in ("edited", "renamed", "deleted"):
             put(ana, name, name.encode())
         settle(ana, cai, reader)
