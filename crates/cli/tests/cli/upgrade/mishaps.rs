@@ -197,7 +197,7 @@ fn an_old_admins_revocation_stands_whenever_another_upgrades() {
                     deputy.state_of("news", target),
                     [if waits { "cut-off" } else { "revoked" }]
                 );
-                let without = if waits { " --without laptop" } else { "" };
+                let without = if waits { " --without laptop --without lost" } else { "" };
                 let states = deputy.json(&format!("revoke {target}{without}"));
                 assert_eq!(states.last().unwrap()["state"], "done");
                 catches_up(laptop, &deputy);
