@@ -28,17 +28,12 @@ verdict that lived only as long as the adoption.
 
 A version's time is normally required too, since a user may write old bytes on purpose. In a folder that
 is a copy it is not: `cp -r` keeps no times. The age file holds its own inode, which tells a copy. If the
-history no longer has every version, a copy's unexplained files from before its last dating are listed, and not published.
+history no longer has every version, a copy's unexplained files from before its last dating are held.
 
-## A restore that is still going
+## A copy of the index's age
 
-A fresh backup has the index's age, but may be only half there. So a marker that was born after its last dating
-has the folder adopted, unless the home was born after it too, which is a whole disk's restore. A new inode alone
-is not enough, since FAT gives those at every mount.
-
-Nothing says when a restore ends, and an adoption that lasted would remove files that users put back. So for a day,
-only newly made files with the path, time and bytes of a superseded version are judged. Those that had already come
-once, and versions that this device has superseded since, stay the user's to put back.
+A fresh backup has the index's age, but may be only half there, and nothing says when a restore ends. What it may have done is
+[held](holds.md). A marker counts as a copy only if it was born after its last dating, since FAT gives new inodes at every mount.
 
 ## Wrong guesses
 
@@ -50,8 +45,3 @@ The random test of mishaps found each of these within its first 300 seeds.
 - That equal bytes settle it. A restored file kept the permissions of an older version for good.
 - That an empty folder with no document is the user's. A killed job may have left it, and a restored
   index has no intent that says so.
-
-## What it cannot tell
-
-Files that are copied back without `.cranny` are the user's changes. So are those that a slow restore
-writes into a marked folder before it reaches `.cranny`, or more than a day after it.

@@ -13,3 +13,5 @@ It came with [the check of inexact backups](restored-laptop-is-taken-for-a-snaps
 **Cost.** `laptop-restored-in-place-revives-later-files` is open again. It brings files back, and takes none away.
 
 **Tests.** The case of this name.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

@@ -18,3 +18,5 @@ The check stays, since without it a backup reverts and deletes colleagues' work.
 **Cost.** None of its own.
 
 **Tests.** The case of this name.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

@@ -15,3 +15,5 @@ restored folder that was renamed differs from a new one only by its change time,
 **Cost.** Such a file is hashed once more.
 
 **Tests.** The open case of this name, and `moved-folder-holds-a-touched-file`.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

@@ -21,3 +21,5 @@ with its log, and a longer time would take back more of what users have put back
 
 **Tests.** The cases `old-files-before-the-marker` and `old-file-without-its-time-before-the-marker`.
 Open: `old-database-before-the-marker` and `old-file-long-before-the-marker`.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

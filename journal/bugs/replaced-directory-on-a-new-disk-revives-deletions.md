@@ -10,3 +10,5 @@ that one, and also a file that was deleted elsewhere. It came with [the check of
 **Fix.** None, and none was tried.
 
 **Tests.** The open case of this name.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

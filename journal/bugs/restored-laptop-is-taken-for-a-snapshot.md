@@ -35,3 +35,5 @@ A copy over the laptop is not noticed: [the attempt to](copy-put-back-after-a-sn
 `file-left-out-of-backup-without-times-is-deleted` and `laptop-restored-without-times-revives-a-file`.
 The other side: `restored-laptop-keeps-its-deletions`, and crates/folder/src/tests/backups.rs. Open: `left-out-file-beside-new-work-is-deleted` and
 `laptop-restored-in-place-revives-later-files`.
+
+**Since then.** [Holding](../holds.md) has replaced this guess, and closed the cases that it left open.

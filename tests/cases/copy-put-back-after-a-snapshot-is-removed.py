@@ -9,6 +9,7 @@ import shutil
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -32,6 +33,8 @@ def check() -> str:
             shutil.rmtree(snapshot)
         rig.after(1)
         run("cp", "-a", copy / "story.txt", copy / "notes.txt", ana.folder)
+        world.settle(ana)
+        answer(ana, "--confirm", *wanted)
         world.settle(ana, ben)
         rig.expect(ana.tree() == ben.tree() == wanted, f"Ana now has {ana.tree()}, and Ben {ben.tree()}")
         return "both are saved"

@@ -7,6 +7,7 @@ Right: no device deletes a file that no user removed. CONTROL=1: she copies it t
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -27,6 +28,9 @@ def check() -> str:
         rig.after(3)
         run("cp", ana.folder / "final.txt", ana.folder / ("third.txt" if CONTROL else "draft.txt"))
         wanted = ana.tree()
+        world.settle(ana)
+        if not CONTROL:
+            answer(ana, "--confirm", "draft.txt")
         world.settle(ana, ben)
         rig.expect(ana.tree() == ben.tree() == wanted, f"Ana now has {sorted(ana.tree())}, and Ben {sorted(ben.tree())}")
         return "the copy is saved"

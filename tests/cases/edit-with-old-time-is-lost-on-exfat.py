@@ -2,7 +2,7 @@
 
 Tag editors and encrypted containers put the time back. Such a drive has no time of change that would tell.
 
-Right: the edit is saved, and kept beside a colleague's. A file that the drive zeroed is still fetched again.
+Right: the edit is saved, and kept beside a colleague's. A file that the drive zeroed is fetched again if its user says so.
 CONTROL=1: the edits get a new time.
 """
 
@@ -12,6 +12,7 @@ from pathlib import Path
 
 import rig
 from drives import join_on, mounted
+from holds import answer
 from rig import CONTROL
 
 LARGE = 6 << 20
@@ -44,5 +45,7 @@ def check() -> str:
         world.settle(ana, ben)
         found = sorted(data.strip() for data in ana.tree().values())
         rig.expect(found == [b"ana's", b"ben's", b"ben's", b"ben's", b"first"], f"ana has {found}")
+        if not CONTROL:
+            answer(ben, "--undo", "zeroed.bin")
         rig.expect(ben.tree() == ana.tree(), "the folders differ")
         return "each edit was saved"

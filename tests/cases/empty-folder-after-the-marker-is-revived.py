@@ -31,6 +31,9 @@ def check() -> str:
         if not CONTROL:
             ben.do("sync")
         run("cp", "-a", backup / "drafts", ben.folder)
+        if not CONTROL:
+            rig.expect(ben.attempt("sync")[0] == rig.NOT_FINISHED, "the old folder is not held")
+            ben.do("deletions", ben.folder, "--undo")
         settle(ben, ana)
         rig.expect(ana.names() == [], "the folder that Ana removed is back in hers")
         (ben.folder / "drafts").mkdir()

@@ -7,6 +7,7 @@ Right: no device deletes a file that no user removed. CONTROL=1: she stays on th
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -29,6 +30,9 @@ def check() -> str:
         (ana.folder / "final.txt").rename(ana.folder / "draft.txt")
         ana.write("final.txt", b"something else\n")
         wanted = ana.tree()
+        world.settle(ana)
+        if not CONTROL:
+            answer(ana, "--confirm", "draft.txt")
         world.settle(ana, ben)
         rig.expect(ana.tree() == ben.tree() == wanted, f"Ana now has {sorted(ana.tree())}, and Ben {sorted(ben.tree())}")
         return "both files stay"

@@ -7,6 +7,7 @@ Right: no device deletes a file that no user removed. CONTROL=1: she gives it a 
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -27,6 +28,8 @@ def check() -> str:
         rig.after(1)
         (ana.folder / "final.txt").rename(ana.folder / ("third.txt" if CONTROL else "draft.txt"))
         wanted = ana.tree()
+        world.settle(ana)
+        answer(ana, "--confirm", "final.txt", *([] if CONTROL else ["draft.txt"]))
         world.settle(ana, ben)
         rig.expect(ana.tree() == ben.tree() == wanted, f"Ana now has {sorted(ana.tree())}, and Ben {sorted(ben.tree())}")
         return "the file stays"

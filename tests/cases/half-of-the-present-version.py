@@ -10,6 +10,7 @@ import shutil
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -28,7 +29,7 @@ def check() -> str:
         shutil.rmtree(ana.folder)
         ana.folder.mkdir()
         run("cp", "-a", backup / ".cranny", ana.folder)
-        ana.do("sync")
+        answer(ana, "--undo", *files)
 
         ana.write("report.txt", b"first\n")
         if not CONTROL:

@@ -10,6 +10,7 @@ import shutil
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -35,4 +36,7 @@ def check() -> str:
         run("cp", "-a", backup / "home", backup / "folder", laptop)
         world.settle(ana, ben)
         rig.expect(ben.tree() == wanted, f"Ben now has {sorted(ben.tree())}")
+        if not CONTROL:
+            answer(ana, "--undo", "story.txt", "withdrawn.txt")
+        rig.expect(ana.tree() == ben.tree(), f"after the undo Ana has {ana.tree()}")
         return "Ben's changes stand"

@@ -9,6 +9,7 @@ import shutil
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -31,4 +32,6 @@ def check() -> str:
         ana.write("new.txt" if CONTROL else "desk/new.txt", b"a new story\n")
         world.settle(ana, ben)
         rig.expect("desk/interview.mp4" in ben.tree(), f"Ben now has {sorted(ben.tree())}")
+        answer(ana, "--undo", "desk/interview.mp4")
+        rig.expect(ana.tree() == ben.tree(), f"after the undo Ana has {ana.tree()}")
         return "the video stays"

@@ -2,7 +2,7 @@
 
 That copy is saved as new, so the file is back for everyone.
 
-Right: an untouched copy of a deleted file is removed.
+Right: an untouched copy of a deleted file is removed, if need be after a question.
 CONTROL=1: the restore keeps the times.
 """
 
@@ -34,6 +34,9 @@ def check() -> str:
         run("cp", "-a" if CONTROL else "-r", backup / "folder", ben.folder)
         ben.do("sync")
         (ben.folder / ".crannyignore").unlink()
+        if not CONTROL:
+            rig.expect(ben.attempt("sync")[0] == rig.NOT_FINISHED, "the old copy is not held")
+            ben.do("deletions", ben.folder, "--undo")
         settle(ben, ana)
         rig.expect("desk/source.odt" not in tree(ana), "the file that Ana deleted is back in her folder")
         return "it stays deleted"

@@ -5,6 +5,7 @@ Right: after a restore, nothing old is published. CONTROL=1: the copy keeps the 
 
 import rig
 from backups import copy_beside_run, take
+from holds import answer
 from rig import CONTROL
 
 
@@ -22,4 +23,6 @@ def check() -> str:
         copy_beside_run(ana, backup, "-a" if CONTROL else "-r", [".cranny"], ["story.txt"])
         world.settle(ana, ben)
         rig.expect(ben.tree() == {"story.txt": b"the finished story\n"}, f"Ben now has {ben.tree()}")
+        answer(ana, "--undo", "story.txt")
+        rig.expect(ana.tree() == ben.tree(), f"after the undo Ana has {ana.tree()}")
         return "the finished story stands"

@@ -2,13 +2,14 @@
 
 The next sync brings back all that she deleted.
 
-Right: deletions that follow an exact copy are saved. CONTROL=1: the other directory gets a third name.
+Right: deletions that follow an exact copy are saved once she confirms them. CONTROL=1: the other directory gets a third name.
 """
 
 import shutil
 
 import rig
 from disks import run
+from holds import answer
 from rig import CONTROL
 
 
@@ -31,6 +32,7 @@ def check() -> str:
         (ana.folder / "next").rename(ana.folder / ("third" if CONTROL else "issue"))
         (ana.folder / "notes.txt").unlink()
         wanted = ana.tree()
+        answer(ana, "--confirm", "issue/march.txt", "notes.txt")
         world.settle(ana, ben)
         rig.expect(ana.tree() == ben.tree() == wanted, f"Ana now has {sorted(ana.tree())}, and Ben {sorted(ben.tree())}")
         return "the deletions are saved"

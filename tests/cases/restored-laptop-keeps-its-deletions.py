@@ -7,6 +7,7 @@ import shutil
 
 import rig
 from disks import run
+from holds import answer
 
 
 @rig.bar
@@ -26,6 +27,7 @@ def check() -> str:
         (ana.folder / "stories/deleted.txt").unlink()
         (ana.folder / "stories/draft.txt").rename(ana.folder / "stories/final.txt")
         ana.write("stories/new.txt", b"a new story\n")
+        answer(ana, "--confirm", "top.txt", "stories/deleted.txt")
         world.settle(ana, ben)
         figure = f"ben has {sorted(ben.tree())}"
         rig.expect(sorted(ben.tree()) == ["stories/final.txt", "stories/new.txt"], figure)

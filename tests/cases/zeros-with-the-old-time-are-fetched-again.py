@@ -1,11 +1,12 @@
 """While Cranny is off, Ana wipes a file with zeros, with a tool that puts the time back. It is taken for what a power cut left.
 
-Right: the wiping is saved. CONTROL=1: the file gets a new time.
+Right: the wiping is saved once she confirms it. CONTROL=1: the file gets a new time.
 """
 
 import os
 
 import rig
+from holds import answer
 from rig import CONTROL
 
 NAMES = b"the names of the sources\n"
@@ -25,4 +26,7 @@ def check() -> str:
         rig.after(1)  # A change in the tick in which `sync` starts is never taken for a remnant.
         world.settle(ana)
         rig.expect(file.read_bytes() == zeros, "the text that Ana wiped is back")
+        if not CONTROL:
+            answer(ana, "--confirm", "sources.txt")
+        rig.expect(file.read_bytes() == zeros and len(ana.do("history", file)) == 2, "the wiping is not saved")
         return "the file stays wiped"

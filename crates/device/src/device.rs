@@ -301,7 +301,6 @@ impl Device {
                 return Err(error);
             }
         };
-        folder.note_home(self.home().dir());
         let session = Session::new(slot, space, folder, disk);
         // A database that cannot be read fails the session's first use, with a better message.
         session.space.limit_moves(session.move_limit().unwrap_or_default());

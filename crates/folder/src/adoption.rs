@@ -3,31 +3,28 @@
 //! That is so when the folder is attached, when it and the index [differ in age](crate::age), and
 //! for what a changed ignore rule uncovers. A file with the path, time and bytes of a version is
 //! then no new work. It gets that version's record, and is brought up to date, moved or removed like
-//! any other. If the space no longer keeps the version, the folder's former tally still tells that
-//! the file was saved and is untouched.
+//! any other. If the space no longer keeps the version, the file is [held](crate::old_copies).
 
 use std::{
-    collections::{HashMap, HashSet},
-    os::unix::fs::MetadataExt,
+    collections::HashSet,
     path::Path,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
-use cranny_engine::{FileInfo, Revision, Space, VersionRef, databases::hides_bond};
+use cranny_engine::{Revision, Space, databases::hides_bond};
 use cranny_format::{DeviceId, DocPath, Hash};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Result, SkipReason, age,
-    disk::{FileSource, Local, Stamp, Tree},
+    Error, Result, age,
+    copied::{self, RESTORE_NS_MAX, Restore},
+    disk::{Local, Stamp, Tree},
     examine::Examiner,
     folder::Shared,
     ignores::{self, Ignores},
     index::{Index, LocalCopy, Record},
-    job::Meter,
-    latecomers::{self, RESTORE_NS_MAX},
-    past::lineage::each_history,
+    past::lineage::{each_history, versions_at},
     plan::Facts,
     state::State,
     tally::{self, Fingerprint},
@@ -35,10 +32,6 @@ use crate::{
 
 /// Some disks keep times no closer than this.
 pub const TIME_TOLERANCE_NS: u64 = 2_000_000_000;
-
-/// How a conflict copy's name goes on to the first digits of its version's id.
-const CONFLICT_MARK: &str = ".conflict-";
-const CONFLICT_DIGITS: usize = 8;
 
 /// Why a folder is being adopted. The index stores these, so new ones go last. Earlier releases
 /// stored `true`, which reads as the second.
@@ -67,17 +60,18 @@ pub enum Adoption {
     /// Each has been judged, so a file that turns up now is the user's doing.
     #[default]
     Over,
-    /// The likenesses are read once, when the first unrecorded file is found.
-    Going(Grounds, Arc<Mutex<Option<Arc<Likenesses>>>>),
+    /// With whether the space keeps every version, once that has been asked.
+    Going(Grounds, Arc<Mutex<Option<bool>>>),
 }
 
-/// The versions that local paths seem to hold.
+/// What a round knows of the folder's past.
 #[derive(Default)]
-pub struct Likenesses {
-    paths: HashMap<DocPath, Vec<Likeness>>,
-    /// Whether the space keeps every version. A file that none explains was then never saved, or the
-    /// stores have lost it.
-    is_complete: bool,
+pub struct Past {
+    adoption: Adoption,
+    /// The ignore rules that the adoption has to make up for.
+    rules: Vec<Ignores>,
+    pub restore: Option<Restore>,
+    pub own_devices: OnceLock<HashSet<DeviceId>>,
 }
 
 /// The record that a file had when it came to be ignored.
@@ -96,39 +90,12 @@ impl Shelved {
     }
 }
 
-/// A version that a path seems to hold.
-pub struct Likeness {
-    version: VersionRef,
-    /// `None` for a folder.
-    pub file: Option<FileInfo>,
-    mine: bool,
-    live: bool,
-}
-
-impl Likeness {
-    pub fn of(one: &Revision, me: DeviceId) -> Self {
-        Self { version: one.version, file: one.file, mine: one.author == me, live: one.live }
-    }
-}
-
-/// Whether a local file has a version's time of modification, as closely as its own seems to be kept.
-pub fn has_time_of(file: &FileInfo, stamp: &Stamp) -> bool {
+/// Whether a local file has this time of modification, as closely as its own seems to be kept.
+pub fn has_time(modified_ns: i64, stamp: &Stamp) -> bool {
     let ticks =
         [(1_000_000_000, TIME_TOLERANCE_NS), (10_000_000, 10_000_000), (1_000_000, 1_000_000)];
     let tick = ticks.iter().find(|(unit, _)| stamp.modified_ns % unit == 0);
-    file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= tick.map_or(1000, |(_, ns)| *ns)
-}
-
-/// The record that a file with this hash deserves, if it is a copy of one of these.
-pub fn recognise(all: &[Likeness], hash: Hash, stamp: Stamp, trusted: bool) -> Option<Record> {
-    let equal = all.iter().filter(|one| one.file.is_some_and(|file| file.hash == hash));
-    let closeness = |one: &&Likeness| {
-        let kept = one.file.map(|file| file.attributes).unwrap_or_default();
-        (kept.mode == stamp.mode, kept.modified_ns == stamp.modified_ns, one.live)
-    };
-    let Likeness { version, file, mine, .. } = *equal.max_by_key(closeness)?;
-    let file = file.map(|info| LocalCopy { info, stamp, trusted });
-    Some(Record { version, twins: Vec::new(), conflict_of: None, mine, file })
+    modified_ns.abs_diff(stamp.modified_ns) <= tick.map_or(1000, |(_, ns)| *ns)
 }
 
 /// The fingerprints of the files that a folder had saved, by its own account.
@@ -144,15 +111,8 @@ pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fi
         tree.walk(None, &Ignores::default(), &|path, local| {
             let (stamp, modified_ns) = match local {
                 Local::File(stamp) => (stamp, stamp.modified_ns),
-                Local::Folder { empty: true } => {
-                    let Ok(found) = root.join(path.as_str()).symlink_metadata() else { return };
-                    (
-                        Stamp::default(),
-                        found
-                            .mtime()
-                            .saturating_mul(1_000_000_000)
-                            .saturating_add(found.mtime_nsec()),
-                    )
+                Local::Folder { empty: true } if let Ok(node) = tree.folder_at(path) => {
+                    (Stamp::default(), node.modified_ns)
                 }
                 _ => return,
             };
@@ -168,71 +128,52 @@ pub fn once_synced(index: &Index, tree: &Tree, root: &Path) -> Result<HashSet<Fi
 
 /// Drops every record that the folder does not bear out, and has its other files judged.
 ///
-/// With `keeps_edits`, the two are of one age, and a file that is a copy of no version of its
-/// document stays an edit of the recorded one.
-pub fn begin(space: &Space, tree: &Arc<Tree>, grounds: Grounds, keeps_edits: bool) -> Result<()> {
+/// With no `grounds`, the two are of one age, and only the records of missing files go.
+pub fn begin(space: &Space, tree: &Tree, grounds: Option<Grounds>) -> Result<()> {
     let (index, mut doubted) = (Index(space.db()), Vec::new());
-    // In a folder of the index's age, times count unless copying has plainly lost them.
-    let mut has_times = keeps_edits;
     let (mut missing, mut arrived) = (Vec::new(), HashSet::new());
     index.each(None, |path, record| match (tree.look(&path), record.file) {
         (Local::File(stamp), Some(copy)) if stamp == copy.stamp => {}
         (Local::Folder { .. }, None) => {}
-        (Local::File(stamp), Some(copy)) if keeps_edits => {
-            arrived.insert(stamp.id());
-            // Only the recorded bytes need no time: a user may write earlier ones on purpose.
-            let history = space.history(record.version.doc).unwrap_or_default();
-            let files = history.iter().filter_map(|one| one.file);
-            let like = files.filter(|file| has_time_of(file, &stamp)).chain([copy.info]);
-            let like = Vec::from_iter(like.filter(|file| file.size == stamp.size));
-            let source = FileSource::new(tree.clone(), path.clone(), stamp, Meter::default());
-            let hash = (!like.is_empty()).then(|| source.hash(&space.content_key()).ok()).flatten();
-            let is_as_recorded = hash == Some(copy.info.hash);
-            if !(is_as_recorded && stamp.is_same_file(&copy.stamp)) {
-                has_times &= !is_as_recorded || stamp.modified_ns == copy.stamp.modified_ns;
-                doubted.extend(like.iter().any(|file| Some(file.hash) == hash).then_some(path));
-            }
-        }
+        (Local::File(stamp), Some(_)) if grounds.is_none() => drop(arrived.insert(stamp.id())),
         (Local::Absent, Some(copy)) => missing.push((path, copy.stamp.id())),
         _ => doubted.push(path),
     })?;
     // A file that lies at another's path bears out its own record, and is no edit of the other.
     doubted.extend(missing.into_iter().filter(|(_, id)| !arrived.contains(id)).map(|it| it.0));
-    latecomers::expect(space, tree)?;
+    copied::note(space, tree, grounds.is_none() && doubted.is_empty())?;
     // The age that it has may be that of other copies too, which the kept records do not describe.
     let age = age::draw(tree.dating().unwrap_or_default().age);
-    let grounds = if has_times { Grounds::OtherAge } else { grounds };
-    let grounds = index.adopting()?.filter(|it| *it == Grounds::Copied).unwrap_or(grounds);
+    let going = index.adopting()?;
+    let grounds = going.filter(|it| *it == Grounds::Copied).or(grounds).or(going);
     index.adopt(age, grounds, &doubted)?;
     tree.date(age).map_err(|trouble| Error::Paused(format!("the folder cannot be used: {trouble}")))
 }
 
 impl Shared {
-    /// Adopts the folder if it and the index differ in age, or if it is a copy that may not be
-    /// whole. What such a copy lacks may be yet to come.
-    pub fn adopt_if_of_other_age(&self, tree: &Arc<Tree>) -> Result<()> {
-        let is_of_one_age = self.is_of_one_age(tree)?;
-        if is_of_one_age && !self.is_copied_alone(tree) && !self.is_half_restored(tree)? {
+    /// Adopts the folder if it and the index differ in age, and notes it if it is a copy.
+    pub fn adopt_if_of_other_age(&self, tree: &Tree) -> Result<()> {
+        let (ages, dating) = {
+            let _turn = self.aging.lock();
+            (self.index.ages()?, tree.dating().map_err(|trouble| self.disk_error(trouble))?)
+        };
+        let is_of_one_age = ages.contains(&dating.age);
+        if is_of_one_age && dating.copied_at_ns.is_none() {
             return Ok(());
         }
         if !self.state.lock().jobs.is_empty() {
             return Err(age::replaced());
         }
         ignores::put_back(&self.index, &self.root)?;
-        tally::keep_as_former(&self.root, once_synced(&self.index, tree, &self.root)?);
-        let ages = self.index.ages()?;
-        let is_copy = tree.dating().is_ok_and(|it| it.beside(&ages).copied_from_ns.is_some());
         self.state.lock().unload();
-        let grounds = if is_copy { Grounds::Copied } else { Grounds::OtherAge };
-        begin(&self.space, tree, grounds, is_of_one_age && self.index.intents()?.is_empty())
-    }
-
-    /// Whether the marker was copied after its last dating, while the index stayed where it was.
-    fn is_copied_alone(&self, tree: &Tree) -> bool {
-        let _turn = self.aging.lock();
-        let dating = tree.dating().unwrap_or_default();
-        let dated_ns = dating.copied_at_ns.and(dating.copied_from_ns);
-        dated_ns.zip(self.home_made_ns.get()).is_some_and(|(dated, home)| *home <= dated)
+        // A copy is no witness of how far a killed job had come.
+        if is_of_one_age && self.index.intents()?.is_empty() {
+            copied::note(&self.space, tree, true)?;
+            return self.grow_older(tree, true);
+        }
+        tally::keep_as_former(&self.root, once_synced(&self.index, tree, &self.root)?);
+        let is_copy = dating.beside(&ages).copied_from_ns.is_some();
+        begin(&self.space, tree, Some(if is_copy { Grounds::Copied } else { Grounds::OtherAge }))
     }
 
     /// Has unrecorded files judged, if the ignore rules are not those of the last survey.
@@ -258,15 +199,74 @@ impl Shared {
 }
 
 impl Examiner<'_> {
-    /// What an unrecorded file or folder may be a copy of.
-    pub fn likenesses_at(&self, path: &DocPath, facts: &Facts) -> &[Likeness] {
-        let is_there = matches!(facts.local, Local::File(_) | Local::Folder { empty: true });
-        let is_judged = facts.record.is_none() && !facts.ignored && is_there;
+    /// Reads what the round needs to know of adoptions and restores.
+    pub fn read_past(&mut self) -> Result<()> {
+        let Shared { index, root, state, .. } = self.shared;
+        self.past.adoption = state.lock().adoption.clone();
+        self.past.restore = index.restore()?;
+        if self.grounds().is_some() {
+            self.past.rules.extend(index.rules()?.into_iter().map(|it| Ignores::parse(it, root)));
+        }
+        Ok(())
+    }
+
+    /// Whether the index cannot say how an unrecorded path came to hold what it does.
+    pub fn is_being_adopted(&self, path: &DocPath, is_folder: bool) -> bool {
+        self.grounds()
+            .is_some_and(|it| it != Grounds::Uncovered || self.was_covered(path, is_folder))
+    }
+
+    /// The versions that an unrecorded file may be a copy of.
+    pub fn likenesses_at(&self, path: &DocPath, facts: &Facts) -> Result<Vec<Revision>> {
         // A recorded file that its user has moved here is explained, whatever the path once held.
-        let has_moved = |stamp| self.shared.state.lock().shuffles.place_of(&stamp) == Some(path);
-        let found = self.likenesses.as_ref();
-        let found = found.filter(|_| is_judged && !facts.stamp().is_some_and(has_moved));
-        found.and_then(|all| all.paths.get(path)).map_or(&[], Vec::as_slice)
+        let is_judged = |it: &Stamp| self.is_judged(path, facts) && !self.has_moved(path, it);
+        let Some(stamp) = facts.stamp().filter(is_judged) else { return Ok(Vec::new()) };
+        let needs_no_time = self.grounds() == Some(Grounds::Copied)
+            || self.shared.state.lock().was_synced_before(path, &stamp);
+        let mut versions = versions_at(&self.shared.space, path, |it| it == Some(stamp.size))?;
+        versions.retain(|one| {
+            let time = one.file.map_or(0, |file| file.attributes.modified_ns);
+            needs_no_time
+                || time.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
+                || hides_bond(time)
+        });
+        Ok(versions)
+    }
+
+    /// The record that a file with this hash deserves, if it is a copy of one of these.
+    pub fn recognise(
+        &self,
+        all: &[Revision],
+        hash: Hash,
+        stamp: Stamp,
+        trusted: bool,
+    ) -> Option<Record> {
+        let equal = all.iter().filter(|one| one.file.is_some_and(|file| file.hash == hash));
+        let closeness = |one: &&Revision| {
+            let kept = one.file.map(|file| file.attributes).unwrap_or_default();
+            (kept.mode == stamp.mode, kept.modified_ns == stamp.modified_ns, one.live)
+        };
+        let &Revision { version, file, author, .. } = equal.max_by_key(closeness)?;
+        let (file, mine) =
+            (file.map(|info| LocalCopy { info, stamp, trusted }), author == self.shared.device);
+        Some(Record { version, twins: Vec::new(), conflict_of: None, mine, file })
+    }
+
+    /// Whether an unrecorded empty folder is one that the space or its user has given up.
+    pub fn is_outdated_folder(&self, path: &DocPath, facts: &Facts) -> Result<bool> {
+        if facts.local != (Local::Folder { empty: true }) {
+            return Ok(false);
+        }
+        let (Shared { space, state, .. }, stamp) =
+            (self.shared, self.stamp_of_change(path, &facts.local));
+        // A job that the index knows nothing of may have made it, or emptied it.
+        let may_be_left = || {
+            Ok::<_, Error>(space.has_had_below(path)? || space.entries(Some(path)).next().is_some())
+        };
+        Ok(stamp.is_some_and(|it| state.lock().overwrites.is_undone(path, it))
+            || self.is_judged(path, facts)
+                && (!space.superseded_like(path, None)?.is_empty()
+                    || self.grounds().is_some_and(Grounds::are_of_age) && may_be_left()?))
     }
 
     /// The record that an ignore rule took from a file, if that may be untouched since.
@@ -275,102 +275,43 @@ impl Examiner<'_> {
             return Ok(None);
         };
         let Some(record) = self.shared.index.shelved(path)? else { return Ok(None) };
-        let Some(LocalCopy { info, stamp: was, .. }) = record.file else { return Ok(None) };
-        let has_time = has_time_of(&FileInfo { attributes: was.attributes(), ..info }, &stamp);
+        let Some(was) = record.file.map(|copy| copy.stamp) else { return Ok(None) };
+        let has_time = has_time(was.modified_ns, &stamp);
         // On another disk it has another inode. The next look reads it, to be sure.
-        let is_copy = self.likenesses.is_some() && was.size == stamp.size;
-        let is_uncovered = || {
-            let mut rules = self.shared.index.rules()?.into_iter();
-            let covers =
-                |text| Ignores::parse(text, &self.shared.root).covers(path.as_str(), false);
-            Ok::<_, Error>(rules.any(covers))
-        };
-        Ok((was == stamp || is_copy && is_uncovered()?).then_some(Shelved { record, has_time }))
+        let is_copy = was.size == stamp.size && self.was_covered(path, false);
+        Ok((was == stamp || is_copy).then_some(Shelved { record, has_time }))
     }
 
-    /// Whether an unrecorded file may be a copy of a version that the space no longer keeps.
-    pub fn may_be_outdated(&self, path: &DocPath, stamp: &Stamp) -> bool {
-        self.likenesses.as_ref().is_none_or(|all| !all.is_complete)
-            && self.shared.state.lock().was_synced_before(path, stamp)
+    /// Whether an unrecorded file may be a copy of a version that the space no longer keeps. If it
+    /// keeps all, a file that none explains was never saved, or the stores have lost it.
+    pub fn may_be_outdated(&self, path: &DocPath, stamp: &Stamp) -> Result<bool> {
+        if !self.shared.state.lock().was_synced_before(path, stamp) {
+            return Ok(false);
+        }
+        let Adoption::Going(_, keeps_all) = &self.past.adoption else { return Ok(true) };
+        let mut keeps_all = keeps_all.lock();
+        if keeps_all.is_none() && self.shared.space.is_caught_up() {
+            let mut is_complete = true;
+            each_history(&self.shared.space, |history| {
+                let kept: HashSet<_> = history.iter().map(|one| one.version.id).collect();
+                is_complete &=
+                    history.iter().flat_map(|it| &it.parents).all(|id| kept.contains(id));
+            })?;
+            *keeps_all = Some(is_complete);
+        }
+        Ok(*keeps_all == Some(false))
     }
 
-    /// The same for an empty folder, while the folder is being adopted. Removing that loses nothing.
-    pub fn is_outdated_folder(&self, path: &DocPath, facts: &Facts) -> bool {
-        facts.local == (Local::Folder { empty: true })
-            && facts.record.is_none()
-            && self.likenesses.is_some()
-            && self.may_be_outdated(path, &Stamp::default())
+    fn grounds(&self) -> Option<Grounds> {
+        if let Adoption::Going(grounds, _) = self.past.adoption { Some(grounds) } else { None }
     }
 
-    /// Reads the likenesses, if the folder is being adopted and has unrecorded files.
-    pub fn prepare_adoption(&mut self) -> Result<()> {
-        let (adoption, has_changes) = {
-            let state = self.shared.state.lock();
-            (state.adoption.clone(), !state.queued.is_empty())
-        };
-        let (Adoption::Going(grounds, known), true) = (adoption, has_changes) else {
-            return Ok(());
-        };
-        let mut known = known.lock();
-        self.likenesses = match &*known {
-            Some(likenesses) => Some(likenesses.clone()),
-            None => Some(self.read_likenesses(grounds)?.into()),
-        };
-        // A round that only looks may not have the whole catalogue.
-        *known = self.likenesses.clone().filter(|_| self.acting);
-        Ok(())
+    fn is_judged(&self, path: &DocPath, facts: &Facts) -> bool {
+        facts.record.is_none() && !facts.ignored && self.is_being_adopted(path, facts.is_folder())
     }
 
-    fn read_likenesses(&self, grounds: Grounds) -> Result<Likenesses> {
-        let copies: HashMap<_, _> = {
-            let queued = &self.shared.state.lock().queued;
-            let id = |path: &DocPath| {
-                let (_, id) = path.file_name().rsplit_once(CONFLICT_MARK)?;
-                Some((id.get(..CONFLICT_DIGITS)?.to_owned(), path.clone()))
-            };
-            queued.keys().filter_map(id).collect()
-        };
-        let is_like = |path: &DocPath, file: &FileInfo, stamp: &Stamp| {
-            file.size == stamp.size
-                && (file.attributes.modified_ns.abs_diff(stamp.modified_ns) <= TIME_TOLERANCE_NS
-                    || grounds == Grounds::Copied
-                    || hides_bond(file.attributes.modified_ns)
-                    || self.shared.state.lock().was_synced_before(path, stamp))
-        };
-        let rules = self.shared.index.rules()?.into_iter();
-        let rules = Vec::from_iter(rules.map(|text| Ignores::parse(text, &self.shared.root)));
-        let is_in_question = |path: &&DocPath, is_folder| {
-            grounds != Grounds::Uncovered
-                || rules.iter().any(|it| it.covers(path.as_str(), is_folder))
-        };
-        let mut found = Likenesses { is_complete: true, ..Likenesses::default() };
-        each_history(&self.shared.space, |history| {
-            let kept: HashSet<_> = history.iter().map(|one| one.version.id).collect();
-            found.is_complete &=
-                history.iter().flat_map(|one| &one.parents).all(|id| kept.contains(id));
-            for one in history {
-                let copy =
-                    (!copies.is_empty()).then(|| format!("{:.CONFLICT_DIGITS$}", one.version.id));
-                let paths = one.path.iter().chain(copy.and_then(|id| copies.get(&id)));
-                for path in paths.filter(|path| is_in_question(path, one.file.is_none())) {
-                    let is_there = match (self.tree.look(path), &one.file) {
-                        (Local::File(stamp), Some(file)) => is_like(path, file, &stamp),
-                        (local, file) => file.is_none() && local == Local::Folder { empty: true },
-                    };
-                    let like = Likeness::of(one, self.shared.device);
-                    if is_there {
-                        found.paths.entry(path.clone()).or_default().push(like);
-                    } else if grounds.are_of_age()
-                        && let Some(above) = self.tree.nearest_folder(path)
-                        && self.tree.look(&above) == (Local::Folder { empty: true })
-                    {
-                        // A job that the index knows nothing of may have made it, or emptied it.
-                        found.paths.insert(above, vec![Likeness { file: None, ..like }]);
-                    }
-                }
-            }
-        })?;
-        Ok(found)
+    fn was_covered(&self, path: &DocPath, is_folder: bool) -> bool {
+        self.past.rules.iter().any(|rules| rules.covers(path.as_str(), is_folder))
     }
 }
 
@@ -380,19 +321,13 @@ impl State {
         !self.former.is_empty() && self.former.contains(&tally::fingerprint(path, stamp))
     }
 
-    /// Ends the adoption if every file has been judged. It then says whether the former tally is
-    /// still needed.
-    pub fn end_adoption(&mut self) -> Option<bool> {
+    /// Ends the adoption if every file has been judged, and says whether it did.
+    pub fn end_adoption(&mut self) -> bool {
         let is_judged = self.is_idle()
             && self.loaded
             && self.only_looked.is_none()
             && self.paused.is_none()
             && self.failure.is_none();
-        (is_judged && matches!(self.adoption, Adoption::Going(..))).then(|| {
-            self.adoption = Adoption::Over;
-            let is_needed = self.skipped.values().any(|why| *why == SkipReason::Outdated);
-            self.former.retain(|_| is_needed);
-            is_needed
-        })
+        is_judged && matches!(std::mem::take(&mut self.adoption), Adoption::Going(..))
     }
 }

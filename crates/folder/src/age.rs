@@ -24,13 +24,6 @@ use crate::{
 };
 
 impl Shared {
-    /// Whether a difference between this folder and the index is the user's change.
-    pub fn is_of_one_age(&self, tree: &Tree) -> Result<bool> {
-        let _turn = self.aging.lock();
-        let found = tree.dating().map_err(|trouble| self.disk_error(trouble))?;
-        Ok(self.index.ages()?.contains(&found.age))
-    }
-
     /// Gives the folder and the index a new age. Earlier writes to the index become durable too.
     ///
     /// Unless it `is_final`, the index may still accept the old age until its next durable write.

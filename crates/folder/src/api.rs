@@ -214,9 +214,9 @@ pub enum SkipReason {
     #[error("{0}")]
     Failed(String),
     #[error(
-        "it may be a copy of a version that the space no longer keeps; save it again to share it, or move it out of the folder"
+        "it holds undone files whose bytes the space does not keep; move it out of the folder, or delete it"
     )]
-    Outdated,
+    Undone,
     #[error(
         "it is named like an editor's temporary file; rename it, or list it in .crannyignore to leave it out"
     )]

@@ -64,16 +64,11 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
         (state.queued.clone(), state.sighted.clone())
     };
     let forgotten_after = shared.space.forgotten_after()?;
-    let comeback = shared.index.comeback()?;
-    if forgotten_after.is_none()
-        && comeback.is_none()
-        && !queued.values().any(|held_file| *held_file)
-    {
+    if forgotten_after.is_none() && !queued.values().any(|held_file| *held_file) {
         return Ok(false);
     }
     if shared.index.adopting()?.is_some_and(Grounds::are_of_age) {
         // The disk is no witness of what this index has forgotten.
-        comeback.map_or(Ok(()), |_| shared.end_comeback(tree))?;
         return Ok(shared.space.clear_forgotten().map(|()| false)?);
     }
     let (forgotten, missing, settled, records) = Default::default();
@@ -86,14 +81,9 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     strays.iter().try_for_each(|stray| mending.match_moved(stray))?;
     mending.match_sighted();
 
-    let mut corrections = mending.records.into_iter().map(|(path, it)| (path, Some(it))).collect();
-    if let Some(comeback) = comeback {
-        comeback.explain(shared, tree, queued.keys(), &mut corrections)?;
-    }
-    let edit = |(path, new)| Ok(Edit { old: shared.index.record(&path)?, path, new });
-    let edits: Vec<_> = corrections.into_iter().map(edit).collect::<Result<_>>()?;
+    let edit = |(path, new)| Ok(Edit { old: shared.index.record(&path)?, path, new: Some(new) });
+    let edits: Vec<_> = mending.records.into_iter().map(edit).collect::<Result<_>>()?;
     shared.record(tree, &edits, None)?;
-    comeback.map_or(Ok(()), |_| shared.end_comeback(tree))?;
     if forgotten_after.is_some() {
         shared.space.clear_forgotten()?;
     }
@@ -160,6 +150,17 @@ impl Mending<'_> {
         let may_be_missing = stray.stamp.size <= JOB_BYTES_MAX
             && alike(&self.missing, &stray.stamp).next().is_some();
         let hash = (may_be_forgotten || may_be_missing).then(|| self.hash(stray)).flatten();
+        // In a new copy, a file under its earlier name may be the backup's, so that move is held.
+        if let Some(hash) = hash
+            && self.shared.index.is_unchecked()?
+            && !self
+                .shared
+                .space
+                .superseded_like(&stray.path, Some((stray.stamp.size, hash)))?
+                .is_empty()
+        {
+            return Ok(());
+        }
         let is_free = |path: &DocPath, doc: DocId, file: Option<FileInfo>| {
             file.map(|file| file.hash) == hash
                 && !self.settled.contains(&doc)

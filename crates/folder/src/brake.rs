@@ -10,7 +10,7 @@ use std::{
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, folder::Shared, limits::BRAKE_FILES_MAX, state::State};
+use crate::{Result, folder::Shared, limits::BRAKE_FILES_MAX, old_copies::Mark, state::State};
 
 /// One brake's memory. Its times are the wall clock's, which processes share.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,12 @@ pub struct Brake {
     pub held: BTreeSet<DocPath>,
     /// When each file last passed.
     passed: BTreeMap<DocPath, Duration>,
+    /// Those of the held that are in doubt each for itself, and stop no others.
+    #[serde(skip)]
+    pub alone: BTreeSet<DocPath>,
+    /// The old copies that have been held. The index keeps these two in a row of their own.
+    #[serde(skip)]
+    pub marks: BTreeSet<Mark>,
 }
 
 impl Brake {
@@ -31,11 +37,23 @@ impl Brake {
     ) -> bool {
         self.passed.retain(|_, at| at.abs_diff(now) < window);
         let fresh = files.filter(|path| !self.passed.contains_key(*path)).count();
-        !self.held.is_empty() || fresh + self.passed.len() > BRAKE_FILES_MAX
+        self.held.len() > self.alone.len() || fresh + self.passed.len() > BRAKE_FILES_MAX
     }
 
     pub fn pass<'a>(&mut self, files: impl Iterator<Item = &'a DocPath>, now: Duration) {
         self.passed.extend(files.map(|path| (path.clone(), now)));
+    }
+
+    /// Holds one path, unless it is held with many.
+    pub fn hold_alone(&mut self, path: &DocPath) {
+        if self.held.insert(path.clone()) {
+            self.alone.insert(path.clone());
+        }
+    }
+
+    pub fn release(&mut self, path: &DocPath) {
+        self.held.remove(path);
+        self.alone.remove(path);
     }
 
     /// Counts from nothing, since the user has seen what happened.
@@ -50,6 +68,7 @@ impl State {
         self.stored_brakes = stored.clone();
         [self.vanished.brake, self.overwrites.brake] = stored.map(|mut brake| {
             brake.held.retain(|path| self.queued.contains_key(path));
+            brake.alone.retain(|path| brake.held.contains(path));
             brake
         });
     }
@@ -58,7 +77,10 @@ impl State {
 impl Shared {
     /// Makes the brakes durable, if they have changed. Only a round calls it.
     pub fn store_brakes(&self) -> Result<()> {
-        let state = self.state.lock();
+        let mut state = self.state.lock();
+        if state.queued.is_empty() {
+            state.overwrites.brake.marks.clear();
+        }
         let now = [&state.vanished.brake, &state.overwrites.brake];
         if now == state.stored_brakes.each_ref() {
             return Ok(());

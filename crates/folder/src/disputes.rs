@@ -128,7 +128,6 @@ pub fn hold_back(
         let shown = case.facts.entry.as_ref().map(|entry| entry.version);
         shown.or(case.facts.record.as_ref().map(|record| record.version)).map(|v| v.doc)
     };
-    let forerun = if may_merge { shared.forerun_docs()? } else { Vec::new() };
     let disputed = {
         let mut state = shared.state.lock();
         let mut disputed = std::mem::take(&mut state.disputed);
@@ -138,8 +137,6 @@ pub fn hold_back(
             }
         }
         disputed.retain(|doc, _| state.holdings.authored.contains(doc));
-        let unbegun = forerun.iter().filter(|doc| !state.merges.running.contains_key(doc));
-        unbegun.for_each(|doc| _ = disputed.entry(*doc).or_default());
         disputed
     };
     let mut verdicts = BTreeMap::new();
@@ -149,7 +146,6 @@ pub fn hold_back(
         flag_survivor(shared, &history, &arrived, report)?;
         shared.flag_clash(&history, report)?;
         let verdict = match may_merge {
-            true if forerun.contains(&doc) => Verdict::Merge,
             true => judge(shared, doc, &history)?,
             false => Verdict::Show,
         };

@@ -7,7 +7,7 @@ use cranny_format::{DocPath, Hash};
 
 use crate::{
     Result, Selection, SkipReason, WaitReason,
-    adoption::{self, Likeness, Likenesses},
+    adoption::Past,
     database::{Database, Log},
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     doubles::Holder,
@@ -33,8 +33,7 @@ pub struct Examiner<'a> {
     pub writable: bool,
     /// Whether large files are left to jobs of their own to hash.
     pub acting: bool,
-    /// While the folder is being adopted, the versions that it seems to hold.
-    pub likenesses: Option<Arc<Likenesses>>,
+    pub past: Past,
 }
 
 /// One path's facts and next step.
@@ -43,6 +42,8 @@ pub struct Case {
     pub path: DocPath,
     pub facts: Facts,
     pub step: Step,
+    /// Why its user has to be asked before it is saved.
+    pub doubt: Option<WaitReason>,
     /// Whether the stamp will show any later write.
     pub trusted: bool,
     /// Whether the path has conflict copies, or a file saved there would become one.
@@ -85,12 +86,10 @@ impl Examiner<'_> {
     /// Examines claimed paths.
     pub fn examine(&self, paths: &[DocPath]) -> Result<Vec<Finding>> {
         let lookup = Lookup::new(self.shared, paths)?;
-        let latecomers = self.latecomers(paths)?;
-        let late = |path: &DocPath| latecomers.get(path).map_or(&[][..], Vec::as_slice);
-        map_all(paths, |path| self.examine_one(path, &lookup, late(path))).into_iter().collect()
+        map_all(paths, |path| self.examine_one(path, &lookup)).into_iter().collect()
     }
 
-    fn examine_one(&self, path: &DocPath, lookup: &Lookup, late: &[Likeness]) -> Result<Finding> {
+    fn examine_one(&self, path: &DocPath, lookup: &Lookup) -> Result<Finding> {
         let space = &self.shared.space;
         let Known { record, entry, copies } = lookup.known(path)?;
         let entry = match entry {
@@ -140,26 +139,34 @@ impl Examiner<'_> {
             }
         }
         let is_read = !facts.is_as_stamped() && !facts.ignored && !is_in_use;
-        let likenesses = self.likenesses_at(path, &facts);
-        let likenesses = if likenesses.is_empty() { late } else { likenesses };
-        facts.outdated = likenesses.iter().any(|one| one.file.is_none())
-            || self.is_outdated_folder(path, &facts);
+        let likenesses = self.likenesses_at(path, &facts)?;
+        facts.outdated = self.is_outdated_folder(path, &facts)?;
+        let mut doubt = None;
         let mut shelved = self.shelved(path, &facts)?;
         let (mut trusted, mut deserved) =
             (true, shelved.take_if(|it| it.has_time).map(|it| it.record));
         if let Some(stamp) = facts.stamp().filter(|_| is_read) {
             trusted = stamp.wait_until_telling();
-            if facts.needs_hash() || !likenesses.is_empty() || shelved.is_some() {
+            if facts.needs_hash()
+                || !likenesses.is_empty()
+                || shelved.is_some()
+                || self.writable && self.may_be_old_copy(path, &stamp)?
+            {
                 match self.hash(path, stamp) {
                     Ok(hash) => facts.hash = Some(hash),
                     Err(finding) => return Ok(finding),
                 }
                 deserved = deserved
-                    .or_else(|| adoption::recognise(likenesses, facts.hash?, stamp, trusted))
+                    .or_else(|| self.recognise(&likenesses, facts.hash?, stamp, trusted))
                     .or_else(|| shelved?.recognise(facts.hash?, stamp, trusted));
             }
             facts.remnant = match remnant::judge(&facts, &stamp, self.shared.run) {
                 Verdict::IfBlank => self.source(path, stamp).is_blank() == Ok(true),
+                Verdict::Doubtful if self.source(path, stamp).is_blank() == Ok(true) => {
+                    doubt = Some(WaitReason::OverwriteBrake);
+                    // A read-only device has no change to ask about.
+                    !self.writable
+                }
                 verdict => verdict == Verdict::Remnant,
             };
             let state = self.shared.state.lock();
@@ -202,13 +209,9 @@ impl Examiner<'_> {
         let is_shown = |it: &Record| facts.entry.as_ref().is_some_and(|one| it.is_shown_by(one));
         if let Some(record) = deserved.filter(|it| step != Step::Adopt || !is_shown(it)) {
             step = Step::Recognise(record.into());
-        } else if let (Step::Save, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
-            && self.may_be_outdated(path, &stamp)
-        {
-            step = Step::Skip(SkipReason::Outdated);
         } else if let (Step::Adopt, None, Some(stamp)) = (&step, &facts.record, facts.stamp())
             && facts.entry.iter().flat_map(|it| it.file).any(|it| it.attributes.mode != stamp.mode)
-            && self.may_be_outdated(path, &stamp)
+            && self.may_be_outdated(path, &stamp)?
         {
             // Its bytes are the present ones, and its permissions are not.
             step = Step::Retouch;
@@ -226,6 +229,9 @@ impl Examiner<'_> {
         if step == Step::Save && facts.stamp().is_none() && self.is_emptied_by_job(path) {
             step = Step::Rest;
         }
+        if step == Step::Save && self.is_old_copy(path, &facts)? {
+            doubt = Some(WaitReason::OldCopy);
+        }
         // A database waits for its program instead, and never goes without its other parts.
         let upload = facts.stamp().filter(|_| step == Step::Save && database.is_none());
         if let Some(finding) = self.put_off(path, upload) {
@@ -241,8 +247,19 @@ impl Examiner<'_> {
         let origin = facts.record.as_ref().and_then(|record| record.conflict_of.clone());
         related.extend(origin.map(|origin| (origin, false)));
         let (path, rules, logs) = (path.clone(), self.ignores.clone(), Vec::new());
-        let case =
-            Case { path, facts, step, trusted, has_rivals, holder, database, logs, related, rules };
+        let case = Case {
+            path,
+            facts,
+            step,
+            doubt,
+            trusted,
+            has_rivals,
+            holder,
+            database,
+            logs,
+            related,
+            rules,
+        };
         Ok(Finding::Case(Box::new(case)))
     }
 

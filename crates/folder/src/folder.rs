@@ -3,13 +3,12 @@
 use std::{
     path::{Path, PathBuf},
     pin::pin,
-    sync::{Arc, OnceLock, atomic::AtomicU64},
+    sync::{Arc, atomic::AtomicU64},
     time::SystemTime,
 };
 
 use cranny_engine::{Runtime, Space};
 use cranny_format::{DeviceId, DocPath, SpaceId};
-use cranny_platform::directory::Directory;
 use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::{
@@ -57,8 +56,6 @@ pub(crate) struct Shared {
     pub run: u128,
     /// Held while the age is read or changed.
     pub aging: Mutex<()>,
-    /// When the directory that holds the index was made, if the caller has said.
-    pub home_made_ns: OnceLock<i64>,
 }
 
 impl Folder {
@@ -80,17 +77,17 @@ impl Folder {
             disk::mark(root, &owner)?;
             foreign.write(root)?;
         }
-        tally::keep_as_former(root, former.unwrap_or_default());
         let is_copy = was_attached || dating.is_some_and(|it| it.copied_from_ns.is_some());
         let (ages, is_at_rest) = (index.ages()?, index.intents()?.is_empty());
         let keeps_edits =
             is_marked && is_at_rest && dating.is_some_and(|it| ages.contains(&it.age));
         let grounds = if is_copy { Grounds::Copied } else { Grounds::Unseen };
-        let tree = Arc::new(Tree::open(root, Some(&owner), 0)?);
+        let tree = Tree::open(root, Some(&owner), 0)?;
         if !keeps_edits || dating.is_some_and(|it| it.copied_from_ns.is_some()) {
             ignores::put_back(&index, root)?;
         }
-        adoption::begin(&space, &tree, grounds, keeps_edits)?;
+        tally::keep_as_former(root, former.filter(|_| !keeps_edits).unwrap_or_default());
+        adoption::begin(&space, &tree, (!keeps_edits).then_some(grounds))?;
         space.note_holding(selection.roots())?;
         index.set_selection(&selection)?;
         Self::open(space, root)
@@ -113,7 +110,6 @@ impl Folder {
             wake: Notify::new(),
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             aging: Mutex::default(),
-            home_made_ns: OnceLock::new(),
             turns: Turns::default(),
             meter: Meter::counting(),
             index,
@@ -133,13 +129,6 @@ impl Folder {
     /// Whether a directory is marked as the folder of this space, on any device.
     pub fn is_marked_for(root: &Path, space: SpaceId) -> bool {
         disk::owner_of(root).is_some_and(|owner| owner.starts_with(&marker_start(space)))
-    }
-
-    /// Says where the index is kept, so that a folder that is restored alone can be told from one that
-    /// is restored with it.
-    pub fn note_home(&self, home: &Path) {
-        let node = Directory::open(home).and_then(|home| home.node());
-        let _ = self.0.home_made_ns.set(node.map_or(0, |node| node.born_ns));
     }
 
     /// The space.

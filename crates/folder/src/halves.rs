@@ -1,7 +1,7 @@
 //! The beginning of a file, left by a backup program that was killed.
 //!
 //! Once closed it has a new time, as an edit has, and only its bytes tell. So while a
-//! [restore](crate::latecomers) may go on, a changed file is compared with the longer versions that a
+//! [restore](crate::copied) may go on, a changed file is compared with the longer versions that a
 //! backup may hold before it is saved. Some programs give a file its full size first, and leave zeros
 //! where they did not get to, so versions of its own size count too.
 
@@ -20,12 +20,12 @@ use cranny_format::DocPath;
 
 use crate::{
     Result,
+    copied::Restore,
     disk::{FileSource, Local, Stamp, Tree, Trouble},
     examine::{Case, Examiner, Finding},
     folder::Shared,
     job::{Meter, Report},
-    latecomers::Restore,
-    past::lineage::each_history,
+    past::lineage::versions_at,
     plan::Step,
     state::State,
     workers::offload,
@@ -103,7 +103,7 @@ impl State {
         let mut held = half.origins.clone();
         // The move of a half is held with it, or undoing would leave the document deleted.
         held.retain(|it| verdict == Verdict::Doubtful && self.queued.contains_key(it));
-        self.vanished.brake.held.extend(held.iter().cloned());
+        held.iter().for_each(|path| self.vanished.brake.hold_alone(path));
         held
     }
 }
@@ -117,7 +117,8 @@ impl Examiner<'_> {
         };
         let suspects = Vec::from_iter(findings.iter().enumerate().filter_map(suspect));
         let suspects = self.trace(suspects)?;
-        let wholes = self.wholes(restore, &suspects)?;
+        let wholes = suspects.iter().map(|suspect| self.wholes(restore, suspect));
+        let wholes: Vec<_> = wholes.collect::<Result<_>>()?;
         for (Suspect { at, path, stamp, recorded, origins, .. }, older) in
             suspects.into_iter().zip(wholes).filter(|(_, older)| !older.is_empty())
         {
@@ -192,44 +193,27 @@ impl Examiner<'_> {
         Ok(traced)
     }
 
-    /// For each file the versions that it may be a part of: those of its documents, whatever their
-    /// paths, and any that had its path.
-    fn wholes(
-        &self,
-        restore: &Restore,
-        suspects: &[Suspect],
-    ) -> Result<Vec<Vec<(VersionRef, u64)>>> {
-        if suspects.is_empty() {
-            return Ok(Vec::new());
+    /// The versions that a file may be a part of: those of its documents, whatever their paths, and
+    /// any that had its path.
+    fn wholes(&self, restore: &Restore, suspect: &Suspect) -> Result<Vec<(VersionRef, u64)>> {
+        let Suspect { path, stamp, recorded, shown, origins, .. } = suspect;
+        let (space, mut all) = (&self.shared.space, Vec::new());
+        for path in origins.iter().map(|(from, _)| from).chain([path]) {
+            all.extend(versions_at(space, path, |size| size >= Some(stamp.size))?);
         }
-        let (mut paths, mut docs) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
-        for (at, Suspect { path, recorded, shown, origins, .. }) in suspects.iter().enumerate() {
-            for path in origins.iter().map(|(from, _)| from).chain([path]) {
-                paths.entry(path).or_default().push(at);
-            }
-            for version in origins.iter().map(|(_, it)| it).chain(recorded).chain(shown) {
-                docs.entry(version.doc).or_default().push(at);
-            }
+        let versions = origins.iter().map(|(_, it)| it).chain(recorded).chain(shown);
+        for doc in BTreeSet::from_iter(versions.map(|version| version.doc)) {
+            all.extend(space.history(doc)?);
         }
-        let mut found = vec![BTreeSet::new(); suspects.len()];
-        each_history(&self.shared.space, |history| {
-            for one in history {
-                let Some((path, file)) = one.path.as_ref().zip(one.file) else { continue };
-                for at in paths.get(path).into_iter().chain(docs.get(&one.version.doc)).flatten() {
-                    if suspects[*at].stamp.size <= file.size && restore.may_hold(&file) {
-                        found[*at].insert((
-                            Reverse(file.attributes.modified_ns),
-                            one.version,
-                            file.size,
-                        ));
-                    }
-                }
-            }
-        })?;
-        let latest = |all: BTreeSet<_>| {
-            all.into_iter().take(VERSIONS_MAX).map(|(_, version, size)| (version, size)).collect()
-        };
-        Ok(found.into_iter().map(latest).collect())
+        let fitting = BTreeSet::from_iter(all.into_iter().filter_map(|one| {
+            let (size, time) = one.file.map(|it| (it.size, it.attributes.modified_ns))?;
+            (stamp.size <= size && restore.follows(time)).then_some((
+                Reverse(time),
+                one.version,
+                size,
+            ))
+        }));
+        Ok(fitting.into_iter().take(VERSIONS_MAX).map(|(_, it, size)| (it, size)).collect())
     }
 }
 

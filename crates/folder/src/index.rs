@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_engine::{Batch, Db, DiskError, Entry, FileInfo, Revision, Row, VersionRef};
-use cranny_format::{DeviceId, DocPath, decode, encode};
+use cranny_format::{DeviceId, DocPath, Hash, decode, encode};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -15,10 +15,8 @@ use crate::{
     adoption::Grounds,
     backup::Sighted,
     brake::Brake,
-    disk::{Age, Stamp, Witness},
-    inexact::Comeback,
-    latecomers::Restore,
-    past::forerunners::Forerunners,
+    copied::Restore,
+    disk::{Age, FileId, Stamp, Witness},
     rereading::Cursor,
 };
 
@@ -163,8 +161,22 @@ impl Index {
         rows.iter().map(|(key, value)| Ok((path_of(key)?, parse(value)?))).collect()
     }
 
-    /// The writes that make these edits.
+    /// The writes that make the edits of a save, and note which files it has let go.
     pub fn batch(edits: &[Edit]) -> Batch {
+        let id = |record: &Option<Record>| Some(record.as_ref()?.file?.stamp.id());
+        let departed = |Edit { path, old, new }: &Edit| {
+            let old = id(old).filter(|old| Some(*old) != id(new))?;
+            Some((departed_key(path), Some(encode(&old))))
+        };
+        edits.iter().filter_map(departed).chain(Self::writes(edits)).collect()
+    }
+
+    /// The file that the user last deleted, moved or replaced at a path.
+    pub fn departed(&self, path: &DocPath) -> Result<Option<FileId>> {
+        self.get(&departed_key(path))
+    }
+
+    fn writes(edits: &[Edit]) -> Batch {
         let write = |edit: &Edit| (key(RECORDS, edit.path.as_str()), edit.new.as_ref().map(encode));
         edits.iter().map(write).collect()
     }
@@ -172,7 +184,7 @@ impl Index {
     /// Makes edits, and ends the intent that announced them. What they say must be [durable on the
     /// disk](crate::age).
     pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
-        let mut batch = Self::batch(edits);
+        let mut batch = Self::writes(edits);
         for table in [INTENTS, WITNESSES] {
             batch.extend(intent.map(|intent| (key(table, intent.to_be_bytes()), None)));
         }
@@ -251,33 +263,29 @@ impl Index {
 
     /// The restore from a backup that may still be writing files.
     pub fn restore(&self) -> Result<Option<Restore>> {
-        self.get(&[RESTORE])
+        // Earlier releases kept it in another row, with the files that had come.
+        let earlier = self.get::<(_, _, Vec<(DocPath, i64)>, _)>(&[RESTORE])?;
+        let convert = |(since, written, _, rules)| Restore::new(since, true, written, rules);
+        Ok(self.get(&[RESTORE, 3])?.or(earlier.map(convert)))
     }
 
     pub fn set_restore(&self, restore: Option<&Restore>) -> Result<()> {
-        Ok(self.0.write([(vec![RESTORE], restore.map(encode))].into(), true)?)
+        let batch = [(vec![RESTORE], None), (vec![RESTORE, 3], restore.map(encode))];
+        Ok(self.0.write(batch.into(), true)?)
     }
 
-    pub fn forerunners(&self) -> Result<Forerunners> {
-        Ok(self.get(&[RESTORE, 1])?.unwrap_or_default())
+    /// Whether the folder is a copy that has yet to be checked for missing files.
+    pub fn is_unchecked(&self) -> Result<bool> {
+        Ok(self.0.get(&[RESTORE, 2])?.is_some())
     }
 
-    pub fn set_forerunners(&self, known: &Forerunners) -> Result<()> {
-        Ok(self.0.write([(vec![RESTORE, 1], Some(encode(known)))].into(), true)?)
-    }
-
-    /// The restore of both the home and the folder, if the index has yet to be checked against it.
-    pub fn comeback(&self) -> Result<Option<Comeback>> {
-        self.get(&[RESTORE, 2])
-    }
-
-    pub fn set_comeback(&self, comeback: Option<&Comeback>) -> Result<()> {
-        Ok(self.0.write([(vec![RESTORE, 2], comeback.map(encode))].into(), true)?)
+    pub fn set_unchecked(&self, is_unchecked: bool) -> Result<()> {
+        Ok(self.0.write([(vec![RESTORE, 2], is_unchecked.then(|| encode(&true)))].into(), true)?)
     }
 
     /// Starts over with a folder of this age, in one write: drops these records, and all that was
     /// noted of unfinished work.
-    pub fn adopt(&self, age: Age, grounds: Grounds, dropped: &[DocPath]) -> Result<()> {
+    pub fn adopt(&self, age: Age, grounds: Option<Grounds>, dropped: &[DocPath]) -> Result<()> {
         let mut batch =
             Batch::from_iter(dropped.iter().map(|it| (key(RECORDS, it.as_str()), None)));
         for table in [INTENTS, WITNESSES, SIGHTED] {
@@ -286,9 +294,8 @@ impl Index {
                 Ok(())
             })?;
         }
-        batch.insert(vec![RESTORE, 2], None);
         batch.insert(vec![AGES], Some(encode(&vec![age])));
-        batch.insert(vec![ADOPTING], Some(encode(&grounds)));
+        batch.insert(vec![ADOPTING], grounds.as_ref().map(encode));
         Ok(self.0.write(batch, true)?)
     }
 
@@ -326,11 +333,19 @@ impl Index {
 
     /// The brakes on deletion and on overwriting.
     pub fn brakes(&self) -> Result<[Brake; 2]> {
-        Ok(self.get(&[BRAKES])?.unwrap_or_default())
+        let mut brakes: [Brake; 2] = self.get(&[BRAKES])?.unwrap_or_default();
+        let doubts: [_; 2] = self.get(&[BRAKES, 1])?.unwrap_or_default();
+        for (brake, doubts) in brakes.iter_mut().zip(doubts) {
+            (brake.alone, brake.marks) = doubts;
+        }
+        Ok(brakes)
     }
 
     pub fn set_brakes(&self, brakes: &[Brake; 2]) -> Result<()> {
-        Ok(self.0.write([(vec![BRAKES], Some(encode(brakes)))].into(), true)?)
+        let doubts = brakes.each_ref().map(|brake| (&brake.alone, &brake.marks));
+        let batch =
+            [(vec![BRAKES], Some(encode(brakes))), (vec![BRAKES, 1], Some(encode(&doubts)))];
+        Ok(self.0.write(batch.into(), true)?)
     }
 
     /// The ignore rules of the last survey, after those that an adoption has yet to make up for.
@@ -405,6 +420,11 @@ impl Index {
 
 fn key(table: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
     [&[table], rest.as_ref()].concat()
+}
+
+/// The row outlives the document, so it holds no title.
+fn departed_key(path: &DocPath) -> Vec<u8> {
+    [&[RESTORE, 4], &Hash::of(path.as_str().as_bytes()).0[..8]].concat()
 }
 
 /// The first key after all that start with `prefix`, whose last byte is never `0xff`.

@@ -2,7 +2,7 @@
 //!
 //! Many ordinary edits at once are no cause for alarm. Many documents that turn into noise or into
 //! nothing are, so those wait for the user as deletions do. So does one that may be a
-//! [half](crate::halves).
+//! [half](crate::halves), a [remnant](crate::remnant) or an [old copy](crate::old_copies).
 
 use std::{
     collections::{HashMap, HashSet},
@@ -12,13 +12,14 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    Event, Folder, Result, WaitReason,
+    Answer, Event, Folder, HeldChange, Result, WaitReason,
     brake::Brake,
     disk::Stamp,
     examine::{Case, Examiner},
     noise::{self, SAMPLE_BYTES},
     plan::Step,
     state::State,
+    workers::offload,
 };
 
 /// How far back this brake counts. Encrypting a file takes longer than deleting it.
@@ -41,7 +42,7 @@ pub struct Overwrites {
 impl Overwrites {
     /// Forgets a file that is sound, saved or gone.
     pub fn release(&mut self, path: &DocPath) {
-        self.brake.held.remove(path);
+        self.brake.release(path);
         self.judged.remove(path);
     }
 
@@ -50,7 +51,10 @@ impl Overwrites {
         let renamed = to.facts.stamp().map(|stamp| (to.path.clone(), stamp));
         let is_held = |it: &_| self.brake.held.contains(from) && !self.confirmed.contains(it);
         let Some((path, stamp)) = renamed.filter(is_held) else { return false };
-        self.brake.held.insert(path.clone());
+        match self.brake.alone.contains(from) {
+            true => self.brake.hold_alone(&path),
+            false => drop(self.brake.held.insert(path.clone())),
+        }
         self.judged.insert(path, stamp);
         true
     }
@@ -64,9 +68,6 @@ impl Overwrites {
 impl State {
     /// Says whether these files have to wait. Unless `acting`, it counts none as having passed.
     fn brake(&mut self, suspects: &[(DocPath, Stamp)], acting: bool, wall: Duration) -> bool {
-        let is_half = |(path, stamp): &&(_, _)| self.may_be_half(path, *stamp);
-        let halves = Vec::from_iter(suspects.iter().filter(is_half).map(|(path, _)| path.clone()));
-        self.overwrites.brake.held.extend(halves);
         let Overwrites { brake, judged, .. } = &mut self.overwrites;
         let paths = suspects.iter().map(|(path, _)| path);
         let (was_on, stops) = (!judged.is_empty(), brake.stops(paths.clone(), WINDOW, wall));
@@ -82,36 +83,58 @@ impl State {
         stops
     }
 
-    fn take_held_overwrites(&mut self) -> HashSet<(DocPath, Stamp)> {
-        self.overwrites.brake.reset();
-        let held = std::mem::take(&mut self.overwrites.judged).into_iter();
-        let is_held = |path: &_| self.waiting.get(path) == Some(&WaitReason::OverwriteBrake);
-        let held: HashSet<_> = held.filter(|(path, _)| is_held(path)).collect();
-        self.queue.mark(held.iter().map(|(path, _)| path.clone()));
-        held
+    /// Holds files that are in doubt, however few.
+    fn hold_alone(&mut self, files: Vec<(DocPath, Stamp)>) {
+        if self.overwrites.judged.is_empty() {
+            self.emit(Event::OverwritesHeld);
+        }
+        files.iter().for_each(|(path, _)| self.overwrites.brake.hold_alone(path));
+        self.overwrites.judged.extend(files);
+    }
+
+    fn held_overwrites(&self, is_meant: impl Fn(WaitReason) -> bool) -> Vec<(DocPath, Stamp)> {
+        let judged = self.overwrites.judged.iter().map(|(path, stamp)| (path.clone(), *stamp));
+        judged.filter(|(path, _)| self.waiting.get(path).is_some_and(|it| is_meant(*it))).collect()
     }
 }
 
 impl Examiner<'_> {
-    /// Has the saves that destroy documents wait, if there are too many.
+    /// Has the saves wait that are in doubt, and those that destroy documents if there are too many.
     pub fn brake_overwrites(&self, cases: &mut [Box<Case>]) -> Result<()> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
-        for (at, case) in cases.iter().enumerate().filter(|(_, case)| case.step == Step::Save) {
-            let mut destroyed = self.destroyed(case)?;
-            destroyed.extend(self.renamed_noise(case));
-            let state = &mut *self.shared.state.lock();
-            if destroyed.is_empty()
-                && let Some(stamp) = case.facts.stamp()
-                && state.may_be_half(&case.path, stamp)
-            {
-                destroyed.push((case.path.clone(), stamp));
+        for (at, case) in cases.iter_mut().enumerate().filter(|(_, it)| it.step == Step::Save) {
+            let mut files = self.destroyed(case)?;
+            files.extend(self.renamed_noise(case));
+            let is_half = |stamp| self.shared.state.lock().may_be_half(&case.path, stamp);
+            let half =
+                case.facts.stamp().is_some_and(is_half).then_some(WaitReason::OverwriteBrake);
+            let doubt = case.doubt_of_whole().or(half);
+            let mut marks = Vec::new();
+            // A database is held, and undone, with all of its files that have changed.
+            for part in case.with_logs().filter(|it| doubt.is_some() && !it.facts.is_as_stamped()) {
+                let Some(stamp) = self.stamp_of_change(&part.path, &part.facts.local) else {
+                    continue;
+                };
+                files.push((part.path.clone(), stamp));
+                if part.doubt == Some(WaitReason::OldCopy) {
+                    marks.extend(part.facts.hash.map(|hash| (stamp.size, stamp.modified_ns, hash)));
+                }
             }
+            let state = &mut *self.shared.state.lock();
             let overwrites = &mut state.overwrites;
-            let is_sound = |part: &&Case| destroyed.iter().all(|(path, _)| *path != part.path);
+            let is_sound = |part: &&Case| files.iter().all(|(path, _)| *path != part.path);
             case.with_logs().filter(is_sound).for_each(|part| overwrites.release(&part.path));
-            destroyed.retain(|suspect| !overwrites.confirmed.contains(suspect));
-            positions.extend((!destroyed.is_empty()).then_some(at));
-            suspects.append(&mut destroyed);
+            if files.is_empty() || files.iter().any(|file| overwrites.confirmed.contains(file)) {
+                continue;
+            }
+            if doubt.is_some() || overwrites.brake.alone.contains(&case.path) {
+                case.step = Step::Wait(doubt.unwrap_or(WaitReason::OverwriteBrake));
+                overwrites.brake.marks.extend(marks);
+                state.hold_alone(files);
+            } else {
+                positions.push(at);
+                suspects.append(&mut files);
+            }
         }
         let now = self.shared.runtime.wall();
         if !suspects.is_empty() && self.shared.state.lock().brake(&suspects, self.acting, now) {
@@ -161,7 +184,7 @@ impl Folder {
     /// Saves the files that the brake on overwriting holds, and counts them.
     #[boxed]
     pub async fn confirm_overwrites(&self) -> Result<u64> {
-        Ok(self.release_overwrites(|overwrites| &mut overwrites.confirmed).await?.len() as u64)
+        Ok(self.release_overwrites(Answer::Confirm).await?.len() as u64)
     }
 
     /// Replaces those files with their saved versions, and counts them. One that was renamed here is
@@ -169,30 +192,37 @@ impl Folder {
     #[boxed]
     pub async fn undo_overwrites(&self) -> Result<u64> {
         let mut count = 0;
-        for (path, was_synced) in
-            self.release_overwrites(|overwrites| &mut overwrites.undone).await?
-        {
+        for (path, was_synced) in self.release_overwrites(Answer::Undo).await? {
             count += u64::from(was_synced || self.0.space.entry(&path)?.is_some());
         }
         Ok(count)
     }
 
     /// Gives each path, with whether the index had a record of it.
-    async fn release_overwrites(
-        &self,
-        into: fn(&mut Overwrites) -> &mut HashSet<(DocPath, Stamp)>,
-    ) -> Result<Vec<(DocPath, bool)>> {
+    async fn release_overwrites(&self, answer: Answer) -> Result<Vec<(DocPath, bool)>> {
         let _driver = self.0.driver();
         self.settle().await?;
-        let paths = {
-            let mut state = self.0.state.lock();
-            let held = state.take_held_overwrites();
-            let paths = Vec::from_iter(held.iter().map(|(path, _)| path.clone()));
-            into(&mut state.overwrites).extend(held);
-            paths
+        let (held, old) = {
+            let state = self.0.state.lock();
+            let held = state.held_overwrites(|it| it.held_change() == Some(HeldChange::Overwrite));
+            (held, state.held_overwrites(|it| it == WaitReason::OldCopy))
         };
-        let recorded = |path| self.0.index.record(&path).map(|it| (path, it.is_some()));
-        let paths = paths.into_iter().map(recorded).collect::<Result<_, _>>()?;
+        if answer == Answer::Undo && !old.is_empty() {
+            let shared = self.0.clone();
+            offload(&*self.0.runtime, move || shared.keep_last_copies(&old)).await?;
+        }
+        let recorded = |(path, _): &(DocPath, _)| Ok((path.clone(), self.holds(path)?));
+        let paths = held.iter().map(recorded).collect::<Result<_>>()?;
+        {
+            let State { overwrites, queue, .. } = &mut *self.0.state.lock();
+            queue.mark(held.iter().map(|(path, _)| path.clone()));
+            overwrites.brake.reset();
+            held.iter().for_each(|(path, _)| _ = overwrites.judged.remove(path));
+            match answer {
+                Answer::Confirm => overwrites.confirmed.extend(held),
+                Answer::Undo => overwrites.undone.extend(held),
+            }
+        }
         self.settle().await.map(|()| paths)
     }
 }

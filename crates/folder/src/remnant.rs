@@ -12,6 +12,8 @@ pub enum Verdict {
     Remnant,
     /// It is one if it holds only zeros.
     IfBlank,
+    /// If it holds only zeros, it is one or has been wiped, and its user has to say which.
+    Doubtful,
 }
 
 /// Judges a local file that is not as it was stamped. The power has not failed since `started_ns`.
@@ -36,7 +38,10 @@ pub fn judge(facts: &Facts, now: &Stamp, started_ns: u128) -> Verdict {
     match facts.copy() {
         Some(copy) if is_before_download(&copy.stamp) => Verdict::Edited,
         Some(copy) if copy.trusted && copy.stamp.size > 0 => match since(&copy.stamp, now) {
-            Verdict::Edited if now.size == 0 && has_shown_time => Verdict::Remnant,
+            Verdict::Edited if now.size == 0 && has_shown_time => match facts.has_news() {
+                true => Verdict::Remnant,
+                false => Verdict::Doubtful,
+            },
             verdict => verdict,
         },
         None if now.size == 0 && has_shown_time => Verdict::Remnant,
@@ -57,8 +62,10 @@ fn since(synced: &Stamp, now: &Stamp) -> Verdict {
         Verdict::Edited
     } else if is_untouched && now.size < synced.size {
         Verdict::Remnant
-    } else {
+    } else if is_real_disk && !was_given_time {
         Verdict::IfBlank
+    } else {
+        Verdict::Doubtful
     }
 }
 
@@ -75,9 +82,9 @@ mod tests {
         for (now, verdict) in [
             (stamp(4, 10, 50), Verdict::Remnant),
             (stamp(4, 45, 45), Verdict::IfBlank),
-            (stamp(0, 10, 90), Verdict::IfBlank),
-            (stamp(9, 10, 90), Verdict::IfBlank),
-            (Stamp { inode: 2, born_ns: 0, ..stamp(4, 10, 10) }, Verdict::IfBlank),
+            (stamp(0, 10, 90), Verdict::Doubtful),
+            (stamp(9, 10, 90), Verdict::Doubtful),
+            (Stamp { inode: 2, born_ns: 0, ..stamp(4, 10, 10) }, Verdict::Doubtful),
             (stamp(0, 5, 90), Verdict::Edited),
             (stamp(0, 50, 50), Verdict::Edited),
             (stamp(0, 90, 90), Verdict::Edited),

@@ -1,6 +1,6 @@
 //! Publishing the merge of a document's concurrent versions.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use cranny_engine::{Change, Revision, Source, Target};
 use cranny_format::{DocId, DocPath, VersionId};
@@ -25,9 +25,6 @@ struct Pending {
     /// Merges with their paths, and deletions of merges that came too late.
     merges: Vec<(Change, Option<DocPath>)>,
     partings: Vec<Change>,
-    /// What takes back the saves of a backup's files, and the documents that this was tried for.
-    recalls: Vec<Change>,
-    forerun: Vec<DocId>,
     /// The live versions that were tried.
     tried: Vec<(DocId, Vec<VersionId>)>,
 }
@@ -37,14 +34,9 @@ struct Pending {
 #[boxed]
 pub async fn run(shared: &Shared, tree: Arc<Tree>, docs: Vec<DocId>) -> Result<Report> {
     let (mut pending, mut report) = (Pending::default(), Report::default());
-    let forerun = HashSet::<_>::from_iter(shared.forerun_docs()?);
     for doc in docs {
         // One whose content cannot be had must not keep the others from being settled.
-        let added = match forerun.contains(&doc) {
-            true => pending.add_recall(shared, &tree, doc).await,
-            false => pending.add(shared, &tree, doc).await,
-        };
-        if let Err(error) = added {
+        if let Err(error) = pending.add(shared, &tree, doc).await {
             report.fail([], error);
         }
         if pending.bytes() > SMALL_FILE_BYTES_MAX {
@@ -91,34 +83,15 @@ impl Pending {
         Ok(())
     }
 
-    async fn add_recall(&mut self, shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<()> {
-        self.recalls.extend(or_both_sides(shared.recall_forerunner(tree, doc).await)?.flatten());
-        self.forerun.push(doc);
-        Ok(())
-    }
-
     fn bytes(&self) -> u64 {
         let size = |change: &Change| match &change.target {
             Target::File { source, .. } => source.size(),
             _ => 0,
         };
-        self.merges
-            .iter()
-            .map(|(change, _)| change)
-            .chain(&self.partings)
-            .chain(&self.recalls)
-            .map(size)
-            .sum()
+        self.merges.iter().map(|(change, _)| change).chain(&self.partings).map(size).sum()
     }
 
     async fn save(self, shared: &Shared, report: &mut Report) -> Result<()> {
-        if !self.forerun.is_empty() {
-            or_both_sides(shared.save_unrecorded(self.recalls).await)?;
-            shared.end_forerunners(&self.forerun)?;
-            // These documents may need a merge as well.
-            let disputed = &mut shared.state.lock().disputed;
-            self.forerun.iter().for_each(|doc| _ = disputed.entry(*doc).or_default());
-        }
         let (changes, paths): (Vec<_>, Vec<_>) = self.merges.into_iter().unzip();
         let merged = match paths.contains(&None) {
             true => shared.save_unrecorded(changes).await?,

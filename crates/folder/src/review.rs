@@ -13,7 +13,7 @@ use cranny_format::DocPath;
 use crate::{
     Event, Item, Result, SkipReason,
     adoption::Adoption,
-    backup,
+    backup, copied,
     disk::Tree,
     examine::ancestors,
     folder::Shared,
@@ -21,7 +21,6 @@ use crate::{
     ignores::{self, Foreign, Ignores},
     intent,
     job::Report,
-    latecomers,
     limits::{GRACE, QUICK_SURVEY},
     state::State,
     survey::{Differences, Survey},
@@ -36,7 +35,6 @@ const RULE_SURVEYS_MAX: usize = 5;
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
     let tree = Arc::new(shared.open_tree()?);
     shared.adopt_if_of_other_age(&tree)?;
-    shared.note_comeback(&tree)?;
     let (resumed, loaded, stranded, looks_again) = {
         let mut state = shared.state.lock();
         let looks_again = std::mem::take(&mut state.looks_again);
@@ -78,6 +76,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
             if backup::mend(shared, &tree)? {
                 survey_all(shared, &tree, Vec::new(), acting)?;
             }
+            shared.check_copy(&tree)?;
             shared.state.lock().is_mended = true;
         }
     }
@@ -156,6 +155,8 @@ fn survey_with_rules(
 
 fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: bool) -> Result<()> {
     let started = shared.runtime.now();
+    // A full disk must not stop a look.
+    shared.space.index_superseded().or_else(|error| if acting { Err(error) } else { Ok(()) })?;
     let (selection, loaded, catching_up) = {
         let mut state = shared.state.lock();
         state.only_looked = (!acting).then_some(0);
@@ -201,7 +202,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     }
     shared.adopt_if_uncovered(&ignores)?;
     if differences.changed.is_empty() && differences.new.is_empty() {
-        latecomers::end_if_over(&shared.index)?;
+        copied::end_if_over(&shared.index)?;
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
     differences.stale.extend(shared.due_for_reading(tree, acting)?);

@@ -9,6 +9,7 @@ use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
     Event, Result, SkipReason, WaitReason,
+    adoption::Past,
     database::{self, Database},
     disk::{Local, Tree, Trouble},
     disputes, doubles,
@@ -50,7 +51,15 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     };
     let writable = status.role >= Role::Writer;
     let mut round = Round {
-        examiner: Examiner { shared, tree, selection, ignores, writable, acting, likenesses: None },
+        examiner: Examiner {
+            shared,
+            tree,
+            selection,
+            ignores,
+            writable,
+            acting,
+            past: Past::default(),
+        },
         shared,
         saved: status.saved,
         room: (!acting).then(|| tree.room()).flatten(),
@@ -58,7 +67,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
         report: Report::default(),
         jobs: Vec::new(),
     };
-    let cases = round.examiner.prepare_adoption().and_then(|()| round.examine_all(paths));
+    let cases = round.examiner.read_past().and_then(|()| round.examine_all(paths));
     let done = cases.and_then(|cases| match acting {
         true => round.act(cases, is_last),
         false => {
@@ -474,8 +483,10 @@ impl Round<'_> {
         let braked =
             stamp.is_some() && !is_gone_everywhere && !self.is_git_housekeeping(&case.path);
         let mut state = self.shared.state.lock();
-        if state.overwrites.brake.held.contains(&case.path) {
-            // Renaming or deleting what was destroyed is no way past the brake.
+        // Renaming or deleting what was destroyed is no way past the brake.
+        if state.overwrites.brake.alone.contains(&case.path) {
+            state.vanished.brake.hold_alone(&case.path);
+        } else if state.overwrites.brake.held.contains(&case.path) {
             state.vanished.brake.held.insert(case.path.clone());
         }
         let origin = case.facts.record.as_ref().and_then(|record| record.conflict_of.clone());

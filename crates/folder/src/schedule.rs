@@ -176,14 +176,14 @@ impl Shared {
             state.displaced.front().map(|(due, ..)| *due),
             (!caught_up && state.drivers > 0).then_some(now + CATCH_UP_POLL),
         ];
-        let adopted = acting.then(|| state.end_adoption()).flatten();
+        let adopted = acting && state.end_adoption();
         let cursor = state.end_rereading();
         drop(state);
         tally::toggle(&self.root, &untallied);
         // If this is not stored, the same files are read again.
         let _ = cursor.map(|cursor| self.index.set_cursor(&cursor));
         // If this is not stored, the next run judges the same files in the same way.
-        if adopted.is_some() && self.index.set_adopting(None).is_ok() && adopted == Some(false) {
+        if adopted && self.index.set_adopting(None).is_ok() {
             tally::drop_former(&self.root);
         }
         tasks.into_iter().for_each(|task| self.runtime.spawn(task));

@@ -304,7 +304,7 @@ impl State {
                         false => drop(self.queued.remove(&path)),
                     }
                     self.waiting.insert(path.clone(), reason);
-                    if !matches!(reason, WaitReason::OverwriteBrake | WaitReason::Replacement) {
+                    if reason.held_change().is_none() && reason != WaitReason::Replacement {
                         self.patient.add([path], now);
                     }
                 }

@@ -40,7 +40,13 @@ impl State {
         };
         let held = Vec::from_iter(self.vanished.files_held());
         let waiting = self.waiting.iter().map(|(path, reason)| (path, *reason));
-        let waiting = waiting.chain(held.iter().map(|path| (*path, WaitReason::DeletionBrake)));
+        let waiting =
+            waiting.chain(held.iter().map(
+                |path| match self.vanished.brake.alone.contains(*path) {
+                    true => (*path, WaitReason::LeftOut),
+                    false => (*path, WaitReason::DeletionBrake),
+                },
+            ));
         let changed_files = changes().filter(|(_, is_file)| *is_file).count() as u64;
         FolderStatus {
             files: self.holdings.files,

@@ -43,9 +43,9 @@ impl Folder {
     pub async fn verify_stored(&self) -> Result<u64> {
         let status = self.sync().await?;
         if let Some(path) = status.queued_paths.first() {
-            let why = match status.held_deletions {
+            let why = match status.holds().count() {
                 0 => "it keeps changing; close the program that writes to it",
-                _ => "its deletion is held; confirm or undo that with `cranny deletions`",
+                _ => "changes are held; confirm or undo them with `cranny deletions`",
             };
             return Err(unsaved(path.as_str(), why));
         }
@@ -214,7 +214,10 @@ fn remove_remains(root: &Path) -> Result<Vec<String>> {
 impl SkipReason {
     /// Whether the path may hold a user's bytes that the stores lack.
     fn hides_work(&self) -> bool {
-        matches!(self, Self::BadName(_) | Self::ReadOnly | Self::TooLarge | Self::Failed(_))
+        matches!(
+            self,
+            Self::BadName(_) | Self::Undone | Self::ReadOnly | Self::TooLarge | Self::Failed(_)
+        )
     }
 }
 

@@ -116,6 +116,9 @@ impl Vanished {
 
     /// Forgets a path that came back or whose fate is published.
     pub fn remove(&mut self, path: &DocPath) {
+        if self.brake.alone.contains(path) {
+            self.brake.release(path);
+        }
         let Some(gone) = self.paths.remove(path) else { return };
         for clue in clues(path, gone.stamp) {
             if self.by_clue.get(&clue) == Some(path) {
@@ -125,7 +128,7 @@ impl Vanished {
         self.ripe.remove(path);
         self.held.remove(path);
         self.postponed.remove(path);
-        self.brake.held.remove(path);
+        self.brake.release(path);
         self.has_news = true;
     }
 
@@ -245,7 +248,9 @@ impl Vanished {
     pub fn foresee(&mut self, has_moved: impl Fn(&Stamp) -> bool) {
         let gone =
             self.paths.iter().filter(|(_, gone)| !gone.stamp.as_ref().is_some_and(&has_moved));
-        if gone.clone().filter(|(_, gone)| gone.braked).count() > BRAKE_FILES_MAX {
+        let counted =
+            gone.clone().filter(|(it, gone)| gone.braked && !self.brake.alone.contains(*it));
+        if counted.count() > BRAKE_FILES_MAX {
             let stopped = gone.filter(|(_, gone)| gone.can_be_held());
             self.hold(Vec::from_iter(stopped.map(|(path, _)| path.clone())));
         }
@@ -254,7 +259,7 @@ impl Vanished {
     /// Lets the held deletions go, and counts their files.
     pub fn confirm(&mut self) -> u64 {
         let (count, held) = (self.held_files(), take(&mut self.held));
-        self.brake.held.retain(|path| !held.contains(path));
+        held.iter().for_each(|path| self.brake.release(path));
         self.release(held);
         count
     }
@@ -269,9 +274,11 @@ impl Vanished {
         self.files_held().count() as u64
     }
 
-    /// The files whose deletion is held.
+    /// The files whose deletion is held, and the folders that are in doubt themselves.
     pub fn files_held(&self) -> impl Iterator<Item = &DocPath> {
-        self.held.iter().filter(|path| self.paths[*path].stamp.is_some())
+        let counts =
+            |it: &&DocPath| self.paths[*it].stamp.is_some() || self.brake.alone.contains(*it);
+        self.held.iter().filter(counts)
     }
 
     /// Whether some deletions are ready to be judged.

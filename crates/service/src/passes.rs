@@ -71,7 +71,7 @@ pub fn check_placed(
         let hides_documents = |path| session.has_anything_at(path).unwrap_or(true);
         path.as_ref().is_none_or(&is_asked_for)
             && match reason {
-                SkipReason::BehindLink | SkipReason::Supplanted | SkipReason::Outdated => true,
+                SkipReason::BehindLink | SkipReason::Supplanted => true,
                 SkipReason::OtherDisk => path.as_ref().is_some_and(hides_documents),
                 reason => reason.is_failure(),
             }

@@ -23,7 +23,7 @@ pub use jobs::{add_incoming_logs, add_outgoing_logs, place};
 pub(crate) use past::bond_of;
 
 use crate::{
-    Result,
+    Result, WaitReason,
     disk::{Local, Stamp, Tree, Trouble},
     examine::{Case, Examiner, Finding},
     folder::Shared,
@@ -86,6 +86,13 @@ impl Case {
     /// This case, and those of its logs.
     pub fn with_logs(&self) -> impl Iterator<Item = &Self> {
         std::iter::once(self).chain(self.logs.iter().map(|log| &log.case))
+    }
+
+    /// Why the user has to be asked before it is saved. New databases often have equal main files,
+    /// so one with a new log is no old copy.
+    pub fn doubt_of_whole(&self) -> Option<WaitReason> {
+        let is_new = |log: &Log| log.is_filled && log.is_changed() && log.case.doubt.is_none();
+        self.with_logs().find_map(|part| part.doubt).filter(|_| !self.logs.iter().any(is_new))
     }
 
     /// Gives up the logs of a database of which no file comes or goes.
@@ -291,7 +298,9 @@ impl Examiner<'_> {
         let mut log = Log { case, is_filled, is_ruled_out, is_lost, is_shown, is_orphan };
         let is_undone =
             |stamp| self.shared.state.lock().overwrites.is_undone(&log.case.path, stamp);
-        if is_lost && (is_ruled_out || main.facts.stamp().is_some_and(is_undone)) {
+        if is_lost && (is_ruled_out || main.facts.stamp().is_some_and(is_undone))
+            || main.facts.remnant && !is_filled && log.is_changed()
+        {
             log.take_back();
         }
         Ok(log)

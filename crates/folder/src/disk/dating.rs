@@ -67,11 +67,6 @@ impl Tree {
         Ok(read(&self.client)?)
     }
 
-    /// Describes the deepest folder that is there above a path, which may be the top.
-    pub fn folder_above(&self, path: &DocPath) -> Result<Node, Trouble> {
-        Ok(self.descend(self.nearest_folder(path).as_ref(), false)?.node()?)
-    }
-
     /// Describes the folder at a path.
     pub fn folder_at(&self, path: &DocPath) -> Result<Node, Trouble> {
         Ok(self.descend(Some(path), false)?.node()?)

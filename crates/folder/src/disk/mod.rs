@@ -16,6 +16,7 @@ mod staged;
 mod staging;
 mod stamp;
 mod tree;
+mod undone;
 mod unseen;
 mod walk;
 

@@ -4,7 +4,9 @@ use cranny_engine::databases::database_of;
 use cranny_format::DocPath;
 use cranny_platform::directory::{Directory, Kind, Node, as_text, stood_for};
 
-use super::{CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe};
+use super::{
+    CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe, undone::UNDONE_DIRECTORY,
+};
 use crate::{
     Error, Result, SkipReason, Skipped,
     ignores::{Ignores, holds_rules},
@@ -179,6 +181,7 @@ impl Tree {
             listing.oddities.has_hard_links |=
                 !is_folder && found.as_ref().is_ok_and(|it| it.is_linked);
             match (DocPath::new(&text), found.map_err(Trouble::from)) {
+                _ if text == UNDONE_DIRECTORY => listing.leave_out(&text, SkipReason::Undone),
                 (Err(rule), _) => listing.leave_out(&text, SkipReason::BadName(rule.to_string())),
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
                 (Ok(_), Err(_)) => {}

@@ -22,10 +22,9 @@ use super::{
     naming::{folders_above, split},
 };
 use crate::{
-    Error, Result,
+    Error, Result, copied,
     disk::{CLIENT_DIRECTORY, Tree},
     index::Index,
-    latecomers,
 };
 
 /// How long rules that keep changing hold up a survey, in waits. Then the folder pauses.
@@ -129,7 +128,7 @@ impl Ignores {
             let found = fs::metadata(&path).ok();
             let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
             let is_copy = |it: fs::Metadata| {
-                let is_restored = latecomers::may_have_brought_rules(index, modified_ns(&it))?;
+                let is_restored = copied::may_have_brought_rules(index, modified_ns(&it))?;
                 Ok::<_, Error>(is_restored || it.ctime() > it.mtime().saturating_add(SAVE_S_MAX))
             };
             let why = if tree.are_rules_being_written(name) {
@@ -154,13 +153,6 @@ pub fn last_paths(index: &Index) -> Result<Vec<String>> {
 
 pub fn keep_changing() -> Error {
     Error::Paused(format!("a {IGNORE_FILE} keeps changing"))
-}
-
-/// The path of a rule file that was last in force, and is missing from a folder that is there.
-pub fn missing(index: &Index, root: &Path) -> Result<Option<String>> {
-    let last = last_text(index)?;
-    let found = absent(&last, root).find(|(path, _)| locate(root, split(path).0).is_dir());
-    Ok(found.map(|(path, _)| path.into()))
 }
 
 /// Gives a folder that has been replaced the rules that it lacks. Like its other missing files, they

@@ -18,7 +18,7 @@ use cranny_engine::without_conflict_mark;
 
 use self::naming::{Naming, folders_above, split};
 pub use self::{
-    files::{keep_changing, last_paths, missing, put_back},
+    files::{keep_changing, last_paths, put_back},
     foreign::Foreign,
     naming::{IGNORE_FILE, holds_rules},
 };

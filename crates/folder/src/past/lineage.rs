@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cranny_engine::{Revision, Space};
+use cranny_engine::{Revision, Space, without_conflict_mark};
 use cranny_format::{DocPath, Hash, VersionId};
 
 use crate::Result;
@@ -22,6 +22,33 @@ pub fn each_history(space: &Space, mut visit: impl FnMut(&[Revision])) -> Result
         visit(&history);
     }
     Ok(())
+}
+
+/// The kept versions that lie or lay at a path, and whose size `fits`. A folder has none.
+pub fn versions_at(
+    space: &Space,
+    path: &DocPath,
+    fits: impl Fn(Option<u64>) -> bool,
+) -> Result<Vec<Revision>> {
+    let mut found = Vec::new();
+    for at in BTreeSet::from([path, &original_of(path)]) {
+        let live = space.entries_at(at)?.into_iter().filter(|it| fits(it.file.map(|it| it.size)));
+        let live = live.flat_map(|entry| entry.twins.into_iter().chain([entry.version]));
+        let past = space.superseded_at(at)?.into_iter().filter(|(_, old)| fits(old.size));
+        for version in live.chain(past.map(|(version, _)| version)) {
+            // A conflict copy is named after its version.
+            if at == path || path.file_name().contains(&format!("{:.8}", version.id)) {
+                found.extend(space.revision(version)?.filter(|it| it.path.as_ref() == Some(at)));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// The path of which this is a conflict copy's name, or else itself.
+pub fn original_of(path: &DocPath) -> DocPath {
+    let original = without_conflict_mark(path.as_str()).and_then(|it| DocPath::new(&it).ok());
+    original.unwrap_or_else(|| path.clone())
 }
 
 /// Whether versions of a document that are no longer kept may have lain in one of these places. A

@@ -5,7 +5,6 @@
 
 mod doubts;
 mod exposure;
-pub mod forerunners;
 mod history;
 mod horizon;
 pub mod lineage;

@@ -68,14 +68,18 @@ impl Folder {
         self.sync_within(scope).await?;
         let is_inside = |path: &DocPath| scope.is_none_or(|scope| path.is_within(scope));
         self.store_last_copies(scope).await?;
-        let is_unsaved =
-            |reason| matches!(reason, WaitReason::OverwriteBrake | WaitReason::DatabaseOpen);
+        let is_unsaved = |reason| {
+            matches!(
+                reason,
+                WaitReason::OverwriteBrake | WaitReason::OldCopy | WaitReason::DatabaseOpen
+            )
+        };
         let mut waiting = self.status().waiting.into_iter();
         if let Some(one) = waiting.find(|it| is_inside(&it.path) && is_unsaved(it.reason)) {
             let (path, reason) = (one.path, one.reason);
             let next = match reason {
-                WaitReason::OverwriteBrake => "; `cranny deletions --undo` brings those back",
-                _ => "",
+                WaitReason::DatabaseOpen => "",
+                _ => "; `cranny deletions --undo` brings those back",
             };
             return Err(Error::Invalid(format!(
                 "nothing was restored, since {path} has a change that is not saved: {reason}{next}"

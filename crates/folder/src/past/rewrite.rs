@@ -133,10 +133,7 @@ impl Folder {
                 attempted.push((one, self.names_of(&one.base)?));
             }
             let rivals = rivals(&changes);
-            let outcomes = self.0.save_knotted(changes, &rivals).await;
-            let now = self.0.runtime.wall().as_secs();
-            self.0.note_forerunners(|known| known.asked_at = now)?;
-            let outcomes = outcomes?;
+            let outcomes = self.0.save_knotted(changes, &rivals).await?;
             for ((one, names), outcome) in attempted.into_iter().zip(outcomes) {
                 match outcome {
                     Ok(_) => {

@@ -67,7 +67,7 @@ fn a_backup_from_before_the_history_period_publishes_nothing() {
         b.restart().await;
         sync_all(&[b, a]).await;
         assert_eq!(a.tree(), before);
-        assert_eq!(b.skipped().len(), 3);
+        b.expect_held(&["deleted", "edited", "moved"]).await;
     });
 }
 
@@ -85,6 +85,7 @@ fn attaching_keeps_an_unsaved_edit_and_fetches_what_is_missing() {
         b.folder = Folder::attach(b.space().clone(), &b.at(""), Selection::all()).unwrap();
         sync_all(&[b, a]).await;
         assert_eq!(a.contents(), ["added, and edited", "finished", "moved"]);
+        b.settle_held(Answer::Undo, &["edited"]).await;
         assert_eq!(a.tree(), b.tree());
     });
 }

@@ -40,6 +40,11 @@ async fn start_and_expect(a: &mut Desk, b: &Desk, files: &[(&str, &str)]) {
     b.shows(files);
 }
 
+async fn start_and_answer(a: &mut Desk, answer: Answer, held: &[&str]) {
+    a.restart().await;
+    a.settle_held(answer, held).await;
+}
+
 #[test]
 fn a_file_whose_first_save_is_forgotten_keeps_its_new_name() {
     with_two(async |a, b| {
@@ -107,6 +112,7 @@ fn files_that_the_backup_had_seen_can_be_deleted_and_edited() {
         a.remove("old");
         a.remove("deleted");
         a.write("edited", "33");
+        start_and_answer(a, Answer::Confirm, &["deleted", "old"]).await;
         start_and_expect(a, b, &[("edited", "33")]).await;
     });
 }
@@ -126,6 +132,7 @@ fn a_deletion_of_a_forgotten_file_is_not_called_saved() {
         assert!(status.scanning || status.queued == 1, "{status:?}");
         a.space().refresh().await.unwrap();
         assert_eq!(a.scan().await.unwrap().queued, 1);
+        start_and_answer(a, Answer::Confirm, &["deleted"]).await;
         start_and_expect(a, b, &[]).await;
     });
 }
@@ -205,6 +212,12 @@ fn files_that_were_backed_up_before_or_after_the_marker_publish_nothing() {
             let folder = files.1.path().join("folder");
             copy(&place.path().join("folder/.cranny"), &folder);
             a.restore(Backup(image, files.1));
+            let held: &[_] = if are_older {
+                &["added", "deleted", "edited", "moved", "there"]
+            } else {
+                &["edited"]
+            };
+            start_and_answer(a, Answer::Undo, held).await;
             let files = [("edited", "third"), ("added", "added"), ("there", "moved")];
             start_and_expect(a, b, &files).await;
             assert_eq!(b.versions(), versions);
@@ -221,6 +234,7 @@ fn an_old_version_is_the_users_to_put_back_once_the_restore_is_checked() {
         a.sync().await;
         copy(&before.1.path().join("folder/deleted"), &a.at(""));
         a.remove("added");
+        start_and_answer(a, Answer::Confirm, &["deleted"]).await;
         let files = [("edited", "third"), ("deleted", "deleted"), ("there", "moved")];
         start_and_expect(a, b, &files).await;
     });

@@ -9,6 +9,7 @@ mod contests;
 mod databases;
 mod drive;
 mod halves;
+mod holds;
 mod in_use;
 mod merging;
 mod mishaps;
@@ -42,7 +43,7 @@ use cranny_platform::quirks::{MEMORY_IS_A_DISK, run};
 use cranny_sim::{Action, Machine, Process, Rule, StoreProfile, World, simulate};
 use tempfile::TempDir;
 
-use crate::{Folder, FolderStatus, Selection, SkipReason, WaitReason, Watch};
+use crate::{Answer, Folder, FolderStatus, Selection, SkipReason, WaitReason, Watch};
 
 /// Longer than anything takes on healthy stores.
 const PATIENCE: Duration = Duration::from_secs(120);

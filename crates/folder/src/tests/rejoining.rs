@@ -77,12 +77,11 @@ fn copies_of_versions_that_are_no_longer_kept_are_named_and_not_published() {
         sync_all(&[&b, a]).await;
         let files: Vec<_> = a.names().into_iter().filter(|name| !name.ends_with('/')).collect();
         assert_eq!(files, ["added", "edited", "kept", "new/moved", "revived"]);
-        let outdated =
-            ["deleted", "edited", "old/moved"].map(|it| (it.into(), SkipReason::Outdated));
-        assert_eq!(b.skipped(), outdated);
+        b.expect_held(&["deleted", "edited", "old/moved"]).await;
 
         ["edited", "old"].iter().for_each(|name| b.remove(name));
         b.write("deleted", "deleted");
+        b.settle_held(Answer::Confirm, &["deleted"]).await;
         sync_all(&[&b, a]).await;
         assert!(b.status().is_in_sync() && b.tree() == a.tree() && a.read("deleted").is_some());
     });

@@ -153,6 +153,10 @@ fn what_a_power_cut_left_of_a_file_is_fetched_again_and_not_published() {
             fs::File::open(struck.at("story")).unwrap().set_modified(modified).unwrap();
             struck.restart().await;
             sync_all(&[struck, other]).await;
+            // Its time of change has moved, as after a wipe.
+            assert_eq!([struck.contents(), other.contents()], [[remnant], ["whole"]]);
+            struck.settle_held(Answer::Undo, &["story"]).await;
+            other.sync().await;
             assert_eq!([struck.contents(), other.contents()], [["whole"]; 2]);
 
             struck.write("story", remnant);

@@ -1,0 +1,63 @@
+# Holding what a backup may have done
+
+A restored file and one that its user has put back are the same on the disk. So are a file that a backup left out and one that
+was deleted. Eight files with 1,986 lines chose between "publish" and "undo" by the times of files and directories. Each sharper
+guess made the opposite error, and eleven cases stayed open. Now there is a third result: the change is held, and its user answers once.
+
+## Options
+
+| option | why not |
+|---|---|
+| sharper guesses | two were tried and reverted ([1](bugs/copy-put-back-after-a-snapshot-is-removed.md), [2](bugs/moving-an-empty-half-publishes-it.md)) |
+| publish, and take back when the marker comes | colleagues see the old files meanwhile, and it missed databases and all that came 15 minutes earlier |
+| hold every return to old bytes | every editor's undo and `git checkout` would ask |
+| hold what undoes another *device's* change | one person with two computers would be asked as often |
+| hold only what undoes another *person's* change | a backup that is copied over the folder of somebody who works alone would revert her work on all her devices |
+| that, and also a copy that has its old time | **chosen.** Editors and Git give new times. Its price is one question after `cp -p story.bak story.txt` |
+
+A file from the trash has its old time too. The index therefore notes the inode that the user last let go at each path, and that one
+may come back. Times of birth would have been another guess.
+
+What a change undoes is the lineage of the recorded version less that of the old one. Its descendants alone would miss a colleague's
+edit that was merged in. Repacks, touches and renames that the change leaves in place do not count.
+
+## Backups that are older than the history
+
+The plan was to hold every unknown file whose time is before the marker's last dating. That asks about each import for a day, misses
+a copy that has lost its times, and needs the marker. Instead the engine's index of superseded versions keeps its rows after compaction.
+A row has 64-bit hashes of the path and of the keyed content hash, the size, the time and who superseded it: about 100 bytes for each
+version, in the encrypted database. Whoever opens that can confirm a guess of a freed file's exact bytes, and learns no more.
+The rule by time remains only at an adoption, for a home that never saw those versions.
+
+The index is keyed by path, size and hash, so a changed file costs one lookup, and is hashed early only if its path has had that size.
+Five scans of the whole catalogue went. Two remain that are about no path, and run once after a restore: for this device's forgotten
+saves, and for whether any version has been freed.
+
+Undoing such a file would destroy its last copy. `NAME.local-1` would be synced, and `.cranny` would hide a withdrawn document for good,
+so it goes to `.cranny-undone`, which `status` lists and `travel` refuses to leave.
+
+## What else changed
+
+- A brake that held anything held all that followed. A doubt about one file now stops no other.
+- A copy in which every recorded file has arrived is over at once. That ends the search for halves after a plain move, which had held
+  a new empty `__init__.py`. In a copy that is not whole, such a file still cannot be told from a half, and is held.
+- Zeros with the old time are fetched again only if the inode's change time has not moved either.
+- A copy that lost its permissions published them, or dropped a `chmod`, according to whether the home had moved too. It is held.
+
+## Wrong guesses
+
+The existing tests found each of these in the first version.
+
+- That a database is old if any of its files is. New ones have equal main files, and the random test of databases was held at seed 6.
+- That any superseded text is a step back. One side of a conflict is superseded once its copy is edited, and choosing it is ordinary work.
+- That a file with a missing one's bytes and time has been moved. Under its earlier name in a new copy, it undid a colleague's rename.
+
+## What stays automatic
+
+If the folder and the index [differ in age](ages.md), a restore is a fact. Copies of kept versions are then brought up to date and
+missing files fetched, at the first survey only.
+
+## What it cannot tell
+
+A backup that loses its times, and is copied over the folder before its marker or without it, is saved where it undoes only that
+person's own work. That is exactly an editor's undo. What it replaces stays in the history.
