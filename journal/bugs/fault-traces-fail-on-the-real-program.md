@@ -1,20 +1,33 @@
-# Four fault traces fail on the real program
+# The record checker raised two false alarms
 
-**Found by.** The record checker, in `cranny-lab trace NAME --seed 9901 | cranny-lab replay - --program CRANNY`, at 31cf50c on a busy machine.
-**It is not traced, and no fix was tried.**
+**Found by.** `cranny-lab trace NAME --seed 9901 | cranny-lab replay - --program CRANNY`. `recovery`, `lender-faults` and
+`lost-lender` reported 268, 40 and 4 objects that a revoked admin knew and that outlasted `done`. The cracker gained nothing in any.
 
-**How it showed.** Nine of fourteen traces kept every promise, and `rationed-store` [was late](revocation-on-a-rationed-store-makes-news-late.md), as it is known to be.
+## A grant was taken for a blob
 
-| trace | breach | runs |
-|---|---|---|
-| `recovery` | `cranny recover` had not returned after 360 s. After the new admin's `done`, about 300 times a store still held an object that a revoked admin knows. | 2 of 2, and 1 of 1 at 75129a1 |
-| `lender-faults` | 82 such sightings, after the `done` of a lender | 1 of 1 |
-| `lost-lender` | 4, of two objects from before the trace began | 1 of 1 |
-| `faults` | 2, of one object that the revoked admin had put | 1 of 2. At 75129a1 one run had an object that was put again just after its deletion. |
+Following each object through the stores' logs showed only grants, shares, parities and forwards, which sleepers and the kit need.
+Admins check those at the pace of a move, and the checker took everything at that pace for a blob.
 
-No run lost a write, and in none did the cracker gain an object or a document.
+| option | verdict |
+|---|---|
+| Excuse what the cracker calls a grant. | The stores' logs are there to judge without the cracker. |
+| Count no name that was ever put as control traffic. | A parity and a repeated grant are only ever put by a repair. |
+| Send those checks as control traffic. | They would queue ahead of saves. |
+| A label of their own, `Traffic::Repair`, in the queue of moves. | **Chosen.** Nothing is paced differently. |
 
-**Cause.** Not known. Every device in these sightings was an admin or a lender. The checker takes for a blob whatever was sent as content or for a
-move, and admins also check and repair other objects that way. So some may be the checker's mistake, but that was not shown.
+A repair of a blob is still a move, so one that is left behind is still caught. Log entries that an admin has checked were
+covered by accident, and are now judged like all other entries, by the cracker.
 
-**Tests.** None in CI: each trace takes five to nine minutes, and the command above shows it.
+## A repack was called lost
+
+A compaction that a revocation interrupts goes on after `done`. The replay saw two quiet seconds, listed the catalogue, and then
+recorded the repack, which that listing lacked. Ignoring saves after the end would also ignore a repack that is really lost. So a
+replay now waits for the compaction, and its repacks are audited with everything else.
+
+**Test.** `an_admin_is_revoked_during_a_compaction_and_a_blob_that_stays_is_noticed`. Its trace raised the first alarm in ten runs of ten, and
+the second in six.
+
+## Seen once each, and not traced
+
+At 75129a1, one run of `faults` had an object that was put again just after its deletion. At f2c801d8, one of 30 runs of
+`trace storm-admin --devices 200 --stores 12 --seconds 150` reported one false `done`. Neither record was kept.
