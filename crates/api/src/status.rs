@@ -101,6 +101,8 @@ pub struct Details {
     pub joining: Vec<Text>,
     pub revocations: Vec<Revocation>,
     pub moving: Option<Moving>,
+    /// Whether a compaction is running on this device, or will go on by itself.
+    pub is_compacting: bool,
     pub stores: Vec<Store>,
     pub links: Vec<Link>,
     pub vault: Vault,

@@ -122,6 +122,7 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         joining: passes::joiners(space),
         revocations: revocations.collect(),
         moving: status.moving.map(describe::moving),
+        is_compacting: space.is_compacting(),
         stores: stores.collect(),
         links: space.links().into_iter().filter_map(link).collect(),
         vault: describe::vault(&status.vault, &roster),

@@ -36,6 +36,7 @@ pub fn json(open: Option<&Details>) -> Value {
         ("unread_bytes", value(&|it| json!(it.unread_bytes))),
         ("held_deletions", value(&|it| json!(it.held_deletions))),
         ("held_overwrites", value(&|it| json!(it.held_overwrites))),
+        ("compacting", value(&|it| json!(it.is_compacting))),
         ("bytes_to_move", value(&|it| json!(it.moving.as_ref().map(|it| it.bytes_left)))),
         (
             "held_garbage",

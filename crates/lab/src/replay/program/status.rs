@@ -71,6 +71,9 @@ impl Rig {
             return Some(difference);
         }
         let ask = async |daemon: &Arc<Daemon>| match self.ask_status(daemon).await {
+            Ok(line) if line["compacting"] == true => {
+                Some(format!("device {}'s compaction is unfinished", daemon.device))
+            }
             Ok(line) if line["state"] == "in-sync" => None,
             Ok(line) => {
                 let said =
