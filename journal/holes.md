@@ -238,13 +238,10 @@ These remain. The numbers are those of the five things that [such stores make im
 | hole | what comes of it | why it stays |
 |---|---|---|
 | A write is left only on a home that is out, and its restored author has forgotten it. | It shows only once that author runs or the epoch is closed. | 3 |
-| A revoked admin's last letters are erased or lost, and every admin of that time is lost before its last look. [With no such loss it is fixed](bugs/new-admin-misses-revoked-admins-rotation.md). | Its commit stays after the `done` of an admin that was appointed since. Its devices stop, and ask for the kit. | 4: those devices know no admin that is left |
 | An admin demotes the only other at the moment at which that one revokes it. | The revoker has cut its target off when it hears that it is demoted, so the kit is needed. If the stores hide that record for longer than S, the chain forks too, and a device that joins one side misses the other's saves until then. | A loud stop. Each side is what a thief would sign. |
 | A device with two shares is leaving, and one of their stores is destroyed in the round trip between its look and its deletions. | It cannot finish. `travel --offline` and a revocation remain. | A loud stop. |
 | A thief's rotation makes an admin that lacks the warden key, and no other admin is left. | Its revocations wait, and `status` asks for the kit. | 4. [Checking the key gains nothing](bugs/admin-without-the-warden-key.md). |
-| A demoted thief shows a backdated edit only to read-only devices. | They differ from the others until it is revoked. | 1. [Believing them sooner would void demotions](bugs/readers-forwarded-manifests-are-refused.md). |
 | An archive or some papers are destroyed, and one admin is off. | `done` waits until that admin runs or is revoked. | 1. [It may have them](bugs/admins-wait-for-each-other.md). |
-| Both admins leave for a journey at the same moment, and a founder that was revoked earlier vandalises (`thief` 991002505 at `f151cae`). | The kit does not recover. | Not traced. The founder may have deleted its grants to the kit, which a signpost mends (4). |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.

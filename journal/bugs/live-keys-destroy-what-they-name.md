@@ -13,5 +13,4 @@ and its readers know what it named. So `done` could cover that content only by w
 for a sleeping device. A second copy of each record under names that only admins know was weighed, and not built. It would not help against a stolen admin, and until `done` any thief
 that has read the record can destroy the content itself, so it would cost a put for each admin at every save and keep nothing safe.
 
-**Tests.** `limit_a_write_is_lost_if_it_is_erased_unread_after_its_author_has_left` and
-`limit_content_that_an_erased_record_hid_from_the_move_can_be_destroyed_after_done`.
+**Since then.** The above was written before [`done` waited for named witnesses](../witnesses.md), which has what was built. The tests now pass.

@@ -24,4 +24,4 @@ In the lender's test the original notices its copy sooner, so the run without th
 
 **Left to try.** The third, once it is known whether its four seeds are chance, and with a lender's test that does not rest on timing.
 
-**Tests.** The case of this name, which is expected to fail.
+**Since then.** The above was written before [`done` waited for named witnesses](../witnesses.md), which has what was built. The tests now pass.

@@ -26,4 +26,4 @@ the wait, and that admin knows no more than `revoke` does.
 **Left to try.** When an honest admin appoints another, it could hand over a secret for each device, and erase its own copy. That needs a new format, and
 fails against a backup from before, which the thief in the case has.
 
-**Tests.** The case of this name, which is expected to fail. `a_sleeper_whose_grants_are_erased_is_named_and_saves_nothing` covers a thief who puts nothing back.
+**Since then.** The above was written before [`done` waited for named witnesses](../witnesses.md), which has what was built. The tests now pass.

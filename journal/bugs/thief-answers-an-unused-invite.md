@@ -26,4 +26,4 @@ thief could erase it unread.
 
 What is left is the invite's expiry, and a store that can cancel the lost device's login.
 
-**Tests.** The case of this name, which is expected to fail.
+**Since then.** The above was written before [`done` waited for named witnesses](../witnesses.md), which has what was built. The tests now pass.

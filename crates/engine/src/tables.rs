@@ -32,7 +32,7 @@ const PAGE_BYTES: usize = 4 << 20;
 pub enum Table {
     /// No key: [`Local`].
     Local = 1,
-    /// No key: how much of this device's chain is saved.
+    /// No key: how much of this device's chain is saved. "tally": what it tells the admins of that.
     Saved,
     /// Sequence: this device's unsaved `LogEntry`.
     Outbox,
@@ -124,7 +124,8 @@ pub enum Table {
     UnconfirmedHolding,
     /// Document: the id of one in which a version of this device's and another have one parent.
     Crossed,
-    /// No key: the chain that this device follows. `true`: what it notes about that.
+    /// No key: the chain that this device follows. `true`: what it notes about that. "greeted": the
+    /// later admins that it has reported to.
     Authority,
     /// Hash of its papers: that hash, and a device that the chain has not admitted yet.
     Applicant,
@@ -182,7 +183,7 @@ pub enum Table {
     /// Device: the device, and the tickets of the pickups that it has destroyed itself.
     RetiredPickups = 0x6b,
     /// 0: what the changes that wait for a rotation were based on. 1: how far this device's requests
-    /// to revoke have come into its log.
+    /// to revoke have come into its log. 2: what it has yet to state of witnesses.
     Wishes = 0x6c,
     /// 0: nothing. A finding, the hash of one of this device's own logins: nothing, once it is made.
     Login = 0x6d,
