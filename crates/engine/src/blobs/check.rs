@@ -61,7 +61,8 @@ impl Space {
                 let seal = move || shared.seal(&plain, &bad, &mut rng);
                 for (rank, bytes) in offload(&self.runtime(), seal).await {
                     let stores = vec![layout.stores[rank]];
-                    check.repaired += self.put_back(epoch, layout.name(), bytes, stores).await?;
+                    check.repaired +=
+                        self.put_back(epoch, layout.name(), bytes, stores, Traffic::Move).await?;
                 }
             }
             return Ok((check, None));

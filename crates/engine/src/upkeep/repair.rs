@@ -252,7 +252,7 @@ impl Space {
     ) -> Result<(Check, Option<Bytes>)> {
         let (mut check, good, bad) = self.read_copies(&epoch.stratum.homes, name, is_good).await;
         if let Some(good) = good.clone().filter(|_| repair) {
-            check.repaired = self.put_back(epoch.id(), name, good, bad).await?;
+            check.repaired = self.put_back(epoch.id(), name, good, bad, Traffic::Repair).await?;
         }
         Ok((check, good))
     }
@@ -296,6 +296,7 @@ impl Space {
         name: Name,
         bytes: Bytes,
         stores: Vec<StoreId>,
+        traffic: Traffic,
     ) -> Result<u64> {
         let mut repaired = 0;
         for store in stores {
@@ -310,7 +311,7 @@ impl Space {
             }
             self.reach.hold_lease().await?;
             let cover = self.cover(&lease);
-            let put = self.reach.put(&cover, store, name, bytes.clone(), Traffic::Repair).await;
+            let put = self.reach.put(&cover, store, name, bytes.clone(), traffic).await;
             repaired += u64::from(put.is_ok());
             self.sweep_if_late(&lease, name, vec![store]).await?;
         }

@@ -185,3 +185,23 @@ fn an_admin_asks_for_a_signpost_once_another_admins_grants_may_be_gone() {
         assert!(deputy.space().kit_doubts().unwrap() > 0);
     });
 }
+
+/// A replay's checker knows a blob by its requests' label, and demands the deletion of no other object.
+#[test]
+fn a_repair_labels_no_blob_as_a_control_object() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (admin, []) = team(cluster, []).await;
+        let saved = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        admin.write("plan", noise(100_000)).await.unwrap();
+        world.sleep(STALENESS).await;
+        let blobs = named(saved.caught().iter().map(|it| it.name).collect::<Vec<_>>());
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), blobs);
+        for store in world.stores() {
+            saved.caught().iter().for_each(|it| store.poke(it.name, None));
+            world.sleep(STALENESS).await;
+            check(&admin, true).await;
+        }
+        assert!(!puts.caught().is_empty() && puts.caught().iter().all(is_move));
+    });
+}
