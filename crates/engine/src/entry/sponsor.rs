@@ -244,6 +244,7 @@ impl Space {
                 made_at: update.wall,
                 stage: Stage::Open,
             };
+            self.set_earlier_invites_apart(state, update)?;
             update.tx.put(offered.key(), &offered);
             update
                 .tx
@@ -334,6 +335,7 @@ impl Space {
             if is_withdrawn { &mut withdrawn } else { &mut open }.push(offered);
         }
         try_concurrently(INVITES_AT_ONCE, withdrawn.into_iter().map(|it| self.refuse(it))).await?;
+        self.announce_earlier_invites(&open).await?;
         let reads = open.into_iter().map(|offered| self.read_request(offered));
         let requests: Vec<_> =
             try_concurrently(INVITES_AT_ONCE, reads).await?.into_iter().flatten().collect();

@@ -17,9 +17,10 @@ use super::{Gate, Offered, Stage};
 use crate::{
     Error, Result, Space,
     state::{
-        State,
+        State, Update,
         roll::{Mark, Word},
     },
+    tables::{self, Key, Table},
     upkeep::litter::{Litter, When},
 };
 
@@ -59,6 +60,11 @@ impl Remark for Spent {
     fn subject(&self) -> InviteId {
         self.0
     }
+}
+
+/// The row with the ids of this device's invites from before format 3. Without it, all of them are.
+fn earlier_invites() -> Key {
+    Table::Wishes.key(3u64)
 }
 
 impl Offered {
@@ -129,6 +135,44 @@ impl Space {
             true => self.flush().await,
             false => self.publish(vec![Fact::remark(&made)]).await,
         }
+    }
+
+    /// Notes which invites are from before format 3, if the first since is being made.
+    pub(super) fn set_earlier_invites_apart(
+        &self,
+        state: &State,
+        update: &mut Update,
+    ) -> Result<()> {
+        if state.format() >= Format::Three
+            && update.tx.get::<Vec<InviteId>>(&earlier_invites())?.is_none()
+        {
+            let ids = Vec::from_iter(self.offered()?.iter().map(|it| InviteId::of(&it.invite)));
+            update.tx.put(earlier_invites(), &ids);
+        }
+        Ok(())
+    }
+
+    /// Has the log tell of those of `open` that were made while it could not. One for a paired device
+    /// may be the offer of a later space, which does not count.
+    #[boxed]
+    pub(super) async fn announce_earlier_invites(&self, open: &[Offered]) -> Result<()> {
+        let earlier: Option<Vec<InviteId>> = tables::get(&*self.db, &earlier_invites())?;
+        if self.format() < Format::Three || earlier.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(());
+        }
+        let mut made = Vec::from_iter(open.iter().map(Offered::describe));
+        made.retain(|it| {
+            it.only.is_none() && earlier.as_ref().is_none_or(|ids| ids.contains(&it.id))
+        });
+        self.with(|state| {
+            for said in state.remarks.about::<UnusedInvite>(&self.me) {
+                made.retain(|it| said.author != self.me || *it != said.value);
+            }
+        });
+        if made.is_empty() {
+            return Ok(());
+        }
+        self.publish(Vec::from_iter(made.iter().map(Fact::remark))).await
     }
 
     /// Every device's unused invites, those that end soonest first.
