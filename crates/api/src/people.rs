@@ -72,6 +72,8 @@ pub struct Notice {
 pub enum Cause {
     /// This other device knows it as revoked, which the stores may have forgotten.
     RevokedBefore(Text),
+    /// It was an admin when the kit let this device in, and the user has not said that it stays.
+    Unconfirmed,
     /// The space at this folder has revoked it.
     RevokedFrom(LocalPath),
     /// The recovery kit let it in.

@@ -31,6 +31,8 @@ pub struct Notice {
 pub enum Cause {
     /// This other device knows it as revoked, which the stores may have forgotten.
     RevokedBefore(DeviceId),
+    /// It was an admin when the kit let this device in, and the user has not said that it stays.
+    Unconfirmed,
     /// The space at this folder has revoked it.
     RevokedFrom(PathBuf),
     /// The recovery kit let it in.
@@ -68,7 +70,9 @@ impl Session {
         let now = self.space.runtime().wall().as_secs();
         let questioned = self.space.questioned_devices().into_iter().filter_map(|(id, witness)| {
             let device = roster.iter().find(|it| it.id == id && !it.revoked)?.clone();
-            Some(Notice { device, cause: Cause::RevokedBefore(witness) })
+            let is_own = witness == self.space.device();
+            let cause = if is_own { Cause::Unconfirmed } else { Cause::RevokedBefore(witness) };
+            Some(Notice { device, cause })
         });
         Ok(questioned
             .chain(notices(&roster, self.space.device(), &checked, &elsewhere, now))
@@ -100,7 +104,7 @@ impl Session {
     pub fn dismiss(&self, notices: &[Notice]) -> Result<()> {
         let Some(mut checked) = self.note::<Checked>(Note::Checked)? else { return Ok(()) };
         for Notice { device, cause } in notices {
-            if matches!(cause, Cause::RevokedBefore(_)) {
+            if matches!(cause, Cause::RevokedBefore(_) | Cause::Unconfirmed) {
                 self.space.keep_device(device.id)?;
             }
             checked.known.insert(device.id);

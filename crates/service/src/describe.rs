@@ -39,6 +39,7 @@ pub fn notice(notice: &Notice, roster: &[DeviceInfo]) -> people::Notice {
     let cause = match &notice.cause {
         Cause::RevokedBefore(witness) => people::Cause::RevokedBefore(name_in(roster, *witness)),
         Cause::RevokedFrom(folder) => people::Cause::RevokedFrom(folder.clone().into()),
+        Cause::Unconfirmed => people::Cause::Unconfirmed,
         Cause::Recovered => people::Cause::Recovered,
         Cause::LetInBy(sponsor) => people::Cause::LetInBy(name_in(roster, *sponsor)),
     };

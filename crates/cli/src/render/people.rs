@@ -44,6 +44,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
 pub fn cause_name(cause: &Cause) -> &'static str {
     match cause {
         Cause::RevokedBefore(_) => "revoked-before",
+        Cause::Unconfirmed => "unconfirmed",
         Cause::RevokedFrom(_) => "revoked-elsewhere",
         Cause::Recovered => "recovered",
         Cause::LetInBy(_) => "new-device",
@@ -56,6 +57,11 @@ pub fn notice(Notice { device, cause }: &Notice) -> String {
     match cause {
         Cause::RevokedBefore(witness) => {
             format!("{witness} knows {name} ({role}) as revoked, and it is STILL IN this space.")
+        }
+        Cause::Unconfirmed => {
+            format!(
+                "{name} ({role}) is from before the recovery, and you have not said that it stays."
+            )
         }
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {folder}, and is STILL IN this space.")

@@ -84,7 +84,8 @@ impl State {
 
 impl Space {
     /// The devices that are in although another knows them as revoked, each with such a witness. Saves
-    /// wait until each is revoked, or [kept](Self::keep_device).
+    /// wait until each is revoked, or [kept](Self::keep_device). This device is the witness of those that
+    /// its own recovery has [questioned](crate::Recovery::questions_admins).
     pub fn questioned_devices(&self) -> Vec<(DeviceId, DeviceId)> {
         self.with(|state| state.open_questions().collect())
     }

@@ -37,13 +37,15 @@ const FOLLOW_UPS_MAX: usize = 3;
 /// How long a home store has to answer before a recovery counts it as unheard.
 const HOME_PATIENCE: Duration = Duration::from_secs(4);
 
-/// What a recovery's user has said of the stores.
+/// What a recovery's user has said of the stores, and has yet to say.
 #[derive(Clone, Debug, Default)]
 pub struct Recovery {
     /// The URLs of those that are gone for good.
     pub destroyed: Vec<String>,
     /// Whether to wait for every other home, since one may be alone in knowing of an earlier recovery.
     pub hears_every_home: bool,
+    /// Whether saves wait until each other admin is revoked or [kept](Space::keep_device).
+    pub questions_admins: bool,
 }
 
 impl Space {
@@ -108,7 +110,7 @@ impl Space {
         kit: Kit,
         recovery: Recovery,
     ) -> Result<Self> {
-        let Recovery { destroyed, hears_every_home } = recovery;
+        let Recovery { destroyed, hears_every_home, questions_admins } = recovery;
         let written_off = |stores: &[StoreSpec]| {
             let gone = stores.iter().filter(|store| destroyed.contains(&store.url)).cloned();
             Vec::from_iter(gone.map(|store| StoreSpec { state: StoreState::Destroyed, ..store }))
@@ -183,6 +185,11 @@ impl Space {
             state
                 .authority
                 .note(update, |notes| (notes.granted, notes.reported) = Default::default());
+            if questions_admins {
+                let entrant = root.identity.id();
+                let others = state.acting_admins().filter(|id| *id != entrant).collect();
+                state.question(update, others, entrant);
+            }
             Ok(())
         })?;
         if !out.is_empty() {

@@ -33,6 +33,9 @@ pub async fn run(args: Recover, cx: &Context) -> Result<()> {
         let failure = Failure::error("a kit in a synced folder would go to everyone there");
         return Err(failure.hint("Move its file out of the folder first.").into());
     }
+    if let Some(session) = awaiting_answers(&kit, &folder, cx).await {
+        return finish(&session, cx).await;
+    }
     cx.confirm_adoption(&folder, kit.signpost.space).await?;
     let selection = match only {
         Some(paths) => Selection::only(paths),
@@ -42,22 +45,38 @@ pub async fn run(args: Recover, cx: &Context) -> Result<()> {
         None => Selection::all(),
     };
     let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, cx).await?;
-    let recovery = Recovery { hears_every_home, ..Recovery::default() };
+    let recovery =
+        Recovery { hears_every_home, questions_admins: cx.will_ask(), ..Recovery::default() };
     let session = enter(&kit, &folder, &selection, recovery, cx).await?;
-    super::store::check_logins(&session, cx).await?;
-    review_admins(&session, cx).await?;
+    finish(&session, cx).await
+}
+
+/// The space at `folder`, if its recovery was stopped before each other admin was kept or revoked.
+async fn awaiting_answers(kit: &Kit, folder: &Path, cx: &Context) -> Option<Session> {
+    let slot = cx.device().slot_of(folder).ok();
+    let slot = slot.filter(|it| cx.will_ask() && it.space() == Some(kit.signpost.space))?;
+    // Whatever fails here fails a new recovery too, or is mended by it.
+    let session = cx.within(cx.device().session(slot.id)).await?.ok()?;
+    cx.within(session.space.refresh()).await?.ok()?;
+    (!session.space.questioned_devices().is_empty()).then_some(session)
+}
+
+/// All that follows the device's entry.
+async fn finish(session: &Session, cx: &Context) -> Result<()> {
+    super::store::check_logins(session, cx).await?;
+    review_admins(session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
-    let synced = cx.showing(|| progress(&session), fetched).await;
+    let synced = cx.showing(|| progress(session), fetched).await;
     let synced = synced
         .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
-        .map(|files| check_in_step(&session, &files));
+        .map(|files| check_in_step(session, &files));
     let is_whole = matches!(synced, Ok(Ok(())));
     cx.reply(Reply::Recovered { folder: session.root().into(), is_whole });
     let in_step = synced?;
     if session.has_unfinished_revocation() {
         cx.reply(Reply::CarryingOnRevocation);
-        let carried = cx.retry(|| cx.device().carry_on_revocations(&session));
-        let carried = cx.showing(|| progress(&session), carried).await;
+        let carried = cx.retry(|| cx.device().carry_on_revocations(session));
+        let carried = cx.showing(|| progress(session), carried).await;
         carried.map_err(|failure| failure.hint("Run `cranny sync` to finish the revocation."))?;
     }
     super::store::shed_shared(cx).await?;
@@ -84,8 +103,9 @@ async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
     for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
         cx.reply_once(Reply::OtherAdmins);
         let question = Confirmation::AdminStays(Box::new(describe::device(admin)));
-        if !cx.is_told_yes(question).await? {
-            going.push(admin.id);
+        match cx.is_told_yes(question).await? {
+            true => session.space.keep_device(admin.id)?,
+            false => going.push(admin.id),
         }
     }
     if !going.is_empty()
