@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use cranny_engine::Runtime;
 use cranny_format::Hash;
-use cranny_platform::clock::{boot_id, time_since_boot};
+use cranny_platform::clock::{boot_id, time_awake, time_since_boot};
 use futures::future::BoxFuture;
 use rand::{CryptoRng, RngExt, rand_core::UnwrapErr, rngs::SysRng};
 use tokio::runtime::Handle;
@@ -48,6 +48,11 @@ impl Runtime for SystemRuntime {
 
     fn boot(&self) -> Option<(Hash, Duration)> {
         Some((Hash::of(boot_id()?), time_since_boot()))
+    }
+
+    fn clock_origin(&self) -> Option<Duration> {
+        // A thread that is held up between the two clocks reads too little.
+        (0..3).map(|_| self.wall().saturating_sub(time_awake())).max()
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -123,6 +123,12 @@ pub trait Runtime: Send + Sync {
         None
     }
 
+    /// The wall time less the time that the machine has been awake, if the system says. It moves only
+    /// with a suspend or a jump of the clock, as when an image of a running machine is resumed.
+    fn clock_origin(&self) -> Option<Duration> {
+        None
+    }
+
     /// Finishes once [`Self::now`] has advanced by `duration`.
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()>;
 

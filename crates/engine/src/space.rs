@@ -137,7 +137,7 @@ impl Space {
     ) -> Result<Self> {
         upgrade::convert_database(&db, space)?;
         let state = State::load(&db, space, keys.id())?;
-        Seat::take_if_none(&*db, reach.env.whereabouts, state.local.cloned)?;
+        Seat::take_if_none(&*db, &reach.env, state.local.cloned)?;
         own_logins::adopt(&*db, &reach.env.own_credentials, fresh)?;
         reach.describe(state.reachable_stores());
         reach.set_unfilled(&state.restores.unfilled);

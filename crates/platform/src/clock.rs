@@ -15,3 +15,8 @@ pub fn boot_id() -> Option<&'static [u8]> {
 pub fn time_since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("time since boot is not negative")
 }
+
+/// Time since boot, not counting suspend. It is slewed along with the wall clock, but never set.
+pub fn time_awake() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().expect("time awake is not negative")
+}

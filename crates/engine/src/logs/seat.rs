@@ -3,6 +3,8 @@
 //! A disk that may be a copy takes the seat by putting a *mark*, which overwrites nothing of worth, and
 //! waits until any other copy must have seen that. A write counts only if a look that was sent shortly
 //! before its acknowledgement finds no later mark. So the new holder reads all that the old one saved.
+//!
+//! A machine that was suspended, or whose clock has jumped, may be a resumed image, and takes it again.
 
 use std::time::Duration;
 
@@ -12,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::twins::{LOOK_LASTS, PUT_SLACK};
 use crate::{
-    Batch, Db, Error, Result, Safeguard, Space, Traffic,
+    Batch, Db, Env, Error, Result, Safeguard, Space, Traffic,
     reach::{Cover, Need},
     state::Update,
     tables::{self, Table},
@@ -34,6 +36,9 @@ pub(crate) enum Seat {
 /// How often the wait for a mark to show is doubled at most.
 const DOUBLINGS_MAX: u32 = 6;
 
+/// How far the [clock's origin](crate::Runtime::clock_origin) may move before that is a jump.
+const ORIGIN_SLACK: Duration = Duration::from_secs(1);
+
 /// What one run keeps about the seat.
 #[derive(Default)]
 pub(crate) struct Seating {
@@ -43,6 +48,8 @@ pub(crate) struct Seating {
     seen_at: Mutex<Option<Duration>>,
     /// When this run's mark was acknowledged, until it has been seen to stay.
     marked_at: Mutex<Option<Duration>>,
+    /// The clock's origin before that mark was drawn. Two images that were made later share the mark.
+    marked_under: Mutex<Option<Duration>>,
     /// Until when a copy that has taken it from this run is left to show itself in the log.
     yields_until: Mutex<Option<Duration>>,
     /// The mark of the latest that it has waited for.
@@ -53,13 +60,22 @@ pub(crate) struct Seating {
     is_unclaimed: Mutex<bool>,
 }
 
+/// Where a disk keeps the clock's origin under which it took the seat.
+fn origin_key() -> tables::Key {
+    Table::Seat.key(false)
+}
+
 impl Seat {
     /// Has a database with no seat take it where it is, unless it has stopped.
-    pub fn take_if_none(db: &dyn Db, whereabouts: Hash, has_stopped: bool) -> Result<()> {
+    pub fn take_if_none(db: &dyn Db, env: &Env, has_stopped: bool) -> Result<()> {
+        if db.get(&origin_key().0)?.is_none() {
+            let origin = encode(&env.runtime.clock_origin());
+            db.write(Batch::from([(origin_key().0, Some(origin))]), false)?;
+        }
         if db.get(&Table::Seat.key(()).0)?.is_some() {
             return Ok(());
         }
-        let seat = if has_stopped { Self::Left } else { Self::Held(whereabouts) };
+        let seat = if has_stopped { Self::Left } else { Self::Held(env.whereabouts) };
         Ok(db.write(Batch::from([(Table::Seat.key(()).0, Some(encode(&seat)))]), false)?)
     }
 
@@ -123,7 +139,15 @@ impl Space {
 
     fn is_seated(&self) -> Result<bool> {
         let seat = tables::get(&*self.db, &Table::Seat.key(()))?;
-        Ok(seat.is_none_or(|seat: Seat| seat == Seat::Held(self.reach.env.whereabouts)))
+        let is_here = seat.is_none_or(|seat: Seat| seat == Seat::Held(self.reach.env.whereabouts));
+        Ok(is_here && !self.has_clock_jumped()?)
+    }
+
+    /// Whether the machine has slept, or its clock has been set, since this disk took the seat.
+    fn has_clock_jumped(&self) -> Result<bool> {
+        let then = tables::get::<Option<Duration>>(&*self.db, &origin_key())?.flatten();
+        let origins = then.zip(self.reach.env.runtime.clock_origin());
+        Ok(origins.is_some_and(|(then, now)| then.abs_diff(now) > ORIGIN_SLACK))
     }
 
     /// Gives the seat up unless a look that was sent `within` this time finds no other mark.
@@ -163,6 +187,7 @@ impl Space {
             return if self.has_unsaved() { Ok(()) } else { self.read_own_log_on().await };
         }
         if seating.marked_at.lock().is_none() {
+            *seating.marked_under.lock() = self.reach.env.runtime.clock_origin();
             self.put_mark().await?;
         }
         let Some(marked_at) = *seating.marked_at.lock() else { return Ok(()) };
@@ -177,7 +202,10 @@ impl Space {
             return self.lose_seat(latest.filter(|latest| *latest > mine));
         }
         (*seating.seen_at.lock(), *seating.is_unclaimed.lock()) = (Some(sent), true);
-        self.update(|_, update| Seat::Held(self.reach.env.whereabouts).record(update))
+        self.update(|_, update| {
+            update.tx.put(origin_key(), &*seating.marked_under.lock());
+            Seat::Held(self.reach.env.whereabouts).record(update)
+        })
     }
 
     /// Puts a new mark, unless yet another copy has done so while this one waited.

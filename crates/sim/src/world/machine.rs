@@ -291,6 +291,10 @@ impl Runtime for Process {
         Duration::from_secs(start) + self.world().now()
     }
 
+    fn clock_origin(&self) -> Option<Duration> {
+        Some(self.wall() - self.world().now())
+    }
+
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {
         tokio::time::sleep(duration).boxed()
     }

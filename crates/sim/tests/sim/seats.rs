@@ -182,7 +182,38 @@ fn readers_of_the_two_sides_of_a_fork_agree_with_no_change_of_keys() {
     }
 }
 
-/// An image of a running machine cannot know that it is one, and so takes no seat.
+/// Its files and its boot are the original's. The jump comes while Cranny runs, or between two commands.
+#[test]
+fn an_image_whose_clock_jumps_overwrites_nothing_that_its_twin_saved() {
+    for (jump, restarts) in [(2, false), (-30, false), (3600, true)] {
+        play(setup(), async |cluster| {
+            let (admin, [original]) = team(cluster, [Writer]).await;
+            admin.crash();
+            original.start_idle();
+            original.opened().await.unwrap();
+            let image = idle_copy_of(cluster, &original).await;
+            image.machine().set_wall_offset(jump);
+            if restarts {
+                image.start_idle();
+                image.opened().await.unwrap();
+                image.call(async |space| space.refresh().await).await.unwrap();
+            }
+            all_stale(cluster);
+            original.write("last", "").await.unwrap();
+            original.go_away();
+            let first = image.write("first", "").await;
+            image.go_away();
+            cluster.world().sleep(STALENESS).await;
+            admin.start();
+            sees(cluster, &admin, "last").await;
+            if first.is_ok() {
+                sees(cluster, &admin, "first").await;
+            }
+        });
+    }
+}
+
+/// An image whose clocks run on as if nothing had happened cannot know that it is one, and takes no seat.
 #[test]
 fn limit_an_image_of_a_running_machine_overwrites_the_last_save_of_a_twin_that_never_runs_again() {
     play(setup(), async |cluster| {
