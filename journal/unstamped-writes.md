@@ -20,4 +20,16 @@ fail every script for good.
 - On tmpfs each 15 s look also reads the files that are open for writing, which a map keeps them. That is what delivers such a write within 30 s.
 - The folder's tests run in `/dev/shm`. Reading everything there would have hidden any fault in stamps, so they declare it an ordinary disk.
 
-**Left.** An overlay on tmpfs is not recognised. `travel --offline` has no key to hash with, and goes by stamps.
+## With no store
+
+`travel --offline` and an offline `status` have no key to hash with. They went by stamps, so the first deleted such an edit and the second counted 0 unsaved.
+
+| option | why not |
+|---|---|
+| keep the content key beside the folder | a key outside the encrypted database |
+| a plain hash of each file in the tally | it lets whoever has the disk confirm a guess at a file that is gone, and each save and download must compute it. Not built. |
+| **say that it is not known** | an offline journey from such a disk needs `--force --delete-unsynced` |
+
+So the count is absent where it would have been 0, `travel` refuses before it removes anything, and the step that clears a leftover folder lists its files and asks.
+
+**Left.** An overlay on tmpfs is not recognised.

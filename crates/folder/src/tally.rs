@@ -39,7 +39,8 @@ pub type Fingerprint = [u8; 8];
 ///
 /// A changed file shows both as a new fingerprint and as a missing one, so the larger of the two
 /// counts is taken. The result is zero only if nothing changed, and no file is open for writing.
-pub fn count_unsaved(root: &Path) -> Result<u64> {
+/// There is none if no stamp shows a change, on a disk whose stamps may hide one.
+pub fn count_unsaved(root: &Path) -> Result<Option<u64>> {
     let tree = Tree::open(root, None, 0)?;
     let saved = saved(root);
     let (same, other) = (AtomicUsize::new(0), AtomicUsize::new(0));
@@ -55,8 +56,9 @@ pub fn count_unsaved(root: &Path) -> Result<u64> {
     for (log, stamp) in found.ignored_logs.iter().filter(|(log, _)| holds_rows(&tree, log)) {
         count(log, *stamp);
     }
-    let changed = other.into_inner().max(saved.len().saturating_sub(same.into_inner()));
-    Ok((changed + tree.count_unseen_writes()) as u64)
+    let (same, other) = (same.into_inner(), other.into_inner());
+    let changed = other.max(saved.len().saturating_sub(same)) + tree.count_unseen_writes();
+    Ok((changed > 0 || same == 0 || tree.stamps_every_write()).then_some(changed as u64))
 }
 
 /// The fingerprints of the files that were saved.

@@ -150,6 +150,7 @@ impl Drop for FollowingNothing<'_> {
 
 /// Removes the files that are as they were last saved, and the client's directory, from a folder that
 /// no space syncs any longer. It needs no key and no store, and so checks no stored copy.
+/// On a disk whose stamps may hide a write it cannot tell which those are, and leaves them all.
 ///
 /// If it is stopped, another call finishes the job.
 pub fn clear_unchecked(root: &Path) -> Result<Cleared> {
@@ -176,6 +177,9 @@ pub fn flush_removals(root: &Path) -> Result<()> {
 fn remove_saved(root: &Path) -> Result<u64> {
     let (tree, saved, removed) =
         (Tree::open(root, None, 0)?, tally::saved(root), AtomicU64::new(0));
+    if !tree.stamps_every_write() {
+        return Ok(0);
+    }
     let files = Mutex::new(Vec::new());
     tree.walk(None, &Ignores::find(&tree, root)?, &|path, local| {
         if let Local::File(stamp) = local

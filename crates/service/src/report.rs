@@ -64,7 +64,7 @@ pub async fn of_troubled(slot: &Slot, session: Option<&Session>, failure: &Failu
         let busy = matches!(open.state, State::Queued | State::Stopped);
         return Report { state: if busy { open.state } else { state }, trouble, ..open };
     }
-    let queued = cranny_folder::count_unsaved(slot.folder()).ok();
+    let queued = cranny_folder::count_unsaved(slot.folder()).ok().flatten();
     Report { folder: slot.folder().into(), state, queued, trouble, open: None }
 }
 

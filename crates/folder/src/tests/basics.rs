@@ -209,15 +209,15 @@ fn unsaved_files_are_counted_without_the_database() {
         for name in ["secret-title", "b", "c"] {
             a.write(name, name);
         }
-        assert_eq!(count_unsaved(&a.at("")), Ok(3));
+        assert_eq!(count_unsaved(&a.at("")), Ok(Some(3)));
         sync_all(&[a, b]).await;
-        assert_eq!((count_unsaved(&a.at("")), count_unsaved(&b.at(""))), (Ok(0), Ok(0)));
+        assert_eq!((count_unsaved(&a.at("")), count_unsaved(&b.at(""))), (Ok(Some(0)), Ok(Some(0))));
         b.remove("c");
-        assert_eq!(count_unsaved(&b.at("")), Ok(1));
+        assert_eq!(count_unsaved(&b.at("")), Ok(Some(1)));
         b.write("b", "B");
-        assert_eq!(count_unsaved(&b.at("")), Ok(2));
+        assert_eq!(count_unsaved(&b.at("")), Ok(Some(2)));
         b.sync().await;
-        assert_eq!(count_unsaved(&b.at("")), Ok(0));
+        assert_eq!(count_unsaved(&b.at("")), Ok(Some(0)));
     });
 }
 

@@ -198,10 +198,17 @@ pub async fn other_entries(
 /// Fails if a folder has work that was never saved, unless the user gives that up. It needs no store.
 fn check_saved(root: &Path, args: &Travel) -> Result<()> {
     let unsaved = cranny_folder::count_unsaved(root)?;
-    if unsaved == 0 || args.force && args.delete_unsynced {
+    if unsaved == Some(0) || args.force && args.delete_unsynced {
         return Ok(());
     }
-    let (folder, changes) = (words::path(root), words::count(unsaved, "change"));
+    let folder = words::path(root);
+    let Some(unsaved) = unsaved else {
+        let why = "its disk does not record every write";
+        return Err(Failure::unfinished(format!("{folder} may have changes that no store has: {why}"))
+            .hint("Connect and travel without --offline, or move the files off this device. To delete them unchecked, add --force --delete-unsynced.")
+            .into());
+    };
+    let changes = words::count(unsaved, "change");
     Err(Failure::unfinished(format!("{folder} has {changes} that no store has"))
         .hint("Connect and sync, or move those files off this device. To lose them, add --force --delete-unsynced.")
         .into())
