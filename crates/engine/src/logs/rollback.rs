@@ -102,8 +102,40 @@ impl Space {
             rest.retain(|device, _| newest == epoch && !first.contains_key(device));
             if !rest.is_empty() {
                 self.clock().sleep(self.staleness()).await;
-                mend_each(rest).await?;
+                mend_each(rest.clone()).await?;
             }
+            let is_admin = self.with(State::is_acting_admin);
+            for (device, length) in first.into_iter().chain(rest) {
+                if is_admin || device == self.me {
+                    self.mend_whole_log((epoch, device), length).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Puts back the entries that are gone from before one that stands, as it does if it was put just
+    /// after the loss. The caller has waited out staleness since the first `length` were saved.
+    async fn mend_whole_log(&self, log: Log, length: u64) -> Result<()> {
+        let (epoch, device) = log;
+        // With two writers, the other may have just put its own entry there.
+        if self.with(|state| state.chains.get(device).forked > 0) {
+            return Ok(());
+        }
+        let reads = (0..length).map(|position| self.read_entry(log, position, Need::Quorum));
+        let found = try_concurrently(ENTRIES_AT_ONCE, reads).await?;
+        let standing = BTreeSet::from_iter(found.iter().flatten().map(|it| it.manifest.position));
+        let mut gone = self.entries_of(epoch, device)?;
+        gone.retain(|position, _| *position < length && !standing.contains(position));
+        if gone.is_empty()
+            || self.recheck_epoch().await?.epoch.id() != epoch
+            || self.with(State::is_abandoned)
+        {
+            return Ok(());
+        }
+        for entry in gone.values() {
+            self.doubt_uploads(&entry.manifest)?;
+            self.put_entry_again(entry).await?;
         }
         Ok(())
     }
