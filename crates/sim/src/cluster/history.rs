@@ -41,6 +41,10 @@ pub(crate) struct History {
     pub sponsors: BTreeMap<MachineId, DeviceId>,
     /// The device that each machine runs.
     pub devices: BTreeMap<MachineId, DeviceId>,
+    /// The entry that each machine's device had before it was let back in.
+    pub reentries: BTreeMap<MachineId, DeviceId>,
+    /// Those that a user had not heard of when she revoked the earlier entry. She meant the device.
+    pub lost_reentries: BTreeSet<MachineId>,
     pub owners: BTreeMap<DeviceId, MemberId>,
     /// The devices whose disks were restored or cloned.
     pub copied: BTreeSet<DeviceId>,
@@ -222,9 +226,17 @@ impl History {
             || self.clones_are_lost && self.cloned.contains(&device)
     }
 
+    /// Notes that a user who knows only these entries revokes `lost`.
+    pub fn lose_unknown_reentries(&mut self, lost: DeviceId, known: &[DeviceId]) {
+        let is_known = |machine| self.devices.get(machine).is_some_and(|id| known.contains(id));
+        let unknown = self.reentries.iter().filter(|(new, old)| **old == lost && !is_known(*new));
+        self.lost_reentries.extend(unknown.map(|(machine, _)| *machine));
+    }
+
     /// Whether this device is lost, or one that vouched for it is. No other may be revoked.
     pub fn is_suspect(&self, device: DeviceId) -> bool {
         self.is_lost(device)
+            || self.lost_reentries.iter().any(|machine| self.devices.get(machine) == Some(&device))
             || self
                 .enrolments()
                 .any(|(sponsor, joiner)| joiner == device && self.is_suspect(sponsor))

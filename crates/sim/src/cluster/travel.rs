@@ -83,6 +83,7 @@ impl Cluster {
             space.invite_device(InviteTerms { role, mine, valid_for }, tag)
         });
         let joiner = self.accept_as(invite.await?, Some(tag));
+        self.history().reentries.insert(joiner.machine().id(), device.id());
         self.history().count("a device was let back in");
         Ok(joiner)
     }

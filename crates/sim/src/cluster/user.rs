@@ -140,8 +140,10 @@ impl Node {
     pub(crate) async fn revoke_ids(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
         self.call(async |space| {
             space.revoke(devices, since)?;
+            let known = Vec::from_iter(space.devices().iter().map(|it| it.id));
             for device in devices {
                 let mut history = self.history();
+                history.lose_unknown_reentries(*device, &known);
                 let case = history.cases.entry(*device).or_default();
                 case.asked_at.get_or_insert(self.world().now());
                 case.askers.insert(self.machine().id());

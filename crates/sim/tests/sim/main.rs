@@ -44,6 +44,7 @@ mod rogue;
 mod rotations;
 mod script;
 mod seats;
+mod traced;
 mod seeds;
 mod shortfalls;
 mod signpost;

@@ -1,0 +1,53 @@
+//! Stories that random runs found.
+
+use cranny_format::enrolment::Role::*;
+
+use crate::script::*;
+
+#[test]
+fn a_revocation_covers_a_second_entry_only_if_its_user_had_not_heard_of_that() {
+    for has_heard in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, [sponsor, traveller]) = team(cluster, [Admin, Writer]).await;
+            admin.machine().set_online(has_heard);
+            traveller.travel().await.unwrap();
+            let again = cluster.readmit(&sponsor, &traveller, Writer).await.unwrap();
+            again.opened().await.unwrap();
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            admin.revoke_all(std::slice::from_ref(&traveller), Some(u64::MAX)).await.unwrap();
+            admin.machine().set_online(true);
+            cluster.world().sleep(secs(120)).await;
+            assert_eq!(again.fate().is_some(), !has_heard);
+            assert_eq!(again.is_leaving(), !has_heard);
+            assert!(!sponsor.is_leaving());
+        });
+    }
+}
+
+/// The admin's last entry landed just after the others were erased, so its log's end shows nothing.
+#[test]
+fn a_gap_behind_a_standing_entry_is_filled_once_another_log_shows_a_loss() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, sleeper]) = team(cluster, [Writer, Writer]).await;
+        sleeper.crash();
+        for (author, path) in [(&admin, "early"), (&admin, "late"), (&writer, "other")] {
+            author.write(path, "").await.unwrap();
+        }
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        let own = log_of(&admin)[..log_end(cluster, &admin) - 1].to_vec();
+        let other = log_of(&writer)[..log_end(cluster, &writer)].to_vec();
+        writer.go_away();
+        admin.crash();
+        for name in own.into_iter().chain(other) {
+            cluster.world().stores().iter().for_each(|store| store.poke(name, None));
+        }
+        cluster.world().sleep(STALENESS).await;
+        admin.start();
+        cluster.world().sleep(secs(60)).await;
+        admin.go_away();
+        sleeper.start();
+        for path in ["early", "late", "other"] {
+            sees(cluster, &sleeper, path).await;
+        }
+    });
+}
