@@ -211,7 +211,10 @@ fn unsaved_files_are_counted_without_the_database() {
         }
         assert_eq!(count_unsaved(&a.at("")), Ok(Some(3)));
         sync_all(&[a, b]).await;
-        assert_eq!((count_unsaved(&a.at("")), count_unsaved(&b.at(""))), (Ok(Some(0)), Ok(Some(0))));
+        assert_eq!(
+            (count_unsaved(&a.at("")), count_unsaved(&b.at(""))),
+            (Ok(Some(0)), Ok(Some(0)))
+        );
         b.remove("c");
         assert_eq!(count_unsaved(&b.at("")), Ok(Some(1)));
         b.write("b", "B");
