@@ -5,15 +5,20 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::Errand;
+use cranny_engine::{Disk, Errand};
 
-use crate::{Device, Result, Session, SlotId};
+use crate::{Device, Result, Session, Slot, SlotId};
 
 impl Device {
     /// The requests that would go with a space's database.
     pub fn errands(&self, slot: SlotId) -> Result<BTreeSet<Errand>> {
         self.open_session(slot).map(|session| session.note_errands()).transpose()?;
         self.home().read(|file| file.loose_ends.errands.get(&slot).cloned().unwrap_or_default())
+    }
+
+    /// Whether a move keeps blobs beside a space's database. The store may have lost their other copy.
+    pub fn has_deposits(&self, slot: &Slot) -> Result<bool> {
+        Ok(!self.env(slot).1.deposits()?.is_empty())
     }
 }
 

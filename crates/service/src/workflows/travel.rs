@@ -365,9 +365,20 @@ fn still_here(failure: Failure, folders: &[PathBuf]) -> Failure {
     failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
 }
 
-/// Refuses to drop a request that only this device knows of, or else says that it is dropped.
+/// Refuses to drop a request or a blob that only this device has, or else says that it is dropped.
 pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
+    if slot.is_in_use() && cx.device().has_deposits(slot)? {
+        let failure = Failure::unfinished(format!(
+            "an unfinished move may have left the ONLY COPY of some files of {folder} on this device"
+        ));
+        if !force {
+            return Err(failure
+                .hint("Run `cranny sync` first, or add --force to lose those.")
+                .into());
+        }
+        cx.reply(Reply::Overridden(failure.hint("`cranny check` on another device tells.").0));
+    }
     if let Some(session) = cx.device().open_session(slot.id) {
         session.forget_finished_requests()?;
     }
