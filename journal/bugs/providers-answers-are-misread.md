@@ -5,7 +5,7 @@ those say (`tests/harness/providers.py`). No hosted provider was contacted.
 
 | answer | was read as | now |
 |---|---|---|
-| Google's receipt for a put has the type `text/html` | a login page, so no space could be made | An empty body with a strong ETag is a receipt, whatever its type. |
+| Google's receipt for a put has the type `text/html` | a login page, so no space could be made | An empty body with a strong ETag is a receipt. With that type it also needs an MD5 for a tag, or `x-goog-generation`: without that, a web server's empty page was called saved. |
 | 429 to a delete within a second of the put | a reason to start the trial for undeleting again, with a new name: no `cut off` in 90 s, and 410 objects left | The same step is repeated on the same name. |
 | Backblaze's caps, both 403 `AccessDenied` | a refused key; a missing name, so `cranny-store` was put 44 times a minute | full; an outage |
 | Wasabi's 400 `RequestRateLimitExceeded` | a bad request | throttling |

@@ -322,11 +322,13 @@ fn is_seaweed_failure(reply: &Reply) -> bool {
         && element(&reply.body, "Code") == "InternalError"
 }
 
-/// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too. Its type
-/// says nothing: Google's is that of a page.
+/// Whether a put's reply has S3's own form. Web frameworks add an ETag to what they say too. Google's
+/// has the type of a page, and differs from an empty one by its tag or its headers.
 fn is_receipt(reply: &Reply) -> bool {
-    let tag = reply.headers.get("etag");
-    tag.is_some_and(|tag| !tag.as_bytes().starts_with(b"W/")) && reply.body.is_empty()
+    let Some(tag) = reply.headers.get("etag").map(|tag| tag.as_bytes()) else { return false };
+    let is_md5 = tag.len() == 34 && tag[1..33].iter().all(u8::is_ascii_hexdigit);
+    let is_googles = is_md5 || reply.headers.contains_key("x-goog-generation");
+    !tag.starts_with(b"W/") && reply.body.is_empty() && (is_googles || !is_page(&reply.headers))
 }
 
 /// The code of an error, or what its message says where the code misleads.
