@@ -68,9 +68,9 @@ async fn saved_version(
     }
     // The stored version may hold the very words that the user has just taken out.
     if session.folder.has_unsaved_file(path)? {
-        let failure = Failure::error(format!("the space has an older {path} than this device"));
+        let failure = Failure::error(format!("this device's {path} is not saved"));
         return Err(failure
-            .hint("It is skipped, ignored or still being written. Nothing was shared.")
+            .hint("It is held, skipped, ignored or still being written. Nothing was shared.")
             .into());
     }
     // The news may have brought words that the user has not seen, or given the name to another file.
