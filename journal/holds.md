@@ -52,6 +52,13 @@ The existing tests found each of these in the first version.
 - That any superseded text is a step back. One side of a conflict is superseded once its copy is edited, and choosing it is ordinary work.
 - That a file with a missing one's bytes and time has been moved. Under its earlier name in a new copy, it undid a colleague's rename.
 
+## A backup in place of the files, under the same marker
+
+An independent test did what `rsync --delete` does. The old texts were held, but a colleague's new file was deleted for everyone.
+His rename was undone too, or `--undo` left that file under neither name. Now deletions that are found with a new old copy, or up to
+10 s later, join its question. Holding every deletion while an old copy is held was tried first: an unanswered question then stopped
+ordinary work. Beside `run`, a deletion that comes 0.7 s or more before the first old copy is still saved, since nothing tells it from a user's.
+
 ## What stays automatic
 
 If the folder and the index [differ in age](ages.md), a restore is a fact. Copies of kept versions are then brought up to date and

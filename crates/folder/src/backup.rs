@@ -150,9 +150,9 @@ impl Mending<'_> {
         let may_be_missing = stray.stamp.size <= JOB_BYTES_MAX
             && alike(&self.missing, &stray.stamp).next().is_some();
         let hash = (may_be_forgotten || may_be_missing).then(|| self.hash(stray)).flatten();
-        // In a new copy, a file under its earlier name may be the backup's, so that move is held.
+        // A copy under an earlier name may be a backup's, so that move is held.
         if let Some(hash) = hash
-            && self.shared.index.is_unchecked()?
+            && (self.forgotten.is_empty() || self.shared.index.is_unchecked()?)
             && !self
                 .shared
                 .space

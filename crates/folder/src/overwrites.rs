@@ -16,6 +16,7 @@ use crate::{
     brake::Brake,
     disk::Stamp,
     examine::{Case, Examiner},
+    limits::BRAKE_WINDOW,
     noise::{self, SAMPLE_BYTES},
     plan::Step,
     state::State,
@@ -37,6 +38,8 @@ pub struct Overwrites {
     judged: HashMap<DocPath, Stamp>,
     confirmed: HashSet<(DocPath, Stamp)>,
     undone: HashSet<(DocPath, Stamp)>,
+    has_found_old_copy: bool,
+    doubts_deletions_until: Duration,
 }
 
 impl Overwrites {
@@ -81,6 +84,16 @@ impl State {
             self.emit(Event::OverwritesHeld);
         }
         stops
+    }
+
+    /// Holds the deletions that are found with an old copy, or just after. One restore may have done both.
+    pub fn hold_left_out(&mut self, now: Duration) {
+        if std::mem::take(&mut self.overwrites.has_found_old_copy) {
+            self.overwrites.doubts_deletions_until = now + BRAKE_WINDOW;
+        }
+        if now < self.overwrites.doubts_deletions_until {
+            self.vanished.doubt(|stamp| self.shuffles.place_of(stamp).is_some());
+        }
     }
 
     /// Holds files that are in doubt, however few.
@@ -129,7 +142,9 @@ impl Examiner<'_> {
             }
             if doubt.is_some() || overwrites.brake.alone.contains(&case.path) {
                 case.step = Step::Wait(doubt.unwrap_or(WaitReason::OverwriteBrake));
-                overwrites.brake.marks.extend(marks);
+                for mark in marks {
+                    overwrites.has_found_old_copy |= overwrites.brake.marks.insert(mark);
+                }
                 state.hold_alone(files);
             } else {
                 positions.push(at);

@@ -216,6 +216,7 @@ impl Round<'_> {
         if is_last {
             let held = state.vanished.held_files();
             state.vanished.foresee(|stamp| state.shuffles.place_of(stamp).is_some());
+            state.hold_left_out(self.shared.runtime.now());
             let now_held = state.vanished.held_files();
             self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));
         }
@@ -538,6 +539,9 @@ impl Round<'_> {
             }
         }
         let mut gone: Vec<_> = moves.keys().cloned().collect();
+        if is_last {
+            state.hold_left_out(self.shared.runtime.now());
+        }
         if is_last && state.vanished.has_ripe() {
             let held = state.vanished.held_files();
             let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);

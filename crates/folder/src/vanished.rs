@@ -243,6 +243,15 @@ impl Vanished {
         std::iter::from_fn(|| self.ripe.pop_first()).take(limit).collect()
     }
 
+    /// Holds each deletion of a file by itself, since a restore may have left it out.
+    pub fn doubt(&mut self, has_moved: impl Fn(&Stamp) -> bool) {
+        let is_deleted = |gone: &Gone| gone.braked && !gone.stamp.as_ref().is_some_and(&has_moved);
+        let deleted = self.paths.iter().filter(|(_, gone)| is_deleted(gone));
+        let deleted = Vec::from_iter(deleted.map(|(path, _)| path.clone()));
+        deleted.iter().for_each(|path| self.brake.hold_alone(path));
+        self.hold(deleted);
+    }
+
     /// Holds what the brake is bound to stop. It is for a look that ends no grace period, and whose
     /// user is then told that these are held.
     pub fn foresee(&mut self, has_moved: impl Fn(&Stamp) -> bool) {

@@ -234,7 +234,7 @@ fn an_old_version_is_the_users_to_put_back_once_the_restore_is_checked() {
         a.sync().await;
         copy(&before.1.path().join("folder/deleted"), &a.at(""));
         a.remove("added");
-        start_and_answer(a, Answer::Confirm, &["deleted"]).await;
+        start_and_answer(a, Answer::Confirm, &["added", "deleted"]).await;
         let files = [("edited", "third"), ("deleted", "deleted"), ("there", "moved")];
         start_and_expect(a, b, &files).await;
     });
