@@ -6,7 +6,7 @@ Right: after a restore, nothing old is published. CONTROL=1: the marker comes wi
 import rig
 from backups import copy_beside_run, take
 from databases import commit, words
-from holds import answer
+from holds import expect_held
 from rig import CONTROL
 
 PARTS = ["notes.db", "notes.db-wal"]
@@ -27,7 +27,6 @@ def check() -> str:
         world.settle(ana, ben)
         rows = words(ben, "notes.db")
         rig.expect(rows == ["first", "second", "third"], f"Ben's database now has {rows}")
-        if not CONTROL:
-            answer(ana, "--undo", *PARTS)
-        rig.expect(words(ana, "notes.db") == rows, "the undo has not given Ana the later rows")
+        expect_held(ana)
+        rig.expect(words(ana, "notes.db") == rows, "the marker has not given Ana the later rows")
         return "the later rows stand"

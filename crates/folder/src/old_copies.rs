@@ -74,8 +74,12 @@ impl Examiner<'_> {
         // Git returns to old bytes in its own files all the time, and all empty files are alike.
         let is_in_git = ancestors(path).any(|above| above.file_name() == ".git");
         let looks_copied = has_old_time || may_have_lost_time && stamp.size > 0;
+        // A conflict copy is named after its version, so no backup has the other side under that name.
+        let is_in_place = original == *path
+            || copied.iter().any(|(it, _)| path.file_name().contains(&format!("{:.8}", it.id)));
+        let may_undo = stamp.size > 0 && !is_in_git && is_in_place;
         Ok(looks_copied && self.shared.index.departed(path)? != Some(stamp.id())
-            || stamp.size > 0 && !is_in_git && self.undoes_colleague(&original, facts, &copied)?)
+            || may_undo && self.undoes_colleague(&original, facts, &copied)?)
     }
 
     /// The stamp of a file or an empty folder.
