@@ -1,7 +1,10 @@
 //! An admin's count on each store, which only it can name and which only grows. One that is gone or old
 //! shows a store that has lost all that it was given since some moment.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{StoreId, envelope::Place, limits::SMALL_RECORD_BYTES_MAX};
 use parking_lot::Mutex;
@@ -11,12 +14,18 @@ use crate::{
     Error, Result, Space, Traffic, reach::Cover, revocation::Search, state::State, tables::Table,
 };
 
+/// How many of a store's [`Unanswered`] counts are remembered.
+const UNANSWERED_MAX: usize = 64;
+
+/// The counts that this run has sent to a store, and that may still land. None is sent again.
+type Unanswered = BTreeSet<u64>;
+
 /// Lets one caller at a time read or raise each store's count.
 #[derive(Default)]
-pub(crate) struct CountTurns(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<()>>>>);
+pub(crate) struct CountTurns(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Unanswered>>>>);
 
 impl CountTurns {
-    fn take(&self, store: StoreId) -> impl Future<Output = OwnedMutexGuard<()>> + use<> {
+    fn take(&self, store: StoreId) -> impl Future<Output = OwnedMutexGuard<Unanswered>> + use<> {
         self.0.lock().entry(store).or_default().clone().lock_owned()
     }
 }
@@ -33,11 +42,11 @@ impl Space {
     /// a vault has used it.
     #[boxed]
     pub(crate) async fn read_count(&self, store: StoreId) -> Result<()> {
-        let _alone = self.count_turns.take(store).await;
+        let mut unanswered = self.count_turns.take(store).await;
         let is_watched = self.top().stratum.stores.contains(&store)
             || self.with(|state| state.keeps_a_vault_on(store));
         if is_watched && self.expected_count(store).1.is_some() {
-            self.compare_count(store).await?;
+            self.compare_count(store, &mut unanswered).await?;
         }
         Ok(())
     }
@@ -45,14 +54,18 @@ impl Space {
     /// Has any backup from before now show. The count is read first, since it may show an earlier loss.
     #[boxed]
     pub(crate) async fn raise_count(&self, store: StoreId) -> Result<()> {
-        let _alone = self.count_turns.take(store).await;
+        let mut unanswered = self.count_turns.take(store).await;
         let expected = self.expected_count(store).1;
-        let found = self.compare_count(store).await?;
-        self.put_count(store, found.max(expected)).await
+        let found = self.compare_count(store, &mut unanswered).await?;
+        self.put_count(store, found.max(expected), &mut unanswered).await
     }
 
     /// Returns the count that the store has by the end.
-    async fn compare_count(&self, store: StoreId) -> Result<Option<u64>> {
+    async fn compare_count(
+        &self,
+        store: StoreId,
+        unanswered: &mut Unanswered,
+    ) -> Result<Option<u64>> {
         let (place, expected) = self.expected_count(store);
         let read = async || {
             let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
@@ -64,22 +77,36 @@ impl Space {
             found = read().await?;
         }
         if found >= expected {
+            unanswered.retain(|count| Some(*count) != found);
             return Ok(found);
         }
         self.reach.rare("a store had lost an admin's count");
-        self.note_gone_back(store, Search::Markers)?;
-        match self.put_count(store, expected).await {
+        let is_sure = found.is_none_or(|count| !unanswered.contains(&count));
+        self.note_gone_back(store, Search::Markers, is_sure)?;
+        match self.put_count(store, expected, unanswered).await {
             // A full store must not hold up the deletions that make room.
             Err(error) if error.is_full() => self.expect_count(store, found)?,
             put => put?,
         }
+        unanswered.retain(|count| Some(*count) != found);
         Ok(self.expected_count(store).1)
     }
 
-    async fn put_count(&self, store: StoreId, above: Option<u64>) -> Result<()> {
+    async fn put_count(
+        &self,
+        store: StoreId,
+        above: Option<u64>,
+        unanswered: &mut Unanswered,
+    ) -> Result<()> {
+        let above = above.max(unanswered.last().copied());
         let (place, count) = (self.keys.store_count(), above.map_or(0, |it| it.saturating_add(1)));
         let sealed = place.seal(&count, &mut self.rng());
+        if unanswered.len() == UNANSWERED_MAX {
+            unanswered.pop_first();
+        }
+        unanswered.insert(count);
         self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await?;
+        unanswered.remove(&count);
         self.expect_count(store, Some(count))
     }
 

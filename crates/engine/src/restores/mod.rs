@@ -99,7 +99,7 @@ impl Space {
                 "that store was declared destroyed, so no device uses or sweeps it; wipe it again"
                     .into(),
             )),
-            Some(_) => self.note_gone_back(store, Search::Complete),
+            Some(_) => self.note_gone_back(store, Search::Complete, true),
         }
     }
 
@@ -125,7 +125,9 @@ impl Space {
         }
     }
 
-    fn note_gone_back(&self, store: StoreId, search: Search) -> Result<()> {
+    /// It is not sure if a late put of this device's explains the old count. The store is then swept and
+    /// refilled all the same, but still counts: with another home out, no read would ever end.
+    fn note_gone_back(&self, store: StoreId, search: Search, is_sure: bool) -> Result<()> {
         let is_in_use = self.top().stratum.stores.contains(&store);
         self.note_shortfalls(is_in_use.then_some(Shortfall::Store(store)))?;
         self.update(|state, update| {
@@ -133,7 +135,7 @@ impl Space {
             *total += 1;
             let search = unswept.get(&store).map_or(search, |owed| owed.search.max(search));
             unswept.insert(store, Sweep { number: *total, search, has_seen_shares: false });
-            unfilled.extend(is_in_use.then_some(store));
+            unfilled.extend((is_in_use && is_sure).then_some(store));
             update.tx.put(Table::Restores.key(()), &state.restores);
             state.doubt_kept_vaults_on(update, store);
             update.standing_changed = true;

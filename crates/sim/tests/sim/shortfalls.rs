@@ -303,3 +303,34 @@ fn passes_that_overlap_ask_for_no_more_than_one_does() {
     };
     assert_eq!(requests(3), requests(1));
 }
+
+#[test]
+fn a_count_that_lands_late_does_not_keep_an_admin_from_doing_without_another_home() {
+    play(setup(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let look = async || admin.call(async |space| space.look_for_restores().await).await;
+        let count = keys(&admin).store_count().name;
+        let late = on(cluster, Action::Late, (&admin, Verb::Put), move |it| {
+            (it.store, it.name) == (0, count)
+        });
+        writer.write("first", "a").await.unwrap();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        look().await.unwrap();
+        caught(cluster, &late, 1).await;
+        late.disarm();
+        for path in ["second", "third"] {
+            writer.write(path, "a").await.unwrap();
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            look().await.unwrap();
+        }
+
+        cluster.store(1).stop();
+        late.release();
+        cluster.world().sleep(2 * STALENESS).await;
+        look().await.unwrap();
+        assert!(took(cluster, "a store had lost an admin's count"));
+        writer.write("last", "a").await.unwrap();
+        assert!(cluster.world().until(secs(30), || admin.entry("last").is_some()).await);
+        admin.write("reply", "a").await.unwrap();
+    });
+}
