@@ -182,7 +182,12 @@ impl Space {
         }
         // A new board says all that the bell would, except that the space has fallen quiet.
         let is_clean = self.with(|state| state.standing.is_clean());
-        if !is_new || !is_clean || listener.watch_until.is_some_and(|until| until <= began) {
+        // A late one on a store that is short needs the requests that the bell would take.
+        let is_held_up = listener.watch_until.is_some() && self.reach.are_homes_short();
+        if !is_new && !is_held_up
+            || !is_clean
+            || listener.watch_until.is_some_and(|until| until <= began)
+        {
             self.listen(listener).await?;
             if Some(self.top().id()) != listener.epoch {
                 return Ok(self.now());
