@@ -105,18 +105,18 @@ impl Space {
 
     /// Succeeds if a store serves some object. One that has lost its disk is given one first.
     async fn see_serve(&self, store: StoreId) -> Result<()> {
-        let shows = |name| self.reach.holds(store, name, Traffic::Move);
+        let shows = |name| self.reach.holds(store, name, Traffic::Repair);
         if shows(self.top().stratum.key.marker().name).await? {
             return Ok(());
         }
         let (canary, bytes) = (Name::random(&mut self.rng()), Bytes::from_static(&[0]));
-        self.reach.put(&Cover::READ_LEASE, store, canary, bytes, Traffic::Move).await?;
+        self.reach.put(&Cover::READ_LEASE, store, canary, bytes, Traffic::Repair).await?;
         let mut is_served = shows(canary).await;
         if is_served == Ok(false) {
             self.pause_between_looks(&[store]).await;
             is_served = shows(canary).await;
         }
-        self.reach.delete(store, canary, Traffic::Move).await?;
+        self.reach.delete(store, canary, Traffic::Repair).await?;
         is_served?.then_some(()).ok_or(Error::Waiting("a store does not serve what it is given"))
     }
 }
