@@ -33,4 +33,4 @@ The admin then misses a colleague's save for over 30 s.
 | Never send a count twice, and remember the unanswered ones. If one of those shows, sweep and refill the store but go on counting it. | Tried: about 20 lines in `restores/counts.rs`, and a condition on `unfilled` in `note_gone_back`. The script then passes. The list is in memory, so a put from before a restart still misleads. |
 | Take up the commits that a failed look has found. | Not tried. It could also free an admin after a real restore, but does nothing for an outage. |
 
-The second is not merged. It came after the engine was frozen for the release.
+The second was chosen. Its script is in `shortfalls.rs`. The first 100 seeds from 6101000000 passed too.

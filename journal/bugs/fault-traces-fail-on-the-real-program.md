@@ -31,3 +31,17 @@ the second in six.
 
 At 75129a1, one run of `faults` had an object that was put again just after its deletion. At f2c801d8, one of 30 runs of
 `trace storm-admin --devices 200 --stores 12 --seconds 150` reported one false `done`. Neither record was kept.
+
+## New seeds
+
+**The four traces,** with `--program` and seed 61017, at 56d3a667 on a crowded machine. `recovery`, `lost-lender` and `faults` held.
+`lender-faults` had three objects that a revoked writer had put, each on one store, and that nobody deleted. One was read back once, 3 s later.
+That is the pattern of `see_serve`'s canaries, which hold one zero byte under a random name, and stay if their task is dropped. The record has
+no sizes, so this is inferred. They were labelled as moves, and are now repairs.
+
+A second reading also found that `check --repair` put blobs back under the new label, which the checker would have missed. They are moves again.
+
+**`storm-admin`,** as above, on 42 new seeds at a276bf73, seven at a time on 32 cores. None had a false `done`, a lost write or a fetch after its revocation.
+But 23 had late sightings, and 30495888 was also stuck. The lines that were kept all name the folder of device 0, at worst 76 s late (919687610).
+The replays shared one limit on watchers, which two ran into, and seven of them waited long for their host's processors. Whether the product is at fault is not
+known: those two seeds have yet to be replayed alone, and on f2c801d8.

@@ -31,7 +31,23 @@ Its jitter is not seeded, and runs of one setting differed by about a third. The
 Holding a save back moves the wait in front of the acknowledgement, and took the mean save from 5.5 to 8.2 s. So the real program was
 tried without that, once on each of the two seeds. Late files went from 16 to 0, and from 28 to 28. But on the second seed `cut off` went from
 29 to 42 s, which breaks a weightier promise. Polls that come back sooner may take the revoker's requests, or it may be chance. That was
-not settled, so **none of it is in the product**.
+not settled, so none of it went into the product then.
+
+**Fewer looks at the bell went in later, alone.** With format 3, `eight_devices_save_and_cut_off_on_ten_requests_a_second` had a delivery of 31 s, long
+before its revocation. The first guess was the admins' new counts on the stores, but leaving those out changed no seed. These are its failures on seeds 1 to 40.
+
+| change | failing seeds |
+|---|---|
+| none | 5 |
+| no count is raised on a short store | the same 5 |
+| the look for losses waits a minute | 6 |
+| **a watching reader skips the bell while the board is late and the store short** | **2** |
+| a late board is asked for after 3 s, and not 4 | 4 |
+| readers spread over 3 s, and not 4 | 8 |
+| the bell with either of the last two | 4; 2 |
+
+Forty seeds cannot tell 5 from 2, and any change draws the test's four seeds anew. The choice rests on the table above as well, where this change had the same sign.
+The scenario still breaks the promise on some seeds.
 
 These did not help: a sweeper that watches for new keys, more urgent sweeps, slower retries for saves, and a shorter watch of
 the old logs. Trickling the rotation left 18 late in 48 runs, but every save then waited 25 s on average, and the new keys a minute.
