@@ -68,7 +68,9 @@ async fn saved_version(
     }
     // The stored version may hold the very words that the user has just taken out.
     if session.folder.has_unsaved_file(path)? {
-        let failure = Failure::error(format!("this device's {path} is not saved"));
+        let failure = Failure::error(format!(
+            "this device's {path} is not saved, and the space's may be older"
+        ));
         return Err(failure
             .hint("It is held, skipped, ignored or still being written. Nothing was shared.")
             .into());
