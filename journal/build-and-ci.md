@@ -43,3 +43,6 @@ One script ran everything in turn, and its 651 cases ran 17 at a time although e
 The workspace is still compiled twice. Once would mean that the cases run a program with `sabotage` and `quirks` in it, or that
 those hooks ship. Asking the `Runtime` which safeguards to keep would remove the first feature, but then a release would hold the
 branches that skip them. The two builds run at the same time instead.
+
+With warm libraries, one run on 32 cores took 973 s, against 1,980 s before. A replay and a second copy of the simulator's tests ran beside it. The builds
+ended at 278 s, the untimed cases at 506 s and the Rust tests at 851 s. `cargo test` runs its programs one after another, so that is the next thing to mend.
