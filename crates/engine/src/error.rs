@@ -2,10 +2,7 @@
 
 use cranny_format::FormatError;
 
-use crate::{
-    Obstacle,
-    env::{DiskError, StoreError, StoreErrorKind},
-};
+use crate::{DiskError, Obstacle, StoreError, StoreErrorKind};
 
 /// The engine's result type.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -54,18 +51,6 @@ pub enum Error {
     /// Authentic bytes did not parse.
     #[error("a stored object cannot be used: {0}")]
     Format(#[from] FormatError),
-}
-
-impl DiskError {
-    /// What a database answers once its space is closed. The disk is sound.
-    pub fn closed() -> Self {
-        Self(Error::Closed.to_string())
-    }
-
-    /// What it answers once a revocation has wiped it.
-    pub fn wiped() -> Self {
-        Self(Error::Revoked.to_string())
-    }
 }
 
 impl From<DiskError> for Error {

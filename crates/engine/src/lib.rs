@@ -44,7 +44,6 @@ mod links;
 mod logs;
 mod news;
 mod own_logins;
-mod permit;
 mod reach;
 mod remarks;
 mod restores;
@@ -65,6 +64,7 @@ mod waits;
 mod warning;
 
 pub use api::*;
+pub use cranny_env::*;
 pub use cranny_protocol::{
     revocation::{Blocker, Remedy, Stage},
     witness::{InviteId, Matter, Witness, WitnessId},
@@ -78,8 +78,6 @@ pub use env::*;
 pub use errands::Errand;
 pub use error::{Error, Result};
 pub use links::open_link;
-pub use permit::Lease;
-pub use reach::Urgency;
 pub use space::Space;
 pub use state::{remarks::Said, tree::without_conflict_mark};
 pub use superseded::Superseded;

@@ -1,47 +1,14 @@
 //! Small tools for waiting and for running things side by side, all deterministic.
 
-use std::time::Duration;
-
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Shared},
     stream,
 };
 use parking_lot::Mutex;
-use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::sync::{Notify, oneshot};
 
-use crate::{Error, Result, Runtime, reach::Reach};
-
-impl dyn Runtime {
-    /// A generator seeded from this runtime.
-    pub fn rng(&self) -> StdRng {
-        StdRng::from_seed(self.seed())
-    }
-
-    /// Finishes once [`Runtime::now`] has reached `moment`.
-    #[boxed]
-    pub async fn sleep_until(&self, moment: Duration) {
-        // Timers may fire a little early by this clock, and safety rests on this clock.
-        while let Some(rest) = moment.checked_sub(self.now()).filter(|rest| !rest.is_zero()) {
-            self.sleep(rest).await;
-        }
-    }
-
-    /// Runs `work` for at most `limit`.
-    pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
-        tokio::select! {
-            biased;
-            result = work => Some(result),
-            () = self.sleep(limit) => None,
-        }
-    }
-
-    /// A random fraction of `duration`.
-    pub(crate) fn jitter(&self, duration: Duration) -> Duration {
-        duration.mul_f64(self.rng().random())
-    }
-}
+use crate::{Error, Result, reach::Reach};
 
 /// Runs futures, at most `limit` at a time, and returns their results as they finished.
 pub(crate) fn concurrently<F: Future>(

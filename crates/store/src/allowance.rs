@@ -4,7 +4,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
-use cranny_engine::{StoreError, StoreErrorKind, Urgency};
+use cranny_env::{StoreError, StoreErrorKind, Urgency};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,

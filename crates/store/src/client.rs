@@ -11,7 +11,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Lease, Power, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Power, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;

@@ -9,7 +9,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Lease, Power, Store, StoreError, Traffic};
+use cranny_env::{Lease, Power, Store, StoreError, Traffic};
 use cranny_format::{Name, epoch::StoreSpec};
 use parking_lot::Mutex;
 
@@ -134,7 +134,7 @@ impl Default for Connector {
     }
 }
 
-impl cranny_engine::Connector for Connector {
+impl cranny_env::Connector for Connector {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
         as_store(self.client(spec))
     }

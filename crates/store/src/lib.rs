@@ -11,7 +11,7 @@
 //! | `http` | connections, TLS, proxies and timeouts |
 //!
 //! ```
-//! use cranny_engine::{Connector as _, Traffic};
+//! use cranny_env::{Connector as _, Traffic};
 //! use cranny_format::Name;
 //! use cranny_store::{Connector, server::{Faults, Options, Server}};
 //!

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_env::{StoreError, StoreErrorKind};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

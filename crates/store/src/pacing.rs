@@ -2,7 +2,7 @@
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
-use cranny_engine::{StoreError, Traffic, Urgency};
+use cranny_env::{StoreError, Traffic, Urgency};
 use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,

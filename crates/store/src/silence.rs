@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::Traffic;
+use cranny_env::Traffic;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 

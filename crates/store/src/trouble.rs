@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_env::{StoreError, StoreErrorKind};
 
 /// How long a request may go with no byte moving. It covers a slow link and a slow disk.
 pub(crate) const STALL_MAX: Duration = Duration::from_secs(20);

@@ -5,7 +5,7 @@
 //! doubtful answer counts only if that object is served afterwards, to the same credential.
 
 use bytes::Bytes;
-use cranny_engine::{Lease, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, StoreError, StoreErrorKind, Traffic};
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{

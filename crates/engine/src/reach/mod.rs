@@ -32,7 +32,6 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
-pub use self::thrift::Urgency;
 pub(crate) use self::{
     cover::Cover,
     quorum::{Found, Rest},

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cranny_format::{StoreId, pickup::read_quorum};
 
 use super::{Known, Reach};
-use crate::{Error, StoreErrorKind, Traffic};
+use crate::{Error, StoreErrorKind, Traffic, Urgency};
 
 /// How long a store counts as short after it last was.
 pub(super) const SHORT_FOR: Duration = Duration::from_secs(5);
@@ -28,55 +28,13 @@ const BURST: u32 = 4;
 /// The longest that moves and upkeep put off a renewal of the read lease.
 const REST_MAX: Duration = Duration::from_secs(20);
 
-tokio::task_local! {
-    static URGENCY: Urgency;
-}
-
-/// The order in which a scarce allowance of requests is spent.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Urgency {
-    /// Renewing the read lease, without which nothing else can go on.
-    Lease,
-    /// Cutting a lost device off.
-    CutOff,
-    /// Manifests, keys, and whatever else a user waits for.
-    Save,
-    /// Looking for news.
-    News,
-    /// Documents' bytes.
-    Content,
-    /// Moving old data under new keys.
-    Move,
-    /// Checking, repairing and compacting.
-    Upkeep,
-}
-
-impl Urgency {
-    /// That of a request which the calling task is making.
-    pub fn of(traffic: Traffic) -> Self {
-        let work = URGENCY.try_with(|it| *it).unwrap_or(Self::Save);
-        match traffic {
-            Traffic::Lease => Self::Lease,
-            // Even upkeep's manifests hold up the saves behind them.
-            Traffic::Control => work.min(Self::News),
-            Traffic::Content => work.max(Self::Content),
-            Traffic::Move | Traffic::Repair => work.max(Self::Move),
-        }
-    }
-
-    /// Runs `work` with this urgency. The tasks that it spawns do not inherit it.
-    pub(crate) fn over<F: Future>(self, work: F) -> impl Future<Output = F::Output> {
-        URGENCY.scope(self, work)
-    }
-}
-
 /// The longest that the calling task goes without a read lease while requests are scarce.
 pub(super) fn longest_rest() -> Duration {
     if can_wait() { REST_MAX } else { Duration::ZERO }
 }
 
 fn can_wait() -> bool {
-    URGENCY.try_with(|work| *work >= Urgency::Move).unwrap_or(false)
+    Urgency::current() >= Urgency::Move
 }
 
 /// About how long the calling task stays away after a renewal of the read lease has failed, unless it

@@ -4,7 +4,7 @@ use std::{fs, io, path::Path, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Lease, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, StoreError, StoreErrorKind, Traffic};
 use cranny_platform::mounts::MountId;
 use parking_lot::Mutex;
 

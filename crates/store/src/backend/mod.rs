@@ -12,7 +12,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{Lease, Power, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Power, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
 use futures::future::BoxFuture;
 

@@ -1,7 +1,7 @@
 //! The plain store protocol.
 
 use async_trait::async_trait;
-use cranny_engine::Traffic;
+use cranny_env::Traffic;
 use hyper::header::{HeaderName, HeaderValue};
 
 use super::{

@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use cranny_env::{StoreError, StoreErrorKind, Traffic};
 use data_encoding::BASE64;
 use hyper::{Method, header};
 use jiff::{SignedDuration, Timestamp};

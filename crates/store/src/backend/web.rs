@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind};
+use cranny_env::{StoreError, StoreErrorKind};
 use cranny_format::Name;
 use hyper::{
     HeaderMap, Method,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cranny_engine::{StoreError, Traffic};
+use cranny_env::{StoreError, Traffic};
 use data_encoding::BASE64;
 use hyper::header::HeaderValue;
 use url::Url;

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cranny_engine::{Lease, StoreError};
+use cranny_env::{Lease, StoreError};
 use futures::{FutureExt, future::BoxFuture};
 use http_body_util::Full;
 use hyper::{

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::StoreError;
+use cranny_env::StoreError;
 use hyper::Uri;
 use hyper_util::{
     client::{

@@ -12,7 +12,7 @@ mod proxies;
 use std::sync::{Arc, Once};
 
 use bytes::Bytes;
-use cranny_engine::{Lease, StoreError};
+use cranny_env::{Lease, StoreError};
 use futures::FutureExt;
 use http_body_util::{BodyExt, Full};
 use hyper::{

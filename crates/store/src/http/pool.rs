@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::StoreError;
+use cranny_env::StoreError;
 use futures::{TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};

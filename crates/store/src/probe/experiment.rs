@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cranny_engine::{Power, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Power, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::{Name, limits::BLOB_SHIFT_MAX};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};

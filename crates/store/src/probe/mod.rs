@@ -6,7 +6,7 @@ mod report;
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::{Power, StoreError, StoreErrorKind};
+use cranny_env::{Power, StoreError, StoreErrorKind};
 use cranny_format::epoch::StoreSpec;
 use futures::{StreamExt, TryStreamExt};
 

@@ -3,7 +3,7 @@
 use std::{env, process::Command, time::Duration};
 
 use bytes::Bytes;
-use cranny_engine::{Connector as _, StoreErrorKind, Traffic::*};
+use cranny_env::{Connector as _, StoreErrorKind, Traffic::*};
 use cranny_format::{Name, epoch::StoreSpec, limits::BLOB_SHIFT_MAX};
 use cranny_store::{
     Connector,

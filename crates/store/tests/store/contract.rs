@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{
+use cranny_env::{
     Connector as _, Lease, StoreError,
     StoreErrorKind::*,
     Traffic::{Content, Control, Move},

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cranny_engine::{Connector as _, Store, Traffic::Control};
+use cranny_env::{Connector as _, Store, Traffic::Control};
 use cranny_format::Name;
 use cranny_store::{Connector, probe::probe, spec};
 use cranny_testkit::{has, proxy::Proxy, servers::Server};

@@ -2,7 +2,7 @@
 
 use std::{fs, time::Duration};
 
-use cranny_engine::{
+use cranny_env::{
     Connector as _,
     StoreErrorKind::*,
     Traffic::{Content, Control},

@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, path::PathBuf, sync::Arc};
 
-use cranny_engine::{Connector as _, Store};
+use cranny_env::{Connector as _, Store};
 use cranny_format::{Name, epoch::StoreSpec};
 use cranny_store::{
     Connector,

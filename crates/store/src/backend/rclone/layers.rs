@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use cranny_engine::StoreError;
+use cranny_env::StoreError;
 
 use super::{kind_of, setting_of, settings};
 

@@ -14,7 +14,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_engine::{StoreError, StoreErrorKind, Traffic};
+use cranny_env::{StoreError, StoreErrorKind, Traffic};
 use http_body_util::Full;
 use hyper::{
     Method,
