@@ -73,6 +73,7 @@ pub(crate) struct Client {
     settle: Option<Duration>,
     /// How long gets take, for each kind of traffic.
     get_times: [Mutex<Estimate>; 4],
+    pub may_hedge: bool,
     hedge_credit: AtomicU32,
     failures_in_a_row: AtomicU32,
     throttlings: AtomicU32,
@@ -100,6 +101,7 @@ impl Client {
             forbids_absent: AtomicBool::new(false),
             settle: address.settle,
             get_times: Default::default(),
+            may_hedge: true,
             hedge_credit: AtomicU32::new(GETS_PER_HEDGE),
             failures_in_a_row: AtomicU32::new(0),
             throttlings: AtomicU32::new(0),
@@ -339,7 +341,7 @@ impl Client {
     /// Finishes when a get has taken unusually long and a second may be sent.
     async fn hedge_due(&self, traffic: Traffic) {
         let delay = self.get_times[traffic.lane()].lock().unusual();
-        if let Some(delay) = delay {
+        if let Some(delay) = delay.filter(|_| self.may_hedge) {
             let shortages = self.shortages();
             sleep(delay.max(HEDGE_DELAY_MIN)).await;
             let spend = |credit: u32| credit.checked_sub(GETS_PER_HEDGE);

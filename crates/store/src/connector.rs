@@ -32,6 +32,7 @@ const SPARE_CONNECTIONS: usize = 20;
 pub struct Connector {
     dialer: Arc<Dialer>,
     label: Option<String>,
+    may_hedge: bool,
     /// Spaces on one store share its connections.
     clients: Mutex<HashMap<Key, Arc<Client>>>,
     /// Stores on one account share its limits.
@@ -77,6 +78,12 @@ impl Connector {
         Self { label: Some(label.into()), ..self }
     }
 
+    /// Waits for a slow get, and sends no second one. The caller then sees every answer that a store's
+    /// log shows.
+    pub fn unhedged(self) -> Self {
+        Self { may_hedge: false, ..self }
+    }
+
     /// For how long the store at this URL has answered nothing, if it is being asked something small.
     pub fn silence(&self, url: &str) -> Duration {
         let clients = self.clients.lock();
@@ -94,6 +101,7 @@ impl Connector {
         Self {
             dialer: Arc::new(dialer),
             label: None,
+            may_hedge: true,
             clients: Mutex::default(),
             accounts: Mutex::default(),
             descriptors: Budget::default(),
@@ -124,7 +132,9 @@ impl Connector {
         };
         let allowance =
             self.accounts.lock().entry((location.server(), user.to_owned())).or_default().clone();
-        Ok(Arc::new(Client::new(backend, &address, allowance, &self.descriptors)))
+        let mut client = Client::new(backend, &address, allowance, &self.descriptors);
+        client.may_hedge = self.may_hedge;
+        Ok(Arc::new(client))
     }
 }
 

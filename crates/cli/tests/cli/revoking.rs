@@ -35,6 +35,19 @@ fn one_revoke_covers_every_space_and_the_device_keeps_its_files() {
 }
 
 #[test]
+fn a_finished_revocation_that_is_repeated_offline_is_not_called_undone() {
+    let world = World::new();
+    let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
+    desk.admit(&laptop, "news", "", "");
+    desk.ok("revoke laptop");
+    world.set_outage(true);
+    let ended = desk.exits(75, "revoke laptop --timeout 2s");
+    assert!(ended.err.contains("cannot tell whether an earlier revocation holds"), "{ended:?}");
+    world.set_outage(false);
+    assert!(desk.ok("revoke laptop").contains("done"));
+}
+
+#[test]
 fn a_revocation_asked_for_offline_is_remembered() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.device("ben/laptop"));

@@ -32,7 +32,7 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
     let overhears = rig.trace.setup.devices <= OVERHEARD_DEVICES_MAX;
     let go_on = || rig.notes.borrow().ended.is_none_or(|at| at.elapsed() < CRACKING_MAX);
     let crack = async |who: Who, loot: &mut Vec<Loot>, reach| {
-        let connector = cranny_store::Connector::new().labelled(who.label());
+        let connector = connector(who);
         let (began, reports) =
             (record::now(), home.crack_while(loot, &connector, reach, &go_on).await);
         let is_judged = overhears
@@ -88,7 +88,7 @@ pub(super) async fn attack(rig: Arc<Rig>, device: DeviceNo, home: StolenHome) ->
 
 /// Keeps asking the lenders for all that it lacks.
 async fn borrow(who: Who, loot: &mut Loot) {
-    let connector = cranny_store::Connector::new().labelled(who.label());
+    let connector = connector(who);
     let runtime = SystemRuntime::new();
     let mut borrower = Borrower::new(&connector, &runtime, who.device().into());
     loop {
@@ -120,4 +120,9 @@ fn taken(report: &Report) -> impl Iterator<Item = Taken> {
         kind,
         outcome,
     })
+}
+
+/// The checker counts against a revocation whatever was served and is not in a haul, so a thief drops no answer.
+fn connector(who: Who) -> cranny_store::Connector {
+    cranny_store::Connector::new().labelled(who.label()).unhedged()
 }

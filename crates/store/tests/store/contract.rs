@@ -218,6 +218,17 @@ async fn a_stuck_get_is_hedged() {
 }
 
 #[tokio::test]
+async fn an_unhedged_get_waits_for_its_only_request() {
+    let script = |number, _: &str| if number == 1 { Say::Nothing } else { reply(200, "", "x") };
+    let server = Scripted::start(script).await;
+    let store = Connector::direct().unhedged().connect(&server.spec(PLAIN));
+    assert_eq!(store.get(NAME, 1, Control).await, Ok(Some("x".into())));
+    let stuck = tokio::time::timeout(Duration::from_secs(1), store.get(NAME, 1, Control));
+    assert!(stuck.await.is_err());
+    assert!(server.requests().len() <= 2);
+}
+
+#[tokio::test]
 async fn control_passes_stuck_content_and_stuck_content_times_out() {
     let script =
         |_, head: &str| if head.starts_with("PUT") { Say::Nothing } else { reply(404, "", "") };

@@ -73,6 +73,8 @@ pub struct Standing {
     pub hindrance: Option<String>,
     pub bytes_left: Option<u64>,
     pub in_outage: bool,
+    /// Whether the space has yet to be read, so that an earlier revocation may be further than `stage`.
+    pub is_unread: bool,
     /// Whether this device can do no more there.
     pub stuck: bool,
     /// Why a device that the user may have meant stays in, whatever the stage of the others.
@@ -245,6 +247,7 @@ impl<'a> Job<'a> {
             hindrance: None,
             bytes_left: None,
             in_outage: known.trouble.is_some() || known.targets.is_empty(),
+            is_unread: !known.complete,
             stuck,
             left_out: known.left_out.as_ref().map(words::safe),
             is_untold: false,

@@ -240,6 +240,10 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &Text) -> Failure {
         Some(space) if space.stuck => "That device may still fetch documents there. Ask an admin of that space to revoke it.",
         Some(space) if space.left_out.is_some() => "`cranny devices` shows who is still in.",
         _ if let Some(step) = &step => step,
+        Some(space) if space.stage == Stage::Pending && space.is_unread => {
+            "Without the stores, this device cannot tell whether an earlier revocation holds. If none does, that device may still fetch documents. \
+             The request is remembered: reconnect, then run this again or `cranny sync`."
+        }
         Some(space) if space.stage == Stage::Pending => {
             "That device may still fetch documents. The request is remembered: reconnect, then run this again or `cranny sync`."
         }
