@@ -9,6 +9,7 @@
 //! | `state` | what a device knows, and how manifests change it; touches no store |
 //! | `databases` | which log belongs to which version of a database |
 //! | `reach` | requests and quorums, under the read lease |
+//! | `grants`, `leases` | finding the next epoch; the epoch lease, which permits puts |
 //! | `logs` | following epochs, and reading and writing logs and their archives |
 //! | `news` | deciding which logs to read, and when |
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
@@ -39,7 +40,9 @@ mod entry;
 mod env;
 mod errands;
 mod error;
+mod grants;
 mod holdings;
+mod leases;
 mod links;
 mod logs;
 mod news;

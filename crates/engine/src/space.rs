@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -24,6 +24,8 @@ use crate::{
     blobs::{Claims, Freight},
     credentials::CredentialTests,
     entry::Sponsor,
+    grants::Grants,
+    leases::Leases,
     links::Keeper,
     logs::{Lookout, Reader, Seat, Writer},
     news::News,
@@ -62,7 +64,9 @@ pub struct Space(Arc<Inner>);
 #[doc(hidden)]
 pub struct Inner {
     pub(crate) reach: Reach,
-    pub(crate) keys: DeviceKeys,
+    pub(crate) grants: Grants,
+    pub(crate) leases: Arc<Leases>,
+    pub(crate) keys: Arc<DeviceKeys>,
     pub(crate) db: Arc<dyn Db>,
     pub(crate) space: SpaceId,
     pub(crate) me: DeviceId,
@@ -99,6 +103,10 @@ impl Deref for Space {
     fn deref(&self) -> &Inner {
         &self.0
     }
+}
+
+fn way_back(inner: Weak<Inner>) -> impl Fn() -> Option<Space> + Send + Sync {
+    move || inner.upgrade().map(Space)
 }
 
 impl Space {
@@ -144,8 +152,11 @@ impl Space {
         reach.set_vacated(&state.vacated_stores());
         reach.device.get_or_init(|| keys.id());
         let quiet_at = reach.now() + state.standing.staleness;
-        let space = Self(Arc::new(Inner {
+        let keys = Arc::new(keys);
+        let space = Self(Arc::new_cyclic(|inner| Inner {
             me: keys.id(),
+            grants: Grants::new(reach.clone(), keys.clone(), space),
+            leases: Leases::new(reach.clone(), way_back(inner.clone())),
             reach,
             keys,
             db,
@@ -178,8 +189,7 @@ impl Space {
 
     /// A way back to this space that does not keep it alive.
     pub(crate) fn downgrade(&self) -> impl Fn() -> Option<Self> + Send + Sync + use<> {
-        let inner = Arc::downgrade(&self.0);
-        move || inner.upgrade().map(Self)
+        way_back(Arc::downgrade(&self.0))
     }
 
     /// The space's id.

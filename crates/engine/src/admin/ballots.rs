@@ -104,7 +104,7 @@ impl Space {
     async fn read_votes(&self, place: Hash) -> Result<Tally<Records>> {
         let peers = self.with(State::peers);
         let (mail, lease) =
-            tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.recheck_epoch());
+            tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.leases.recheck_epoch());
         lease.and(mail)?;
         self.tally(&peers, place)
     }

@@ -14,8 +14,7 @@ use cranny_format::{
 
 use super::mail::Peer;
 use crate::{
-    Error, Result, Space, Traffic, logs::read_commit, reach::Need, state::State,
-    tasks::try_concurrently, waits::Wait,
+    Error, Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently, waits::Wait,
 };
 
 const REPORTS_AT_ONCE: usize = 256;
@@ -166,10 +165,7 @@ impl Space {
                 report.offer.and_then(|it| unwrap::<Offer>(&self.keys, place.name, &it).ok());
             let known = self.with(|state| state.authority.own.chain.clone());
             let commit = match &offer {
-                Some(offer) => {
-                    read_commit(&self.reach, (self.space, Some(&known)), offer, Need::Quorum)
-                        .await?
-                }
+                Some(offer) => self.grants.read_commit(Some(&known), offer, Need::Quorum).await?,
                 None => None,
             };
             if heed == Heed::Forgotten
@@ -187,7 +183,7 @@ impl Space {
             if heed == Heed::Forgotten {
                 // Its grants, and its marker, may only be slow to show.
                 self.clock().sleep(self.staleness()).await;
-                self.recheck_epoch().await?;
+                self.leases.recheck_epoch().await?;
                 if is_known(report.epoch) {
                     continue;
                 }

@@ -8,7 +8,7 @@ use cranny_format::{
     DeviceId, Name, Signed, StoreId,
     chain::Commit,
     envelope::{Place, unwrap, wrap},
-    epoch::{Epoch, Grant, Offer},
+    epoch::{Epoch, Grant},
     keys::{Identity, WrapKey},
     manifest::Chore,
     names::EpochKey,
@@ -34,19 +34,6 @@ impl State {
         let epoch = self.open_records().filter(|it| it.issuer == self.me).last()?;
         let number = self.authority.roster().rotations().get(&self.me)?;
         Some((epoch.clone(), *number)).filter(|_| !self.owes_commit())
-    }
-
-    /// What a grant of one of the chain's epochs holds. The counts are as of that epoch.
-    pub(crate) fn offer(&self, epoch: &Epoch) -> Offer {
-        let mut rotations = self.authority.roster().rotations().clone();
-        let later = self.authority.own.chain.chain().records().rev();
-        let later = later.filter_map(|it| Some((it.signer, it.change.rotation()?.epoch)));
-        for (signer, _) in later.take_while(|(_, id)| *id != epoch.id()) {
-            rotations.entry(signer).and_modify(|count| *count = count.saturating_sub(1));
-        }
-        let homes = epoch.stores.iter().filter(|store| epoch.stratum.homes.contains(&store.id));
-        let (key, admins) = (epoch.stratum.key.clone(), epoch.admins.clone());
-        Offer { key, admins, rotations, homes: homes.cloned().collect(), warden: None }
     }
 }
 
@@ -198,7 +185,7 @@ impl Space {
                 epoch.stratum.stores.iter().map(|store| space.put_marker(&epoch.stratum, *store));
             // Whoever first writes in the epoch sees to the bells if this fails.
             let bells = async {
-                let lease = space.hold_epoch().await?;
+                let lease = space.leases.hold_epoch().await?;
                 tokio::try_join!(biased; space.herald(&lease), space.ring(&lease))
             };
             let _ = tokio::join!(biased; complete, bells, concurrently(GRANTS_AT_ONCE, markers));
@@ -312,7 +299,7 @@ impl Space {
         let renew = move || {
             let space = space.clone();
             async move {
-                let lease = space.hold_epoch().await?;
+                let lease = space.leases.hold_epoch().await?;
                 if space.with(holds) { Ok(lease.until) } else { Err(OVERTAKEN) }
             }
         };

@@ -55,7 +55,7 @@ impl Space {
             // A store that was stale once need not be again, so the second look comes at once.
             let pause = if look == 0 { Duration::ZERO } else { self.staleness() / 4 };
             let pause = self.clock().sleep_until(visible.min(self.now() + pause));
-            let ready = async { tokio::join!(biased; pause, self.recheck_epoch()).1 };
+            let ready = async { tokio::join!(biased; pause, self.leases.recheck_epoch()).1 };
             match search.beside(ready).await {
                 ControlFlow::Break(plain) => return Ok(plain),
                 ControlFlow::Continue(lease) => drop(lease?),
@@ -105,7 +105,7 @@ impl Space {
                     found => return found,
                 }
             }
-            if self.recheck_epoch().await?.epoch.id() == top {
+            if self.leases.recheck_epoch().await?.epoch.id() == top {
                 return result;
             }
         }

@@ -23,7 +23,7 @@ use super::Clearance;
 use crate::{
     Error, Result, Space, Traffic,
     content::{SMALL_SHIFT, offload},
-    logs::EpochLease,
+    leases::EpochLease,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
     upkeep::{
@@ -83,13 +83,13 @@ impl Space {
     /// Returns a lease on an epoch that a write is cleared for.
     #[boxed]
     pub(crate) async fn hold_cleared_epoch(&self, write: &Clearance) -> Result<EpochLease> {
-        tokio::try_join!(biased; self.hold_epoch(), self.ask_members())?;
+        tokio::try_join!(biased; self.leases.hold_epoch(), self.ask_members())?;
         self.hold_epoch_once(|state| write.check(state, self.now())).await
     }
 
     async fn hold_epoch_once(&self, check: impl Fn(&State) -> Result<()>) -> Result<EpochLease> {
         let deadline = self.now() + ROTATION_WAIT;
-        let mut lease = self.hold_epoch().await?;
+        let mut lease = self.leases.hold_epoch().await?;
         loop {
             match self.with(|state| check(state).map(|()| state.standing.top.id())) {
                 Ok(top) if top == lease.epoch.id() => return Ok(lease),
@@ -101,7 +101,7 @@ impl Space {
                 }
                 Err(_) => self.clock().sleep(self.reach.lease_length() / 2).await,
             }
-            lease = self.recheck_epoch().await?;
+            lease = self.leases.recheck_epoch().await?;
         }
     }
 
@@ -179,7 +179,7 @@ impl Space {
     /// this copy, and their next move takes the copy along.
     #[boxed]
     pub(crate) async fn hold_epoch_to_copy(&self, source: Option<EpochId>) -> Result<EpochLease> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let exposes_nothing = self.with(|State { authority, standing, epochs, .. }| {
             let still_in = &standing.revoked - &lease.epoch.stratum.excluded;
             !authority.is_forked
@@ -265,7 +265,7 @@ impl Space {
             // Twice, so that a stand-in gets its turn.
             self.clock().timeout(2 * patience, rest).await;
         }
-        self.landed_in_time(lease).await
+        self.leases.landed_in_time(lease).await
     }
 
     async fn put_piece(
@@ -288,11 +288,11 @@ impl Space {
             }
         };
         // A stand-in is tried only while nobody can be deleting this epoch.
-        if !self.is_still_leased(&lease).await? {
+        if !self.leases.is_still_leased(&lease).await? {
             return Err(Error::Waiting("the keys changed during an upload"));
         }
         // A put that failed may have landed all the same.
-        let put = self.reach.put(&self.cover(&lease), store, name, bytes, traffic).await;
+        let put = self.reach.put(&self.leases.cover(&lease), store, name, bytes, traffic).await;
         if put.is_err() {
             self.note_failed_put(&lease, name, vec![store]);
         }

@@ -188,7 +188,7 @@ impl Space {
                         last.homes.iter().filter_map(|it| space.reach.spec(it.id)).collect();
                     if destroyed.is_err() {
                         // The next try can do without a store that has been declared destroyed.
-                        let _ = space.recheck_epoch().await;
+                        let _ = space.leases.recheck_epoch().await;
                     } else if space.retire_tickets(None).await.is_err() {
                         // A store that is full must keep nobody's keys on a disk.
                         earlier = EarlierPickups::Unrecorded;

@@ -210,14 +210,6 @@ impl Space {
             && self.top().stratum.homes.iter().any(|home| homes.contains(home))
     }
 
-    /// The part of this device's read lease that its log has announced.
-    pub(crate) fn announced_lease(&self) -> Duration {
-        let length = self.reach.lease_length();
-        self.with(|state| {
-            state.roster.devices.get(&self.me).map_or(length, |me| me.lease.min(length))
-        })
-    }
-
     fn has_slow_lease(&self) -> bool {
         self.reach.lease_length() > self.announced_lease()
     }

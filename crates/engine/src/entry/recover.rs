@@ -3,7 +3,7 @@
 //! The kit is an admin with no pickup. It reads the space as a device that has slept since the
 //! founding would, then issues an epoch that lets a new device in.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use cranny_format::{
     Name, StoreId,
@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Env, Error, Result, Space, Traffic,
-    logs::{Lead, walk},
+    grants::{Grants, Lead},
     reach::{Need, Reach},
     state::{State, authority::Branch, local::Local, standing::FORKED},
     tasks::concurrently,
@@ -224,7 +224,7 @@ impl Space {
             self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
             let epoch = self.top().id();
             let looked = async {
-                self.recheck_epoch().await?;
+                self.leases.recheck_epoch().await?;
                 self.look_for_rivals(epoch).await?;
                 self.let_in(entrant).await
             };
@@ -305,7 +305,9 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     let Signpost { space, issuer, number, ref homes } = kit.signpost;
     let keys = DeviceKeys::new(kit.secret.clone());
     let first = Lead { issuer, number, homes: homes.iter().map(|home| home.id).collect() };
-    let walk_from = |leads| walk(reach, &keys, ((space, None), keys.identity()), leads);
+    let keys = Arc::new(keys);
+    let grants = Grants::new(reach.clone(), keys.clone(), space);
+    let walk_from = |leads| grants.walk(None, keys.identity(), leads);
     // What lies before a signpost may need stores and credentials that are gone.
     let found = walk_from([first.clone()].into()).await?;
     if !found.commits.is_empty() {

@@ -9,9 +9,9 @@ use std::collections::BTreeSet;
 use cranny_format::{Name, StoreId, epoch::Epoch};
 use futures::future::join_all;
 
-use super::SLOW_EPOCH_LEASE;
 use crate::{
-    Error, Obstacle, Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently,
+    Error, Obstacle, Result, Space, Traffic, leases::SLOW_EPOCH_LEASE, reach::Need, state::State,
+    tasks::try_concurrently,
 };
 
 /// Why nothing is saved in an epoch that has been emptied.

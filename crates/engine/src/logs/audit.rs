@@ -97,7 +97,7 @@ impl Space {
         if !is_news {
             return Ok(());
         }
-        self.hold_epoch().await?;
+        self.leases.hold_epoch().await?;
         self.update(|state, update| {
             entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
         })

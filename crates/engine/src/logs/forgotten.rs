@@ -12,9 +12,9 @@ use cranny_format::{
     epoch::{Epoch, EpochId, Offer},
 };
 
-use super::{Lead, grants::read_offers, walk};
 use crate::{
     Error, Result, Space, Traffic,
+    grants::Lead,
     reach::Need,
     state::{State, Update, authority::Branch},
     tables::Table,
@@ -143,7 +143,7 @@ impl Space {
             state.is_committed() && !(top.issuer == self.me && state.is_acting_admin())
         };
         let leads = self.with(|state| if is_due(state) { state.past_leads() } else { Vec::new() });
-        let read = async |lead: &Lead| read_offers(&self.reach, &self.keys, self.space, lead).await;
+        let read = async |lead: &Lead| self.grants.read_offers(lead).await;
         let is_known = |offer: &Offer| top.strata().any(|it| it.key == offer.key);
         let is_forgotten = match leads.first() {
             Some(latest) => !read(latest).await?.iter().any(is_known),
@@ -174,10 +174,12 @@ impl Space {
         }
         let (known, counts) =
             self.with(|state| (state.authority.own.chain.clone(), state.offer(&top).rotations));
-        let start = ((self.space, Some(&*known)), top.settings.kit.0);
         let walks = homes.chunks(1).map(|home| {
             let lead = Lead::after(self.keys.identity(), &counts, home);
-            self.clock().timeout(HOME_PATIENCE, walk(&self.reach, &self.keys, start, [lead].into()))
+            self.clock().timeout(
+                HOME_PATIENCE,
+                self.grants.walk(Some(&known), top.settings.kit.0, [lead].into()),
+            )
         });
         // One that is out must not hold up its own removal.
         let walks = concurrently(homes.len(), Vec::from_iter(walks)).await.into_iter().flatten();
@@ -223,7 +225,7 @@ impl Space {
         // The marker may only have been slow to show.
         self.clock().sleep(self.staleness()).await;
         let lacking = self.sole_homes_without(&top).await;
-        let is_newest = self.recheck_epoch().await?.epoch.id() == top.id();
+        let is_newest = self.leases.recheck_epoch().await?.epoch.id() == top.id();
         if lacking.is_empty() || !is_newest || !self.with(is_due) {
             return Ok(());
         }
@@ -257,7 +259,7 @@ impl Space {
         }
         // The grant may only have been slow to show.
         self.clock().sleep(self.staleness()).await;
-        let epoch = self.recheck_epoch().await?.epoch;
+        let epoch = self.leases.recheck_epoch().await?.epoch;
         let Some(news) = is_due().filter(|(id, _)| *id == epoch.id()) else { return Ok(()) };
         self.reach.rare("the admins were told of a forgotten epoch");
         self.put_commit(&self.with(|state| state.authority.own.clone()), false).await?;

@@ -37,7 +37,7 @@ const FORWARDERS_SWEEPING_MAX: usize = 32;
 impl Space {
     #[boxed]
     pub(super) async fn put_entry_again(&self, lost: &Verified) -> Result<()> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let stratum = &lease.epoch.stratum;
         if stratum.id == lost.manifest.epoch {
             if lost.manifest.author == self.me {
@@ -129,7 +129,7 @@ impl Space {
     /// missed manifest is mostly one that its author is carrying into the new epoch itself.
     async fn hear_admins_and(&self, mut devices: BTreeSet<DeviceId>) -> Result<()> {
         self.clock().sleep(self.staleness()).await;
-        self.recheck_epoch().await?;
+        self.leases.recheck_epoch().await?;
         self.look_for_closings().await?;
         let logs = self.with(|state| {
             let admins = state.open_records().flat_map(|epoch| &epoch.admins);

@@ -43,14 +43,14 @@ impl Space {
                 let spread = SPREAD_PER_DEVICE * chain.roster().devices().len() as u32;
                 self.clock().sleep(self.clock().jitter(spread)).await;
             }
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             if self.with(State::epoch_to_greet_in) != epoch {
                 return Ok(());
             }
             let admins = lease.epoch.admins.iter().copied();
             let new =
                 admins.filter(|it| appointed.contains(&it.id()) && !greeted.contains(&it.id()));
-            self.put_reports(&self.cover(&lease), &lease.epoch, new.collect(), &[]).await?;
+            self.put_reports(&self.leases.cover(&lease), &lease.epoch, new.collect(), &[]).await?;
         }
         if appointed != greeted {
             self.db.write([(key.0, Some(cranny_format::encode(&appointed)))].into(), false)?;

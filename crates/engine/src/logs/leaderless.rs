@@ -41,9 +41,9 @@ impl Space {
         if is_told || self.with(State::demoted_to_tell).is_empty() {
             return Ok(());
         }
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let (demoted, own) = self.with(|it| (it.demoted_to_tell(), it.authority.own.clone()));
-        let (epoch, cover) = (&*lease.epoch, self.cover(&lease));
+        let (epoch, cover) = (&*lease.epoch, self.leases.cover(&lease));
         let commit = Commit { epoch: epoch.clone(), history: own.chain.history().clone() };
         for admin in &demoted {
             let Some(key) = self.wrap_key_of(admin.id())? else { continue };

@@ -13,9 +13,12 @@ use cranny_format::{enrolment::Role, keys::Identity};
 use cranny_protocol::earshot::{Earshot, elders};
 use futures::FutureExt;
 
-use super::{Lead, follow_leads, grants::read_offers, read_commit};
 use crate::{
-    Result, Space, Urgency, reach::Need, state::authority::Branch, tasks::try_concurrently,
+    Result, Space, Urgency,
+    grants::{Lead, follow_leads},
+    reach::Need,
+    state::authority::Branch,
+    tasks::try_concurrently,
 };
 
 /// For how long a device saves on the members' answers. A `done` that rests on its asking waits as long.
@@ -32,7 +35,7 @@ impl Space {
     /// Whether a save must wait for [`Self::ask_members`].
     pub(super) fn owes_asking(&self) -> bool {
         let asked_at = *self.lookout.members_asked_at.lock();
-        let is_strained = self.reach.are_homes_short() || self.is_look_slow();
+        let is_strained = self.reach.are_homes_short() || self.leases.is_look_slow();
         let lasts = if is_strained { STRAINED_ANSWER_LASTS } else { MEMBERS_ANSWER_LASTS };
         asked_at.is_none_or(|at| self.now() >= at + lasts)
     }
@@ -75,7 +78,7 @@ impl Space {
                     state.authority.note(update, |notes| notes.heard_out.extend(signers));
                     state.hear_commits(update, commits)
                 })?;
-                self.recheck_epoch().await?;
+                self.leases.recheck_epoch().await?;
             }
         }
         *self.lookout.members_asked_at.lock() = Some(sent);
@@ -90,11 +93,10 @@ impl Space {
         let first = Lead::after(member, own.roster().rotations(), &top.stratum.homes);
         let follow = |lead: Lead| async move {
             let mut found = Vec::new();
-            for mut offer in read_offers(&self.reach, &self.keys, self.space, &lead).await? {
+            for mut offer in self.grants.read_offers(&lead).await? {
                 if grants.fetch_add(1, Relaxed) < GRANTS_MAX {
                     offer.homes.clone_from(homes);
-                    let known = (self.space, Some(&**own));
-                    let commit = read_commit(&self.reach, known, &offer, Need::Quorum).await?;
+                    let commit = self.grants.read_commit(Some(own), &offer, Need::Quorum).await?;
                     found.push((Some(offer), commit.map(|(branch, _)| branch)));
                 }
             }

@@ -8,11 +8,9 @@ mod ends;
 mod forgotten;
 mod forward;
 mod gaps;
-mod grants;
 mod greeting;
 mod leaderless;
-mod leads;
-
+mod look;
 mod lost_closing;
 mod members;
 mod mend;
@@ -25,7 +23,6 @@ mod resave;
 mod rollback;
 mod scan;
 mod seat;
-mod slow;
 mod spare;
 mod strays;
 mod tally;
@@ -34,12 +31,9 @@ mod unheard;
 mod unread;
 
 pub(crate) use self::{
-    grants::{EpochLease, Lead, put_lease, read_commit, sure_part, walk},
-    leads::{Granted, Trail, follow_leads},
     members::MEMBERS_ANSWER_LASTS,
     parts::{Lookout, Reader, Writer},
     publish::Draft,
     pull::Log,
     seat::{SEAT_TAKEN, Seat},
 };
-pub(crate) use slow::SLOW_EPOCH_LEASE;

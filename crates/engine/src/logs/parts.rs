@@ -112,18 +112,11 @@ impl Reader {
     }
 }
 
-/// The watch for new epochs, on which the epoch lease rests.
+/// What this run has asked and told about the newest epoch.
 #[derive(Default)]
 pub(crate) struct Lookout {
-    pub(super) flight: SingleFlight,
-    /// When the latest look that succeeded was sent.
-    pub(super) looked_at: Mutex<Option<Duration>>,
-    /// How long it took.
-    pub(super) look_took: Mutex<Duration>,
     /// When the stores last showed something of the epoch to write in.
     pub(super) seen_alive: Mutex<Option<Duration>>,
-    /// Since when this run's slow flag has been up in each epoch.
-    pub(super) slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
     /// The epoch with no admin left of which this run has told the former ones.
     pub(super) demoted_told_in: Mutex<Option<EpochId>>,
     pub(super) asking_members: SingleFlight,
@@ -131,10 +124,4 @@ pub(crate) struct Lookout {
     pub(super) members_asked_at: Mutex<Option<Duration>>,
     /// The epoch whose admins are all known to have this device's report.
     pub(super) greeted_in: Mutex<Option<EpochId>>,
-}
-
-impl Lookout {
-    pub fn looked_at(&self) -> Option<Duration> {
-        *self.looked_at.lock()
-    }
 }

@@ -101,7 +101,7 @@ impl Space {
         draft: impl FnOnce(&State) -> Result<Draft>,
         then: impl FnOnce(&mut State, &mut Update) -> Result<()>,
     ) -> Result<()> {
-        self.hold_epoch().await?;
+        self.leases.hold_epoch().await?;
         let first = self.update(|state, update| {
             let (draft, next) = (draft(state)?, state.chains.get(self.me).head.sequence + 1);
 
@@ -137,7 +137,7 @@ impl Space {
         if has_moved_on || !self.reader.has_read_all_from(self.writer.quiet_at()) {
             self.reach.hold_lease().await?;
             self.clock().sleep_until(self.writer.quiet_at()).await;
-            self.recheck_epoch().await?;
+            self.leases.recheck_epoch().await?;
             self.look_for_closings().await?;
             let (epoch, sent) = (self.top().id(), self.now());
             let rest = self.scan_all(|state| state.logs_of([self.me]), Need::Quorum);
@@ -195,7 +195,7 @@ impl Space {
         let goal = self.with(|state| state.chains.get(self.me).head.sequence);
         let _alone = self.writer.putting.lock().await;
         while self.with(|state| state.chains.saved) < goal {
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             if self.with(|state| state.authority.is_forked) {
                 return Err(FORKED);
             }
@@ -241,7 +241,7 @@ impl Space {
                 Err(_) if self.top().id() != stratum.id => continue,
                 result => result?,
             }
-            if self.landed_in_time(&lease).await? && self.has_kept_seat().await? {
+            if self.leases.landed_in_time(&lease).await? && self.has_kept_seat().await? {
                 Box::pin(self.mend_log_before(&manifest)).await?;
                 Box::pin(self.doubt_uploads_if_held_up(&manifest)).await?;
                 self.note_saved(&Verified { entry, manifest })?;

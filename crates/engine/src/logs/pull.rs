@@ -143,7 +143,7 @@ impl Space {
 
     async fn read_open_logs(&self) -> Result<()> {
         let began = self.now();
-        self.recheck_epoch().await?;
+        self.leases.recheck_epoch().await?;
         // With one open epoch no log can have closed, and the admins' are read with the rest.
         let is_plain = |state: &State| {
             state.standing.open.len() == 1 && state.roster.devices.contains_key(&self.me)
@@ -232,7 +232,7 @@ impl Space {
         if entries.is_empty() {
             return Ok(());
         }
-        self.hold_epoch_for(Duration::ZERO).await?;
+        self.leases.hold_epoch_for(Duration::ZERO).await?;
         // A revoked or demoted device can go on writing for an old epoch for ever. That is harmless
         // only if a reader first learns whether the epoch has closed.
         if self.with(|state| entries.iter().any(|entry| state.may_be_late(entry))) {
@@ -280,7 +280,7 @@ impl Space {
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
         for admin in admins {
             let (entries, _) = self.read_log((epoch, admin), None, Need::Quorum).await?;
-            self.hold_epoch().await?;
+            self.leases.hold_epoch().await?;
             self.update(|state, update| {
                 entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
             })?;
@@ -398,7 +398,7 @@ impl Space {
         // store.
         let is_scarce = (1..read_quorum(stratum.homes.len())).contains(&found.holders.len());
         if is_scarce && self.keeps(Safeguard::WriteBack) {
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             if lease.epoch.id() == epoch
                 && !self.with(State::is_contested)
                 && !self.fill_in(&lease, place.name, &found).await

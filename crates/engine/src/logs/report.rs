@@ -12,8 +12,10 @@ use cranny_format::{
     keys::{Identity, WrapKey},
 };
 
-use super::EpochLease;
-use crate::{Result, Safeguard, Space, reach::Cover, state::State, tasks::try_concurrently};
+use crate::{
+    Result, Safeguard, Space, leases::EpochLease, reach::Cover, state::State,
+    tasks::try_concurrently,
+};
 
 const REPORTS_AT_ONCE: usize = 32;
 
@@ -65,7 +67,11 @@ impl Space {
                 && !state.authority.is_forked
                 || state.owes_former_homes_a_report()
         });
-        if is_due { self.report_epoch(&self.hold_epoch().await?).await.map(drop) } else { Ok(()) }
+        if is_due {
+            self.report_epoch(&self.leases.hold_epoch().await?).await.map(drop)
+        } else {
+            Ok(())
+        }
     }
 
     /// Reports this device's side of a fork. It saves nothing there any more, and the other side's admins
@@ -99,8 +105,8 @@ impl Space {
         let Some(removed) = due else { return Ok(true) };
         let admins = epoch.admins.iter().chain([&epoch.settings.kit.0]).chain(&removed);
         let admins = admins.filter(|it| it.id() != epoch.issuer);
-        self.put_reports(&self.cover(lease), epoch, admins.copied().collect(), &[]).await?;
-        if self.landed_in_time(lease).await? {
+        self.put_reports(&self.leases.cover(lease), epoch, admins.copied().collect(), &[]).await?;
+        if self.leases.landed_in_time(lease).await? {
             self.update(|state, update| {
                 if !state.authority.is_forked {
                     state.authority.note(update, |notes| {

@@ -128,7 +128,7 @@ impl Space {
         let mut gone = self.entries_of(epoch, device)?;
         gone.retain(|position, _| *position < length && !standing.contains(position));
         if gone.is_empty()
-            || self.recheck_epoch().await?.epoch.id() != epoch
+            || self.leases.recheck_epoch().await?.epoch.id() != epoch
             || self.with(State::is_abandoned)
         {
             return Ok(());
@@ -169,7 +169,7 @@ impl Space {
         }
         // In an epoch that has been followed, the entries may have been deleted on purpose.
         if first_gone == length
-            || self.recheck_epoch().await?.epoch.id() != epoch
+            || self.leases.recheck_epoch().await?.epoch.id() != epoch
             || self.with(State::is_abandoned)
         {
             return Ok(false);
@@ -253,7 +253,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn mend_revocation_trail(&self) -> Result<()> {
         for device in self.with(State::revocation_trail) {
-            let epoch = self.hold_epoch().await?.epoch.id();
+            let epoch = self.leases.hold_epoch().await?.epoch.id();
             let entries = self.saved_entries_of(epoch, device)?;
             let gone = self.gone_from((epoch, device), entries.keys().copied()).await?;
             self.put_entries_again(gone.iter().map(|position| &entries[position]).collect())
@@ -270,7 +270,7 @@ impl Space {
         self.put_tally()
             .await
             .or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })?;
-        let top = self.hold_epoch().await?.epoch.id();
+        let top = self.leases.hold_epoch().await?.epoch.id();
         let mut is_mended = false;
         for epoch in self.with(|state| state.standing.open.clone()) {
             let entries = self.saved_entries_of(epoch, self.me)?;
@@ -291,7 +291,8 @@ impl Space {
             }
         }
         match is_mended
-            && (self.recheck_epoch().await?.epoch.id() != top || self.with(State::is_contested))
+            && (self.leases.recheck_epoch().await?.epoch.id() != top
+                || self.with(State::is_contested))
         {
             true => Err(NOT_IN_THE_STORES),
             false => Ok(()),
@@ -301,7 +302,7 @@ impl Space {
     /// Puts these entries of a log in the newest epoch anew, as far as this device has them.
     #[boxed]
     pub(crate) async fn remake_entries(&self, log: Log, positions: &[u64]) -> Result<()> {
-        self.recheck_epoch().await?;
+        self.leases.recheck_epoch().await?;
         if self.with(State::is_abandoned) {
             return Ok(());
         }

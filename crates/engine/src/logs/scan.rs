@@ -129,7 +129,7 @@ impl Space {
             if guarded || entries.is_empty() {
                 return self.accept(entries).await;
             }
-            self.hold_epoch_for(Duration::ZERO).await?;
+            self.leases.hold_epoch_for(Duration::ZERO).await?;
             self.accept_unguarded(entries).await
         };
         let accepted = accepted.await;

@@ -30,7 +30,7 @@ impl Space {
     /// Puts the spare of a closing's entry, unless its epoch has been followed meanwhile.
     #[boxed]
     pub(super) async fn put_spare_closing(&self, entry: &LogEntry) -> Result<()> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         if lease.epoch.id() != entry.manifest.unverified()?.epoch {
             return Ok(());
         }

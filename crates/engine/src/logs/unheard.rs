@@ -13,9 +13,10 @@ use cranny_format::{
     pickup::write_quorum,
 };
 
-use super::{EpochLease, Log};
+use super::Log;
 use crate::{
     Error, Result, Space, Traffic,
+    leases::EpochLease,
     reach::{Found, Need, Rest},
     state::{State, chains::ManifestRow},
     tables::{self, Table},
@@ -73,8 +74,10 @@ impl Space {
             let quorum = write_quorum(stratum.homes.len());
             if heard.len() >= quorum {
                 self.note_shortfalls([object])?;
-                let put =
-                    self.reach.put_until(&self.cover(lease), &heard, name, bytes, quorum).await;
+                let put = self
+                    .reach
+                    .put_until(&self.leases.cover(lease), &heard, name, bytes, quorum)
+                    .await;
                 return self.sweep_rest_if_late(lease, name, put.map(Some)).await;
             }
             // The put needs the other stores anyway.
@@ -94,7 +97,7 @@ impl Space {
         if found.lacking.is_empty() {
             return false;
         }
-        let cover = self.cover(lease);
+        let cover = self.leases.cover(lease);
         let put = self.reach.put_until(&cover, &found.lacking, name, found.bytes.clone(), 1);
         let put = self.clock().timeout(self.reach.lease_length() / 2, put).await;
         let put = put.unwrap_or(Err(Error::Waiting("a store took too long to accept a write")));
@@ -130,7 +133,7 @@ impl Space {
         if lacking.is_empty() {
             return failure.map_or(Ok(None), Err);
         }
-        let cover = self.cover(lease);
+        let cover = self.leases.cover(lease);
         self.reach.put_until(&cover, &lacking, name, found.bytes.clone(), 1).await.map(Some)
     }
 

@@ -131,7 +131,7 @@ impl Space {
 
     async fn accept_due(&self, backlog: &mut Backlog) -> Result<()> {
         // Accepting needs the lease, and checking signatures without it would be wasted.
-        self.hold_epoch_for(Duration::ZERO).await?;
+        self.leases.hold_epoch_for(Duration::ZERO).await?;
         let due = self.with(|state| backlog.due(state));
         let copies = due.iter().flat_map(|(place, author)| {
             backlog.held[place].iter().map(|entry| (entry.clone(), *author))

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
-    logs::EpochLease,
+    leases::EpochLease,
     reach::{Cover, Need},
     state::State,
     upkeep::litter::{Litter, When},
@@ -56,16 +56,16 @@ impl Space {
         put: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         if !is_loud(manifest) || !self.keeps(Safeguard::Bell) {
-            return self.while_current(lease, put).await;
+            return self.leases.while_current(lease, put).await;
         }
         self.herald(lease).await?;
         if !self.is_covered(lease, RING_MARGIN) {
             self.ring(lease).await?;
         }
-        let result = self.while_current(lease, put).await?;
-        if !self.is_covered(lease, Duration::ZERO) && self.landed_in_time(lease).await? {
+        let result = self.leases.while_current(lease, put).await?;
+        if !self.is_covered(lease, Duration::ZERO) && self.leases.landed_in_time(lease).await? {
             self.reach.rare("a put outlasted its ring");
-            self.ring(&self.hold_epoch().await?).await?;
+            self.ring(&self.leases.hold_epoch().await?).await?;
         }
         Ok(result)
     }
@@ -83,7 +83,7 @@ impl Space {
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
         let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
-        self.while_current(lease, put).await?;
+        self.leases.while_current(lease, put).await?;
         let first_in_a_while = self.news.with(|tidings| {
             tidings.rang = Some((stratum.id, sent));
             tidings.rang_myself.replace(sent).is_none_or(|last| last + RING_COVERS / 2 < sent)
@@ -160,11 +160,11 @@ impl Space {
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
         // A device that a rotation missed keeps looking, since no later one rings this bell again.
         if superseded || changed && listener.watch_until.is_none() {
-            if self.recheck_epoch().await?.epoch.id() == epoch && superseded && changed {
+            if self.leases.recheck_epoch().await?.epoch.id() == epoch && superseded && changed {
                 self.call_hearing();
             }
         } else if bells.values().any(Option::is_none) {
-            self.hold_epoch().await?;
+            self.leases.hold_epoch().await?;
         }
         if changed {
             self.news.with(|tidings| tidings.bell_changes += 1);

@@ -34,7 +34,7 @@ impl Space {
                 listener.watch_until = None;
             }
         } else {
-            self.hold_epoch().await?;
+            self.leases.hold_epoch().await?;
             let hot = self.hot_logs(&listener.named, HOT_FOR[0], listener.drained);
             self.scan(hot.into_iter().map(|(log, _)| log).collect(), Need::Peek(self.reach.turn()))
                 .await?;
@@ -65,9 +65,9 @@ impl Space {
         if listener.is_thrifty() {
             // A look that came first could lapse before anything was found, and be needed again.
             scan.await?;
-            self.hold_epoch_for(Duration::ZERO).await?;
+            self.leases.hold_epoch_for(Duration::ZERO).await?;
         } else {
-            let (lease, scanned) = tokio::join!(biased; self.hold_epoch(), scan);
+            let (lease, scanned) = tokio::join!(biased; self.leases.hold_epoch(), scan);
             lease.and(scanned)?;
         }
         self.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;

@@ -65,7 +65,7 @@ impl Space {
         }
 
         if self.may_have_moved_on(listener, now)
-            && self.recheck_epoch().await?.epoch.id() != venues.current.id
+            && self.leases.recheck_epoch().await?.epoch.id() != venues.current.id
         {
             // The relays are likely there already, so nothing else is called for yet.
             return covered.map(|()| Duration::ZERO);
@@ -106,7 +106,7 @@ impl Space {
             let vacancy = lane.vacancy.get_or_insert_with(draw);
             let (turn, pause) = (vacancy.still_open(now, listener.strain), vacancy.turn.pause);
             // Its relay may only have moved on ahead of the other.
-            if turn <= now && self.recheck_epoch().await?.epoch.id() == venues.current.id {
+            if turn <= now && self.leases.recheck_epoch().await?.epoch.id() == venues.current.id {
                 lane.vacancy = None;
                 self.relay(listener, index, pause.mul_f64(listener.strain.slowdown())).await?;
                 return Ok(Duration::ZERO);
@@ -136,7 +136,7 @@ impl Space {
         });
         // A writer's saves wait for the new keys. Others hear of them when the bulletins stop.
         let is_urgent = has_stalled || !is_clean && has_written;
-        let is_due = self.lookout.looked_at().is_none_or(|at| at + BOARD_PAUSE <= now);
+        let is_due = self.leases.looked_at().is_none_or(|at| at + BOARD_PAUSE <= now);
         is_urgent && self.is_at_ease(listener.strain)
             || is_due && (is_urgent || is_silent || !is_clean && !flows)
     }
@@ -169,8 +169,9 @@ impl Space {
         // Accepting needs the epoch lease, and should not have to wait for a look after the bulletins.
         let margin = self.reach.patience().max(LOOK_ROUND_TRIPS * self.reach.mean_latency());
         let space = self.clone();
-        self.reach
-            .spawn(Urgency::News.over(async move { drop(space.hold_epoch_for(margin).await) }));
+        self.reach.spawn(
+            Urgency::News.over(async move { drop(space.leases.hold_epoch_for(margin).await) }),
+        );
         let read = self.read_while_flowing(venues, listener).await;
         // What has come is accepted even if a board could not be read.
         self.accept_held(&mut listener.backlog).await?;

@@ -44,7 +44,8 @@ use self::{
 };
 use crate::{
     Result, Space,
-    logs::{Log, SLOW_EPOCH_LEASE},
+    leases::SLOW_EPOCH_LEASE,
+    logs::Log,
     reach::Need,
     state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
     upkeep::Next,
@@ -184,7 +185,7 @@ impl Space {
     pub(crate) async fn poll_news(&self) -> Result<Next> {
         let listener = &mut *self.news.listener.lock().await;
         if listener.epoch.is_none() {
-            self.recheck_epoch().await?;
+            self.leases.recheck_epoch().await?;
             self.look_for_closings().await?;
             listener.sampled_at = self.now();
         }
@@ -326,7 +327,7 @@ impl Space {
         if self.now() < listener.sampled_at + pace::SAMPLE_PAUSE {
             return Ok(());
         }
-        let lease = self.recheck_epoch().await?;
+        let lease = self.leases.recheck_epoch().await?;
         let logs =
             self.with(State::open_logs).into_iter().sample(&mut self.rng(), pace::SAMPLE_LOGS);
         let before = self.news.with(|tidings| tidings.loud_at);

@@ -174,7 +174,7 @@ impl Space {
             (pool.since, pool.vacant_since) = (began, None);
         }
         let is_sweeper = |pool: &Pool| pool.latest.is_some_and(|it| it.sweeper == self.me);
-        self.take_long_epoch_lease().await?;
+        self.leases.take_long_epoch_lease().await?;
         let is_new = self.read_shared_sweep(pool, listener).await?;
         let loud_at = self.news.with(|tidings| tidings.loud_at);
         if is_new && loud_at.is_some_and(|at| at >= began) {
@@ -284,7 +284,7 @@ impl Space {
     /// Puts the length of every log on the board, with the latest entries. Unless a sweep `began` and
     /// has ended, that only claims the next.
     async fn post_sweep(&self, began: Option<Duration>) -> Result<Latest> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let (id, mut bytes) = (Hash::random(&mut self.rng()), 0);
         let entries = self.news.with(|tidings| {
             let latest = tidings.recent.iter().rev().filter_map(|recent| recent.entry.as_ref());

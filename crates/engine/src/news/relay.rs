@@ -151,7 +151,7 @@ impl Space {
 
     /// Puts a board that brings nothing, and is a term of one digest to its readers.
     async fn claim(&self, term: &Term) -> Result<()> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let (first, (entries, logs)) = (term.first - 1, Default::default());
         let digest = Digest { term: term.id, number: first, entries, logs, complete: false };
         let (relay, time) = (self.me, self.wall());
@@ -167,10 +167,10 @@ impl Space {
     async fn keep_looking(&self) -> ! {
         loop {
             self.clock().sleep(DIGEST_PAUSE / 3).await;
-            let is_due = self.lookout.looked_at().is_none_or(|at| at + LOOK_PAUSE <= self.now());
+            let is_due = self.leases.looked_at().is_none_or(|at| at + LOOK_PAUSE <= self.now());
             if is_due && !self.is_hard_pressed() {
                 // What fails here fails in the sweep too.
-                let _ = self.recheck_epoch().await;
+                let _ = self.leases.recheck_epoch().await;
             }
         }
     }
@@ -232,7 +232,7 @@ impl Space {
             for start in &starts {
                 self.clock().sleep_until(*start).await;
                 let (bell, epoch) =
-                    tokio::join!(biased; self.listen(listener), self.recheck_epoch());
+                    tokio::join!(biased; self.listen(listener), self.leases.recheck_epoch());
                 let newcomers = self.read_newcomers(listener, &mut swept).await;
                 result = result.and(bell).and(epoch).and(newcomers);
             }
@@ -314,7 +314,7 @@ impl Space {
         sweeps: Sweeps,
         has_board: bool,
     ) -> Result<impl Future<Output = Result<()>>> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let (began, stratum) = (self.now(), &lease.epoch.stratum);
         // A relay that ended just before a rotation stops with none of the new bell covered.
         let finished = sweeps

@@ -3,8 +3,8 @@
 mod cover;
 mod forward;
 mod health;
-mod lease;
 mod quorum;
+mod read_lease;
 mod repeat;
 mod survey;
 mod testify;
@@ -67,7 +67,7 @@ pub(crate) struct Shared {
     write_guard: OnceLock<cover::WriteGuard>,
     /// The bounds of stores that this run has found staler than the space says.
     staleness_seen: Mutex<BTreeMap<StoreId, Duration>>,
-    lease: Mutex<lease::Lease>,
+    lease: Mutex<read_lease::ReadLease>,
     renewal: SingleFlight,
     latency: Mutex<Latency>,
     large_reads: Semaphore,
@@ -109,7 +109,7 @@ impl Reach {
     /// Without an anchor there is no read lease: that is for a device that has no pickup yet.
     pub fn new(env: Env, stores: &[StoreSpec], anchor: Option<Anchor>) -> Self {
         let reach = Self(Arc::new(Shared {
-            lease: Mutex::new(lease::Lease::new(anchor, &*env.runtime)),
+            lease: Mutex::new(read_lease::ReadLease::new(anchor, &*env.runtime)),
             env,
             device: OnceLock::new(),
             stores: Mutex::default(),

@@ -12,9 +12,8 @@ use futures::FutureExt;
 
 use crate::{
     Result, Safeguard, Space, Traffic,
-    logs::{put_lease, sure_part},
     reach::Need,
-    state::{State, standing::Standing},
+    state::{State, lease_lengths::put_lease},
     trace,
     upkeep::Next,
     waits::Wait,
@@ -53,32 +52,6 @@ impl State {
                 && it.roles.is_empty()
         };
         rotations.windows(2).filter(is_takeover).count()
-    }
-
-    /// How long after a commit the older epochs can be closed.
-    pub fn drain_time(&self) -> Duration {
-        self.drain_of(self.longest_put_lease())
-    }
-
-    fn longest_put_lease(&self) -> Duration {
-        let mut longest = Duration::ZERO;
-        for (id, device) in &self.roster.devices {
-            if device.lease > longest && !self.standing.revoked.contains(id) {
-                longest = device.lease;
-            }
-        }
-        put_lease(longest)
-    }
-
-    /// How long a device with this lease for puts holds a closing up. The commit shows within S. No
-    /// put is sent a lease later, and the last one that counts as saved has shown after S more (I4, I5).
-    pub fn drain_of(&self, lease: Duration) -> Duration {
-        let Standing { staleness, epoch_lease, open, .. } = &self.standing;
-        // Programs of format 1 save for the whole of a reader's lease.
-        if self.awaits_upgrade() || open.iter().any(|epoch| self.is_former_epoch(*epoch)) {
-            return 2 * *staleness + lease.max(*epoch_lease);
-        }
-        *staleness + lease.max(*staleness + sure_part(lease))
     }
 }
 
@@ -181,7 +154,7 @@ impl Space {
         let (slow, ..) = tokio::try_join!(
             biased;
             self.slow_drain_left(epoch, waited),
-            self.recheck_epoch(),
+            self.leases.recheck_epoch(),
             self.look_for_closings(),
             self.scan(first.clone(), Need::All),
             self.look_for_rivals(epoch),

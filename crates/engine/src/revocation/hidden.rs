@@ -9,7 +9,6 @@ use cranny_format::epoch::{EpochId, Offer, Stratum};
 
 use crate::{
     Error, Result, Space,
-    logs::read_commit,
     reach::Need,
     state::{State, Update, authority::Branch},
     tables::{self, Table},
@@ -134,10 +133,9 @@ impl Space {
             return Ok(());
         }
         self.clock().sleep_until(self.now() + self.staleness()).await;
-        self.recheck_epoch().await?;
+        self.leases.recheck_epoch().await?;
         let known = self.with(|state| state.authority.own.chain.clone());
-        let commit =
-            read_commit(&self.reach, (self.space, Some(&known)), &offer, Need::Quorum).await?;
+        let commit = self.grants.read_commit(Some(&known), &offer, Need::Quorum).await?;
         self.update(|state, update| match commit {
             Some((branch, _)) => state.hear_of(update, branch),
             None if state.is_accounted_for(epoch) => Ok(()),

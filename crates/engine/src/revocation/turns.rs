@@ -163,7 +163,7 @@ impl Space {
         while self.with(State::is_large) {
             // Nothing that is wrong with their logs may hold this admin up.
             let look = async {
-                tokio::join!(biased; self.scan(self.with(others), Need::Quorum), self.recheck_epoch())
+                tokio::join!(biased; self.scan(self.with(others), Need::Quorum), self.leases.recheck_epoch())
             };
             self.clock().timeout(self.reach.lease_length(), look).await;
             let (now, step) = (self.now(), self.staleness() + LOOK_PAUSE);

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Db, Error, Result,
-    logs::Lead,
+    grants::Lead,
     state::{
         State, Update,
         authority::{Authority, Branch},

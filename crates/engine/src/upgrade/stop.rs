@@ -91,7 +91,7 @@ impl Space {
     pub(crate) async fn stop_older_programs(&self) -> Result<()> {
         let (mut put, mut open) = (BTreeSet::new(), BTreeSet::new());
         while self.with(State::awaits_upgrade) {
-            self.recheck_epoch().await?;
+            self.leases.recheck_epoch().await?;
             self.look_for_closings().await?;
             self.scan_all(State::open_logs, Need::Wary).await?;
             let due = &self.with(|state| state.stop_signs(&*self.db))? - &put;

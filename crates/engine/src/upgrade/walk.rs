@@ -14,7 +14,7 @@ use cranny_format::{
 
 use crate::{
     Result, Space, Traffic,
-    logs::{Granted, Lead, Trail, follow_leads},
+    grants::{Granted, Lead, Trail, follow_leads},
     reach::{Need, Reach},
     state::State,
 };

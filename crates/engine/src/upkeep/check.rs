@@ -127,7 +127,8 @@ impl Space {
                 self.come_to_rest().await;
             }
             // An epoch that has been followed meanwhile loses its objects on purpose.
-            if check.bad_copies == check.repaired || self.recheck_epoch().await?.epoch.id() == epoch
+            if check.bad_copies == check.repaired
+                || self.leases.recheck_epoch().await?.epoch.id() == epoch
             {
                 check.add(Check { bad_copies: repaired, repaired, ..Check::default() });
                 return Ok(check);

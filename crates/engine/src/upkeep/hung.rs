@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{Name, StoreId, epoch::EpochId};
 use parking_lot::Mutex;
 
-use crate::{Space, Traffic, logs::EpochLease, tasks::concurrently};
+use crate::{Space, Traffic, leases::EpochLease, tasks::concurrently};
 
 /// A name is deleted again this long after its put failed, and then each time that age has doubled.
 const FIRST_AGE: Duration = Duration::from_secs(30);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Next, replenish::Shortfall};
 use crate::{
     Result, Space, Traffic,
-    logs::EpochLease,
+    leases::EpochLease,
     reach::Rest,
     state::{State, Update},
     tables::{self, Table},
@@ -92,7 +92,7 @@ impl Space {
         name: Name,
         stores: Vec<StoreId>,
     ) -> Result<()> {
-        if self.is_still_leased(lease).await == Ok(true) {
+        if self.leases.is_still_leased(lease).await == Ok(true) {
             return Ok(());
         }
         self.update(|_, update| {
@@ -104,7 +104,7 @@ impl Space {
     /// Remembers to delete an epoch's commit, unless the chain is seen to end with that epoch still.
     #[boxed]
     pub(crate) async fn sweep_if_followed(&self, epoch: &Stratum, name: Name) -> Result<()> {
-        if self.hold_epoch().await.is_ok()
+        if self.leases.hold_epoch().await.is_ok()
             && self.with(|state| state.authority.roster().epoch() == epoch.id)
         {
             return Ok(());
@@ -141,7 +141,7 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
-        let cover = self.cover(lease);
+        let cover = self.leases.cover(lease);
         let put = self.reach.put_quorum(&cover, &lease.epoch.stratum.homes, name, bytes).await;
         self.see_rest_through(object, lease, name, put.map(Some)).await
     }

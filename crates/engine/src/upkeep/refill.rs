@@ -89,7 +89,7 @@ impl Space {
         }
         let check =
             self.check_on(Scope { store: Some(store), content: false, repair: true }).await?;
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         // What no store has is beyond a refill. `check` reports it.
         let is_whole = check.repaired >= check.bad_copies || check.records_lost > 0;
         let is_at_rest = self.with(|state| state.standing.is_settled() && !state.owes_move());

@@ -90,7 +90,7 @@ impl Space {
     /// Puts the newest epoch's commit anew, unless that epoch has been emptied.
     #[boxed]
     pub(super) async fn remake_commit(&self) -> Result<()> {
-        let top = self.recheck_epoch().await?.epoch.id();
+        let top = self.leases.recheck_epoch().await?.epoch.id();
         let own = self.with(|state| state.authority.own.clone());
         if self.with(State::is_abandoned) || own.epoch.as_ref().is_none_or(|it| it.id() != top) {
             return Ok(());
@@ -188,7 +188,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         // Nobody deletes it from a store that has been retired meanwhile.
         let is_due = lease.epoch.id() == stratum.id && stratum.stores.contains(&store);
         if !is_due || self.with(State::is_abandoned) {
@@ -196,7 +196,7 @@ impl Space {
         }
         let place = stratum.key.marker();
         let marker = place.seal(&(), &mut self.rng());
-        self.reach.put(&self.cover(&lease), store, place.name, marker, Traffic::Move).await
+        self.reach.put(&self.leases.cover(&lease), store, place.name, marker, Traffic::Move).await
     }
 
     /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.
@@ -300,7 +300,7 @@ impl Space {
     ) -> Result<u64> {
         let mut repaired = 0;
         for store in stores {
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             let at_rest = |state: &State| {
                 state.standing.is_settled()
                     && !state.owes_move()
@@ -310,7 +310,7 @@ impl Space {
                 break;
             }
             self.reach.hold_lease().await?;
-            let cover = self.cover(&lease);
+            let cover = self.leases.cover(&lease);
             let put = self.reach.put(&cover, store, name, bytes.clone(), traffic).await;
             repaired += u64::from(put.is_ok());
             self.sweep_if_late(&lease, name, vec![store]).await?;

@@ -329,14 +329,16 @@ impl Space {
         let patience = ANSWER_PATIENCE + 2 * self.staleness() + 8 * self.reach.best_round_trip();
         let (deadline, mut knock_at, mut asked_in) = (self.now() + patience, Duration::ZERO, None);
         while self.now() < deadline {
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             let homes = &lease.epoch.stratum.homes;
             if self.with(|state| state.standing.revoked.contains(&lender)) {
                 break;
             }
             if asked_in.replace(lease.epoch.id()) != Some(lease.epoch.id()) {
                 let sealed = question.seal(ask, &mut self.rng());
-                self.reach.put_quorum(&self.cover(&lease), homes, question.name, sealed).await?;
+                self.reach
+                    .put_quorum(&self.leases.cover(&lease), homes, question.name, sealed)
+                    .await?;
                 knock_at = Duration::ZERO;
             }
             if self.now() >= knock_at {

@@ -349,13 +349,13 @@ impl Space {
         let (sealed, needed) =
             (place.seal(&entry, &mut self.rng()), needed.unwrap_or(write_quorum(stores.len())));
         // Once a vault is closed, or a store has stopped being a home, the ledgers there are deleted.
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let is_open = self.with(|state| state.is_vault_open(vault.id));
         if !is_open || stores.iter().any(|it| !lease.epoch.stratum.homes.contains(it)) {
             return Err(KEYS_CHANGED);
         }
         self.reach
-            .put_until(&self.cover(&lease), stores, place.name, sealed, needed)
+            .put_until(&self.leases.cover(&lease), stores, place.name, sealed, needed)
             .await
             .map(drop)
     }

@@ -112,7 +112,7 @@ impl Space {
 
     /// Reads the knock, and returns the devices whose asks are to be read.
     async fn listen_for_knocks(&self) -> Result<Vec<DeviceId>> {
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         let (homes, place) = (&lease.epoch.stratum.homes, lease.epoch.stratum.key.knock());
         let need = Need::Peek(self.desk.lender.0.lock().turn);
         let open = |bytes| place.open::<Knock>(bytes).ok();
@@ -183,7 +183,7 @@ impl Space {
 
     async fn answer_asks(&self, vaults: &[Kept], asks: Vec<(DeviceId, Ask)>) -> Result<()> {
         self.settle_to_write().await?;
-        let lease = self.hold_epoch().await?;
+        let lease = self.leases.hold_epoch().await?;
         if self.with(|state| state.authority.is_forked) {
             return Err(FORKED);
         }
@@ -204,10 +204,10 @@ impl Space {
             self.write_ledger(vault, round.entries.remove(&vault.id).unwrap_or_default()).await?;
         }
         let is_leased = self.keeps(Safeguard::LoanLease);
-        if is_leased && !self.landed_in_time(&lease).await? {
+        if is_leased && !self.leases.landed_in_time(&lease).await? {
             return Err(KEYS_CHANGED);
         }
-        let cover = &if is_leased { self.cover(&lease) } else { Cover::READ_LEASE };
+        let cover = &if is_leased { self.leases.cover(&lease) } else { Cover::READ_LEASE };
         let homes = &lease.epoch.stratum.homes;
         let puts = round.answers.iter().map(async |(borrower, answer)| {
             let place = self.loan_places(*borrower, self.me).map(|(_, answer)| answer);

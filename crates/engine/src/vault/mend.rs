@@ -253,7 +253,7 @@ impl Space {
             self.note_found(blob)?;
             check.bad_copies = found.bad.len() as u64;
             if at_rest.is_some() && !found.bad.is_empty() {
-                let lease = self.hold_epoch().await?;
+                let lease = self.leases.hold_epoch().await?;
                 if Some(lease.epoch.id()) != at_rest {
                     return Err(KEYS_CHANGED);
                 }

@@ -19,7 +19,8 @@ use crate::{
     blobs::Deposit,
     blobs::Recipes,
     content::offload,
-    logs::{Draft, EpochLease},
+    leases::EpochLease,
+    logs::Draft,
     state::{State, epochs::must_leave, uploads::UploadRow},
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
@@ -227,7 +228,7 @@ impl Space {
                 self.db.write(Batch::from([note]), false)?;
                 break;
             }
-            let lease = self.hold_epoch().await?;
+            let lease = self.leases.hold_epoch().await?;
             self.with(|state| state.check_shelvable(vault, epoch))?;
             let next = Vec::from_iter(ranks.drain(..lacking.min(ranks.len())));
             for put in self.put_pieces(&lease, &layout, plain.clone(), next).await? {
@@ -288,14 +289,14 @@ impl Space {
         plain: Bytes,
         ranks: Vec<usize>,
     ) -> Result<Vec<Result<()>>> {
-        let (shared, mut rng, cover) = (layout.clone(), self.rng(), &self.cover(lease));
+        let (shared, mut rng, cover) = (layout.clone(), self.rng(), &self.leases.cover(lease));
         let pieces = offload(&self.runtime(), move || shared.seal(&plain, &ranks, &mut rng)).await;
         self.reach.hold_lease().await?;
         let puts = pieces.into_iter().map(|(rank, bytes)| {
             self.reach.put(cover, layout.stores[rank], layout.name(), bytes, Traffic::Move)
         });
         let puts = concurrently(layout.stores.len(), puts).await;
-        self.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)
+        self.leases.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)
     }
 
     /// Runs `work` on each item in a task of its own, within the memory and the rate of a move.

@@ -69,7 +69,7 @@ impl Space {
             Vec::from_iter(state.vaults.all.iter().filter(is_doubted).map(|(id, _)| *id))
         });
         if !doubted.is_empty() {
-            let newest = self.recheck_epoch().await?.epoch.id();
+            let newest = self.leases.recheck_epoch().await?.epoch.id();
             self.update(|state, update| {
                 state.vaults.restores.extend(doubted.iter().map(|id| ((*id, store), newest)));
                 update.tx.put(Part::Restores.key(()), &state.vaults.restores);

@@ -39,7 +39,7 @@ const FORWARDS_MAX: usize = 16;
 
 const TESTIMONY_PAUSE: Duration = Duration::from_secs(600);
 
-pub(super) struct Lease {
+pub(super) struct ReadLease {
     anchor: Option<Anchor>,
     until: Duration,
     /// Until then, missing shares prove nothing. Fresh ones may come and go for S, and a revoker's
@@ -65,7 +65,7 @@ pub(super) struct Lease {
     owes_flag: bool,
 }
 
-impl Lease {
+impl ReadLease {
     pub fn new(anchor: Option<Anchor>, runtime: &dyn Runtime) -> Self {
         let turn = runtime.seed()[0].into();
         let doubt = |anchor: &Anchor| staleness(anchor) + anchor.ticket.lease;
@@ -247,7 +247,7 @@ impl Reach {
     /// Whether renewals leave too little of each lease to work in, and a longer one can be had.
     fn is_link_too_slow(&self) -> bool {
         let length = self.lease_length();
-        let Lease { round_trips, tight_renewals, .. } = &*self.lease.lock();
+        let ReadLease { round_trips, tight_renewals, .. } = &*self.lease.lock();
         let useless = round_trips.iter().filter(|trip| **trip >= length).count();
         length < SLOW_LEASE && (useless == RENEWALS_JUDGED || *tight_renewals >= TIGHT_RENEWALS_MAX)
     }

@@ -1,0 +1,156 @@
+//! Finding the next epoch, by the grants that admins have put for one device.
+
+mod commit;
+mod leads;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Signed, SpaceId,
+    chain::Commit,
+    envelope::unwrap,
+    epoch::{Epoch, Grant, Offer},
+    keys::{DeviceKeys, Identity, Secret},
+    pickup::{WardenKey, read_quorum},
+};
+use cranny_protocol::proven::Proven;
+
+pub(crate) use self::leads::{Granted, Lead, Trail, follow_leads};
+use crate::{
+    Error, Result, Traffic,
+    reach::{Cover, Found, Need, Reach},
+    state::authority::Branch,
+};
+
+/// Reads the grants of one device, or of the recovery kit. It returns what it finds, and adopts nothing.
+///
+/// Where a method takes a `known` chain, the signatures of that chain need no checking.
+pub(crate) struct Grants {
+    reach: Reach,
+    keys: Arc<DeviceKeys>,
+    space: SpaceId,
+}
+
+/// What following every lead turned up.
+#[derive(Default)]
+pub(crate) struct Walk {
+    /// The chains of the epochs that are committed, lowest first.
+    pub commits: Vec<Branch>,
+    pub warden: Option<Secret>,
+}
+
+impl Grants {
+    pub fn new(reach: Reach, keys: Arc<DeviceKeys>, space: SpaceId) -> Self {
+        Self { reach, keys, space }
+    }
+
+    /// Follows grants from each lead until none is left. A grant whose commit is gone still names the
+    /// next admins, so a device can sleep through any number of epochs. The kit is an admin in each.
+    #[boxed]
+    pub async fn walk(
+        &self,
+        known: Option<&Proven>,
+        kit: Identity,
+        leads: BTreeSet<Lead>,
+    ) -> Result<Walk> {
+        let Trail { found, wardens, .. } =
+            follow_leads(leads, kit, |lead| self.follow(known, lead)).await?;
+        let mut commits = Vec::new();
+        for (commit, read_at) in found {
+            match commit {
+                Some(commit) => commits.push((commit, read_at)),
+                None => self.reach.rare("a grant had no commit"),
+            }
+        }
+        let followed = commits.iter().flat_map(|((_, found), _)| &found.values[0].epoch.ancestors);
+        let followed: BTreeSet<_> = followed.map(|stratum| stratum.id).collect();
+        let tips = commits.iter().map(|((branch, _), _)| branch);
+        let tips =
+            Vec::from_iter(tips.filter(|it| !followed.contains(&it.roster().epoch())).cloned());
+        let is_void = |branch: &Branch| {
+            tips.iter().map(|it| &*it.chain).chain(known).any(|chain| branch.is_void_beside(chain))
+        };
+        let mut walk = Walk::default();
+        for ((branch, found), read_at) in commits {
+            let Epoch { stratum, settings, .. } = &found.values[0].epoch;
+            // A commit that something follows or makes void may be half deleted, and must not be put back.
+            if !followed.contains(&stratum.id)
+                && !is_void(&branch)
+                && let Err(error) = self.put_commit_back(&found, read_at).await
+            {
+                let place = stratum.key.commit();
+                let is_authentic = |bytes| place.open::<Commit>(bytes).is_ok();
+                // One that full stores have refused is not committed yet.
+                let is_committed = match error.is_full() {
+                    true => {
+                        self.reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await
+                    }
+                    false => None,
+                };
+                if !is_committed.ok_or(error)? {
+                    continue;
+                }
+            }
+            let genuine = wardens.iter().find(|secret| WardenKey::of(secret) == settings.warden);
+            walk.warden = genuine.cloned().or(walk.warden);
+            walk.commits.push(branch);
+        }
+        // An epoch adopted after its descendant would leave no record, and its admins no trace.
+        walk.commits.sort_by_key(|branch| branch.roster().epoch());
+        Ok(walk)
+    }
+
+    /// Copies a commit that too few stores had to the rest. Nothing followed it by `read_at`, which keeps
+    /// its epoch from being emptied for the shortest epoch lease, and no longer.
+    async fn put_commit_back(&self, found: &Found<Commit>, read_at: Duration) -> Result<()> {
+        let stratum = &found.values[0].epoch.stratum;
+        if found.holders.len() >= read_quorum(stratum.homes.len()) {
+            return Ok(());
+        }
+        self.reach.hold_lease().await?;
+        let until = read_at + 2 * self.reach.lease_length();
+        if self.reach.now() >= until {
+            return Err(Error::Waiting("the look for new keys was interrupted"));
+        }
+        self.reach
+            .write_back(&Cover::until(until), &stratum.homes, stratum.key.commit().name, found)
+            .await
+            .map(drop)
+    }
+
+    /// Reads the grants at a lead, and the commit of the epoch that each offers. An admin that had left
+    /// a number unfinished puts a later epoch there, so the stores may hold two.
+    async fn follow(
+        &self,
+        known: Option<&Proven>,
+        lead: Lead,
+    ) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
+        // An admin that follows its own grant may have gone back to a backup, and the first home with it.
+        let need = if lead.issuer == self.keys.identity() { Need::Wary } else { Need::Quorum };
+        let mut followed = Vec::new();
+        for offer in self.read_offers(&lead).await? {
+            let commit = self.read_commit(known, &offer, need).await?;
+            followed.push((Some(offer), (commit, self.reach.now())));
+        }
+        Ok(followed)
+    }
+
+    /// What the grants at a lead offer.
+    #[boxed]
+    pub async fn read_offers(&self, lead: &Lead) -> Result<Vec<Offer>> {
+        let name = self.reach.pair(&self.keys, &lead.issuer).grant(
+            lead.issuer.id(),
+            self.keys.id(),
+            lead.number,
+        );
+        let open = |bytes: bytes::Bytes| {
+            let grant = unwrap::<Signed<Grant>>(&self.keys, name, &bytes)
+                .ok()?
+                .open(self.space, &lead.issuer)
+                .ok()?;
+            (grant.to == self.keys.id() && grant.number == lead.number).then_some(grant.offer)
+        };
+        let need = self.reach.for_absence(Need::Quorum);
+        Ok(self.reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values)
+    }
+}

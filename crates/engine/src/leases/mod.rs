@@ -1,0 +1,237 @@
+//! The epoch lease: a device writes, repairs or accepts what it has read only soon after it has
+//! seen that no admin has committed a newer epoch.
+//!
+//! It rests on the read lease, which [`Reach`] holds for every request.
+
+mod slow;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Name,
+    epoch::{Epoch, EpochId, Stratum},
+};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+
+pub(crate) use self::slow::SLOW_EPOCH_LEASE;
+use crate::{
+    Error, Result, Safeguard, Traffic, Urgency,
+    reach::{Cover, Reach},
+    state::{lease_lengths::sure_part, standing::FORKED},
+    tasks::SingleFlight,
+};
+
+/// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
+const LOOKS_BEFORE_SLOW: u32 = 3;
+
+const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a write");
+
+/// Permission to write in one epoch until a moment.
+#[derive(Clone)]
+pub(crate) struct EpochLease {
+    pub epoch: Arc<Epoch>,
+    pub until: Duration,
+    /// A put that is acknowledged before this shows by the end of any drain.
+    sure_until: Duration,
+}
+
+/// The device whose leases these are.
+pub(crate) trait Holder: Send + Sync {
+    fn newest_epoch(&self) -> Arc<Epoch>;
+    /// For how long after a look it may put.
+    fn put_lease_length(&self) -> Duration;
+    /// For how long after a look it may accept what it has read.
+    fn reading_lease_length(&self) -> Duration;
+    /// Whether a lease serves only for reading.
+    fn is_contested(&self) -> bool;
+    /// Looks for grants with requests sent from now on, and adopts what they lead to.
+    fn look(&self) -> BoxFuture<'_, Result<()>>;
+    /// Remembers to delete an object from an epoch's home stores when that has been emptied.
+    fn delete_later(&self, epoch: &Stratum, name: Name) -> Result<()>;
+}
+
+/// One device's leases. Only these give an [`EpochLease`], or the [`Cover`] for a put under one.
+pub(crate) struct Leases {
+    reach: Reach,
+    /// The holder owns its leases, so they must not keep it alive.
+    holder: Box<dyn Fn() -> Option<Box<dyn Holder>> + Send + Sync>,
+    looking: SingleFlight,
+    /// When the latest look that succeeded was sent.
+    looked_at: Mutex<Option<Duration>>,
+    /// How long it took.
+    look_took: Mutex<Duration>,
+    /// Since when this run's slow flag has been up in each epoch.
+    slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
+}
+
+impl Leases {
+    pub fn new<H: Holder + 'static>(
+        reach: Reach,
+        holder: impl Fn() -> Option<H> + Send + Sync + 'static,
+    ) -> Arc<Self> {
+        let holder = Box::new(move || Some(Box::new(holder()?) as Box<dyn Holder>));
+        let (looking, looked_at, look_took, slow_flags) = Default::default();
+        Arc::new(Self { reach, holder, looking, looked_at, look_took, slow_flags })
+    }
+
+    /// When the latest look that succeeded was sent.
+    pub fn looked_at(&self) -> Option<Duration> {
+        *self.looked_at.lock()
+    }
+
+    /// Returns a lease for puts with at least a quarter of its time left, looking for grants if need be.
+    #[boxed]
+    pub async fn hold_epoch(self: &Arc<Self>) -> Result<EpochLease> {
+        let length = self.holder()?.put_lease_length();
+        self.hold_epoch_of(length, length / 4).await
+    }
+
+    /// Returns once what has been read may be accepted, looking for grants if that is so for less
+    /// than `margin`. A drain does not wait for this lease, and `done` does.
+    #[boxed]
+    pub async fn hold_epoch_for(self: &Arc<Self>, margin: Duration) -> Result<()> {
+        self.hold_epoch_of(self.holder()?.reading_lease_length(), margin).await.map(drop)
+    }
+
+    async fn hold_epoch_of(
+        self: &Arc<Self>,
+        length: Duration,
+        margin: Duration,
+    ) -> Result<EpochLease> {
+        for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
+            let is_short = self.reach.are_homes_short();
+            let margin = if attempt == 0 && !is_short { margin } else { Duration::ZERO };
+            if let Some(lease) =
+                self.epoch_lease(length).filter(|lease| lease.until > self.reach.now() + margin)
+            {
+                return Ok(lease);
+            }
+            // Under a rate limit, looks for a short lease would take a third of the allowance, and
+            // many would come too late to give one.
+            let has_flag = self.had_slow_flag(self.holder()?.newest_epoch().id(), self.reach.now());
+            if attempt == LOOKS_BEFORE_SLOW || is_short && !has_flag && self.is_look_slow() {
+                self.raise_slow_flag().await?;
+            }
+            self.look_for_grants().await?;
+        }
+        Err(Error::Waiting("the stores answer too slowly to confirm the current keys"))
+    }
+
+    /// Whether the latest look took over a quarter of the lease that it gave.
+    pub fn is_look_slow(&self) -> bool {
+        let took = *self.look_took.lock();
+        self.holder().is_ok_and(|it| took > it.put_lease_length() / 4)
+    }
+
+    /// Looks for grants with requests sent from now on.
+    #[boxed]
+    pub async fn recheck_epoch(self: &Arc<Self>) -> Result<EpochLease> {
+        let asked = self.reach.now();
+        // The look in progress may have been sent before this call.
+        self.look_for_grants().await?;
+        while self.looked_at() < Some(asked) {
+            self.look_for_grants().await?;
+        }
+        self.hold_epoch().await
+    }
+
+    /// Whether a put that was sent under `lease`, and has just been acknowledged, is sure to be
+    /// found by whoever closes that epoch (I5). A look that is sent afterwards will do, however slow.
+    #[boxed]
+    pub async fn landed_in_time(self: &Arc<Self>, lease: &EpochLease) -> Result<bool> {
+        let (acknowledged, mut latest) = (self.reach.now(), Some(lease.clone()));
+        while self.reach.env.keeps(Safeguard::EpochLease) {
+            match latest {
+                Some(it) if it.epoch.id() != lease.epoch.id() => return Ok(false),
+                Some(it) if acknowledged < it.sure_until => break,
+                _ => {}
+            }
+            let is_stale = |it: &EpochLease| it.sure_until <= acknowledged;
+            if self.epoch_lease(self.holder()?.put_lease_length()).as_ref().is_none_or(is_stale) {
+                self.look_for_grants().await?;
+            }
+            latest = self.epoch_lease(self.holder()?.put_lease_length());
+        }
+        Ok(true)
+    }
+
+    /// Whether nobody can have begun to delete from the leased epoch.
+    #[boxed]
+    pub async fn is_still_leased(self: &Arc<Self>, lease: &EpochLease) -> Result<bool> {
+        if self.reach.now() < lease.until || !self.reach.env.keeps(Safeguard::EpochLease) {
+            return Ok(true);
+        }
+        self.reach.rare("a put outlasted its epoch lease");
+        Ok(self.hold_epoch().await?.epoch.id() == lease.epoch.id())
+    }
+
+    /// Covers a put in the leased epoch for as long as that is the newest.
+    pub fn cover(self: &Arc<Self>, lease: &EpochLease) -> Cover {
+        if !self.reach.env.keeps(Safeguard::EpochLease) {
+            return Cover::READ_LEASE;
+        }
+        let (leases, epoch) = (self.clone(), lease.epoch.id());
+        let until = if self.is_contested() { Duration::ZERO } else { lease.until };
+        Cover::renewed(until, move || {
+            let leases = leases.clone();
+            async move {
+                let lease = leases.hold_epoch().await?;
+                if leases.is_contested() {
+                    return Err(FORKED);
+                }
+                if lease.epoch.id() == epoch { Ok(lease.until) } else { Err(KEYS_CHANGED) }
+            }
+        })
+    }
+
+    /// Starts a put only if its epoch is still the newest. The caller may have been paused since it
+    /// took the lease, and what it put now could outlast a revocation.
+    pub async fn while_current<T>(
+        self: &Arc<Self>,
+        lease: &EpochLease,
+        put: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        self.reach.hold_lease().await?;
+        match self.is_still_leased(lease).await? {
+            true => put.await,
+            false => Err(KEYS_CHANGED),
+        }
+    }
+
+    /// The lease from the latest look, which may have run out.
+    fn epoch_lease(&self, mut length: Duration) -> Option<EpochLease> {
+        // Read in this order, the epoch is at least as new as the look.
+        let checked = self.looked_at()?;
+        let epoch = self.holder().ok()?.newest_epoch();
+        if self.had_slow_flag(epoch.id(), checked) {
+            length = length.max(SLOW_EPOCH_LEASE);
+        }
+        Some(EpochLease { until: checked + length, sure_until: checked + sure_part(length), epoch })
+    }
+
+    fn holder(&self) -> Result<Box<dyn Holder>> {
+        (self.holder)().ok_or(Error::Closed)
+    }
+
+    fn is_contested(&self) -> bool {
+        self.holder().is_ok_and(|it| it.is_contested())
+    }
+
+    async fn look_for_grants(self: &Arc<Self>) -> Result<()> {
+        self.reach.hold_lease().await?;
+        // Once begun it is urgent, since one that outlasts the lease that it was to give is wasted.
+        let (leases, urgency) = (self.clone(), Urgency::of(Traffic::Control).min(Urgency::Save));
+        let look = || urgency.over(async move { leases.look().await }).boxed();
+        self.looking.join(&self.reach, look).await
+    }
+
+    async fn look(&self) -> Result<()> {
+        self.reach.hold_lease().await?;
+        let sent = self.reach.now();
+        self.holder()?.look().await?;
+        *self.looked_at.lock() = Some(sent);
+        *self.look_took.lock() = self.reach.now() - sent;
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! The look for grants on which an epoch lease rests, and adopting what it finds.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cranny_format::{
+    Name,
+    epoch::{Epoch, EpochId, Stratum},
+};
+use futures::{FutureExt, future::BoxFuture};
+
+use crate::{
+    Result, Safeguard, Space,
+    grants::{Lead, Walk},
+    leases::{Holder, SLOW_EPOCH_LEASE},
+    state::{State, authority::Branch, lease_lengths::put_lease},
+    tasks::{concurrently, try_concurrently},
+};
+
+const FLAGS_AT_ONCE: usize = 8;
+
+impl State {
+    /// Whether a look for grants has found a commit that this device cannot follow. That commit's issuer
+    /// may be emptying this device's epoch, so a lease then serves only for reading.
+    pub(super) fn is_contested(&self) -> bool {
+        self.authority.is_forked && !self.authority.notes.contested.is_empty()
+    }
+}
+
+impl Holder for Space {
+    fn newest_epoch(&self) -> Arc<Epoch> {
+        self.top()
+    }
+
+    fn put_lease_length(&self) -> Duration {
+        put_lease(self.announced_lease())
+    }
+
+    fn reading_lease_length(&self) -> Duration {
+        self.with(|state| state.standing.epoch_lease).max(self.put_lease_length())
+    }
+
+    fn is_contested(&self) -> bool {
+        self.with(State::is_contested)
+    }
+
+    fn look(&self) -> BoxFuture<'_, Result<()>> {
+        self.walk_grants().boxed()
+    }
+
+    fn delete_later(&self, epoch: &Stratum, name: Name) -> Result<()> {
+        self.sweep_once_emptied(epoch, name)
+    }
+}
+
+impl Space {
+    pub(crate) async fn recheck_epoch(&self) -> Result<()> {
+        self.leases.recheck_epoch().await.map(drop)
+    }
+
+    /// The part of this device's read lease that its log has announced.
+    pub(crate) fn announced_lease(&self) -> Duration {
+        let length = self.reach.lease_length();
+        self.with(|state| {
+            state.roster.devices.get(&self.me).map_or(length, |me| me.lease.min(length))
+        })
+    }
+
+    async fn walk_grants(&self) -> Result<()> {
+        let (onward, top) = (self.follow_former_format().await?, self.top());
+        let (leads, former) = self.with(|state| (&state.leads() | &onward, state.former_leads()));
+        // The lease does not rest on former homes, which may be out. Only a closing waits for them.
+        let former = self.clock().timeout(self.reading_lease_length() / 4, self.walk_from(former));
+        let (walk, former, has_sign) =
+            tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
+        let Walk { mut commits, warden } = walk?;
+        let mut former = former.and_then(Result::ok).unwrap_or_default();
+        if !has_sign && commits.is_empty() && former.commits.is_empty() {
+            former = self.walk_from_each_home().await;
+        }
+        let warden = warden.or(former.warden);
+        commits.extend(former.commits);
+        let follows = |it: &Branch| it.roster().epochs().any(|id| id == top.id());
+        if (!has_sign || self.with(State::is_in_forgotten_epoch)) && !commits.iter().any(follows) {
+            let leads = Box::pin(self.retrace(&top)).await?;
+            commits.extend(Box::pin(self.walk_from(leads)).await?.commits);
+            commits.sort_by_key(|branch| branch.roster().epoch());
+        }
+        self.update(|state, update| {
+            state.hear_commits(update, commits)?;
+            if state.local.warden.is_none() && warden.is_some() {
+                state.edit_local(update, |local| local.warden = warden);
+            }
+            Ok(())
+        })?;
+        self.judge_life(&top, has_sign).await
+    }
+
+    /// Looks on each home store apart. A grant that missed one and was lost by another is on the third
+    /// alone, and nobody completes the kit's, or those of an admin that is gone.
+    async fn walk_from_each_home(&self) -> Walk {
+        let (leads, homes) = (self.with(State::leads), self.top().stratum.homes.clone());
+        let walks = homes.iter().map(|home| {
+            let leads = leads.iter().map(|lead| Lead { homes: vec![*home], ..lead.clone() });
+            self.clock().timeout(self.reading_lease_length() / 2, self.walk_from(leads.collect()))
+        });
+        let walks = concurrently(homes.len(), Vec::from_iter(walks)).await;
+        walks.into_iter().flatten().flatten().max_by_key(|it| it.commits.len()).unwrap_or_default()
+    }
+
+    async fn walk_from(&self, leads: BTreeSet<Lead>) -> Result<Walk> {
+        let (known, kit) =
+            (self.with(|state| state.authority.own.chain.clone()), self.top().settings.kit.0);
+        self.grants.walk(Some(&known), kit, leads).await
+    }
+
+    /// How much longer a drain that has `waited` must go on, if an epoch below `epoch` has the flag.
+    #[boxed]
+    pub(crate) async fn slow_drain_left(
+        &self,
+        epoch: EpochId,
+        waited: Duration,
+    ) -> Result<Option<Duration>> {
+        let below = self.with(|state| &state.epochs.ancestors(epoch) & &state.standing.open);
+        self.slow_leases_left(below, waited).await
+    }
+
+    /// How much longer a slow device can save in any of these epochs.
+    #[boxed]
+    pub(crate) async fn slow_leases_left(
+        &self,
+        epochs: BTreeSet<EpochId>,
+        waited: Duration,
+    ) -> Result<Option<Duration>> {
+        let left = self.with(|state| state.drain_of(SLOW_EPOCH_LEASE)).saturating_sub(waited);
+        if left.is_zero() || !self.keeps(Safeguard::Drain) {
+            return Ok(None);
+        }
+        let looks = epochs.into_iter().map(|id| self.stratum(id)).map(|stratum| async move {
+            self.reach.has_flag(&stratum.homes, &stratum.key.slow_flag()).await
+        });
+        Ok(try_concurrently(FLAGS_AT_ONCE, looks).await?.contains(&true).then_some(left))
+    }
+}
