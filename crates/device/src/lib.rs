@@ -49,4 +49,4 @@ pub use runtime::SystemRuntime;
 pub use session::Session;
 pub use slot_disk::SlotDisk;
 pub use target::{Name, Target, namesakes};
-pub use trace::start_log;
+pub use trace::{start_log, start_log_with};

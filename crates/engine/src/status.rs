@@ -80,6 +80,16 @@ impl Space {
         }
     }
 
+    /// [`Status::role`] alone.
+    pub fn role(&self) -> Role {
+        self.state.lock().role_to_be()
+    }
+
+    /// [`Status::relaying`] alone.
+    pub fn is_relaying(&self) -> bool {
+        self.news.is_relaying()
+    }
+
     /// Every device ever enrolled.
     pub fn devices(&self) -> Vec<DeviceInfo> {
         let (wall, state) = (self.wall(), self.state.lock());

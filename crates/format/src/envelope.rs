@@ -20,6 +20,7 @@ use crate::{
     FORMAT_VERSION, FormatError, Name, decode, encode,
     keys::{DeviceKeys, Secret, WrapKey},
     limits::RECORD_BYTES_MAX,
+    names::labelled,
 };
 
 const SALT_BYTES: usize = 16;
@@ -43,9 +44,9 @@ pub struct Place {
 
 impl Place {
     /// Derives a name and a read key, independent of each other, from one secret.
-    pub fn derive(secret: &Secret, label: &str, context: &impl Serialize) -> Self {
+    pub fn derive(secret: &Secret, label: &'static str, context: &impl Serialize) -> Self {
         Self {
-            name: Name::from_digest(&secret.digest("name", &(label, context))),
+            name: labelled(label, &secret.digest("name", &(label, context))),
             read_key: secret.derive("read key", &(label, context)),
         }
     }

@@ -127,14 +127,14 @@ impl EpochKey {
 impl PairSecret {
     /// Where a [`Grant`] is.
     pub fn former_grant(&self, space: SpaceId, issuer: DeviceId, number: u32) -> Name {
-        Name::from_digest(&self.0.digest("grant", &(space, issuer, number)))
+        self.0.name("grant", &(space, issuer, number))
     }
 }
 
 impl Ticket {
     /// Where an admin that the device did not know left proof of its appointment.
     pub fn former_introduction(&self) -> Name {
-        Name::from_digest(&self.seed.digest("introduction", &()))
+        self.seed.name("introduction", &())
     }
 }
 

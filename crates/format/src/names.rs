@@ -1,7 +1,11 @@
 //! Every place in a store, and the secret that it derives from.
 
+mod watcher;
+
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::watcher::labelled;
+pub use self::watcher::watch;
 use crate::{
     DeviceId, Hash, Name, StoreId,
     code::Invite,
@@ -79,8 +83,8 @@ impl EpochKey {
 
     /// A blob of content.
     pub fn blob(&self, blob: BlobId) -> Place {
-        let name = self.name_key(blob.upload).0.digest("blob", &blob.index);
-        Place::new(Name::from_digest(&name), self.read_key(blob.upload).0)
+        let name = self.name_key(blob.upload).0.name("blob", &blob.index);
+        Place::new(name, self.read_key(blob.upload).0)
     }
 }
 
@@ -93,7 +97,7 @@ pub struct ReadKey(Secret);
 impl PairSecret {
     /// The grant for the issuer's rotation `number`, counted from 1.
     pub fn grant(&self, issuer: DeviceId, to: DeviceId, number: u32) -> Name {
-        Name::from_digest(&self.0.digest("grant to", &(issuer, to, number)))
+        self.0.name("grant to", &(issuer, to, number))
     }
 
     /// One position of an admin's mailbox to another. Each set of home stores has its own.
@@ -108,7 +112,7 @@ impl PairSecret {
 
     /// Where a device leaves a former admin the commit that shows its demotion.
     pub fn demotion(&self, from: DeviceId, to: DeviceId) -> Name {
-        Name::from_digest(&self.0.digest("demotion", &(from, to)))
+        self.0.name("demotion", &(from, to))
     }
 
     /// Where a writer tells an admin how far it has saved.
@@ -142,7 +146,7 @@ impl DeviceKeys {
 impl Ticket {
     /// The pickup share on the home store at `index` in this ticket.
     pub fn share_name(&self, index: usize) -> Name {
-        Name::from_digest(&self.seed.digest("share", &index))
+        self.seed.name("share", &index)
     }
 
     /// The same share, with the key that the device file's `unwrap_key` gives for it.
@@ -152,7 +156,7 @@ impl Ticket {
 
     /// The name of [`Self::forward`].
     pub fn forward_name(&self) -> Name {
-        Name::from_digest(&self.seed.digest("forward", &()))
+        self.seed.name("forward", &())
     }
 
     /// The anchor that took this one's place.

@@ -70,8 +70,8 @@ pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
             conditions.devices.min(if is_large { RUNNING_MAX_IN_LARGE } else { RUNNING_MAX });
         let mut devices = start(&world, Conditions { devices: running, ..conditions }).await;
         let founder = devices[running - 1].1.clone();
-        join_all((running..conditions.devices).map(|index| ask_to_join(&world, &founder, index)))
-            .await;
+        let enrol = |index| ask_to_join(&world, &founder, index, Role::Writer);
+        join_all((running..conditions.devices).map(enrol)).await;
         let times = Arc::new(Mutex::new(Times::default()));
         devices.iter().for_each(|(process, space)| note_sightings(&world, process, space, &times));
         world.rule(Action::Stale, |request| request.verb == Verb::Get);
@@ -105,8 +105,17 @@ pub fn longest_wait(seed: u64, conditions: Conditions) -> Option<Duration> {
 
 /// Makes a space and runs all its devices. The founder comes last.
 pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process, Space)> {
+    let (first, founder) = found(world, STORES, conditions.profile).await;
+    let join = |index| join(world, &founder, index, Role::Writer);
+    let mut devices = join_all((1..conditions.devices).map(join)).await;
+    devices.push((first, founder));
+    devices
+}
+
+/// Makes a space on new stores, and runs its first device.
+pub async fn found(world: &World, stores: usize, behaviour: StoreProfile) -> (Process, Space) {
     let new = NewSpace {
-        stores: (0..STORES).map(|_| world.add_store(conditions.profile).spec()).collect(),
+        stores: (0..stores).map(|_| world.add_store(behaviour).spec()).collect(),
         lease: Duration::from_secs(2),
         history: 1000 * QUIET,
     };
@@ -114,29 +123,40 @@ pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process
     let created = first.run(Space::create(first.env(), profile(0), new)).await;
     let (founder, _) = created.expect("nothing crashes yet").expect("the stores are up");
     keep_running(&first, &founder);
-    let join = async |index| {
-        let (process, anchor) = ask_to_join(world, &founder, index).await;
-        let env = process.env();
-        let open = async move {
-            loop {
-                match Space::open(env.clone(), anchor.clone()).await {
-                    Err(error) if error.is_waiting() => env.runtime.sleep(BUSY).await,
-                    opened => return opened,
-                }
+    (first, founder)
+}
+
+/// Has a new machine join, and runs it.
+pub async fn join(world: &World, founder: &Space, index: usize, role: Role) -> (Process, Space) {
+    let (process, anchor) = ask_to_join(world, founder, index, role).await;
+    let space = open_and_run(&process, anchor).await;
+    (process, space)
+}
+
+/// Opens a space as soon as it can be opened, and runs it.
+pub async fn open_and_run(process: &Process, anchor: Anchor) -> Space {
+    let env = process.env();
+    let open = async move {
+        loop {
+            match Space::open(env.clone(), anchor.clone()).await {
+                Err(error) if error.is_waiting() => env.runtime.sleep(BUSY).await,
+                opened => return opened,
             }
-        };
-        let space = process.run(open).await.expect("nothing crashes yet").expect("it is admitted");
-        keep_running(&process, &space);
-        (process, space)
+        }
     };
-    let mut devices = join_all((1..conditions.devices).map(join)).await;
-    devices.push((first, founder));
-    devices
+    let space = process.run(open).await.expect("nothing crashes yet").expect("it is admitted");
+    keep_running(process, &space);
+    space
 }
 
 /// Has a new machine use an invite from the founder.
-async fn ask_to_join(world: &World, founder: &Space, index: usize) -> (Process, Anchor) {
-    let terms = InviteTerms { role: Role::Writer, mine: false, valid_for: 10 * QUIET };
+pub async fn ask_to_join(
+    world: &World,
+    founder: &Space,
+    index: usize,
+    role: Role,
+) -> (Process, Anchor) {
+    let terms = InviteTerms { role, mine: false, valid_for: 10 * QUIET };
     let invite = founder.invite(terms).expect("the founder is an admin");
     let process = world.add_machine().boot();
     let env = process.env();

@@ -142,6 +142,11 @@ impl World {
         look(&self.0.log.lock())
     }
 
+    /// Empties that log, and gives what it held. A checker needs it whole.
+    pub fn take_log(&self) -> Vec<Exchange> {
+        std::mem::take(&mut self.0.log.lock())
+    }
+
     /// Looks at every put and delete that has reached a store.
     pub fn with_ledger<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
         look(&self.0.ledger.lock())
