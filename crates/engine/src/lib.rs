@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `state` | what a device knows, and how manifests change it; touches no store |
 //! | `databases` | which log belongs to which version of a database |
+//! | `placement` | which stores hold each of an epoch's logs and hints |
 //! | `reach` | requests and quorums, under the read lease |
 //! | `grants`, `leases` | finding the next epoch; the epoch lease, which permits puts |
 //! | `logs` | following epochs, and reading and writing logs and their archives |
@@ -47,6 +48,8 @@ mod links;
 mod logs;
 mod news;
 mod own_logins;
+mod placement;
+mod promise;
 mod reach;
 mod remarks;
 mod restores;

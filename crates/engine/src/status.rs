@@ -11,6 +11,7 @@ use cranny_format::{
 
 use crate::{
     DeviceInfo, MoveProgress, Obstacle, Revocation, Space, Status, StoreStatus, Warning,
+    promise::PROMISE,
     state::{
         State,
         archive::GivenUp,
@@ -21,8 +22,6 @@ use crate::{
     upkeep::Duty,
 };
 
-/// Every device sees a saved write within this long.
-pub(crate) const PROMISE: Duration = Duration::from_secs(30);
 /// A gap that any running device can fill is filled well within this.
 pub(crate) const GAP_PATIENCE_SECONDS: u64 = 300;
 /// Each costs a signature check, and the status must stay quick.

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     Connector, DiskError, Error, Result, Runtime, Sink, Store, StoreErrorKind, Traffic,
-    news::wait_for_promise,
+    promise::wait_for_promise,
 };
 
 /// An edition can be overwritten while it is read, if two more follow it meanwhile.

@@ -15,6 +15,7 @@ use cranny_format::{
 use super::Draft;
 use crate::{
     Result, Safeguard, Space, VersionRef,
+    promise::PROMISE,
     reach::Need,
     state::{
         State,
@@ -22,7 +23,6 @@ use crate::{
         chains::{ManifestRow, Verified},
         uploads::UploadRow,
     },
-    status::PROMISE,
     tables::{self, Table},
     upkeep::{Next, litter::OldCopies},
     waits::Wait,

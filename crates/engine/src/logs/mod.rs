@@ -3,6 +3,7 @@
 pub(crate) mod abandoned;
 mod archive;
 mod audit;
+mod bell;
 mod bridge;
 mod ends;
 mod forgotten;
@@ -31,6 +32,7 @@ mod unheard;
 mod unread;
 
 pub(crate) use self::{
+    bell::{Heard, RING_COVERS, Rings, is_loud},
     members::MEMBERS_ANSWER_LASTS,
     parts::{Lookout, Reader, Writer},
     publish::Draft,

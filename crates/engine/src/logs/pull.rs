@@ -13,7 +13,8 @@ use cranny_format::{
 use super::scan::Lengths;
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
-    news::wait_for_promise,
+    placement::{Placement, Site},
+    promise::wait_for_promise,
     reach::Need,
     state::{State, catalogue, chains::Verified},
     tasks::{concurrently, try_concurrently},
@@ -366,16 +367,16 @@ impl Space {
             .with(|state| state.identity(device).filter(|_| state.standing.open.contains(&epoch)));
         let Some(author) = author else { return Ok(Vec::new()) };
         let stratum = self.stratum(epoch);
-        let place = stratum.key.log(device, position);
+        let Site { place, stores } = Placement::of(&stratum).entry(device, position);
         let open = |bytes| {
             let entry = Verified::new(place.open::<LogEntry>(bytes).ok()?, self.space, &author)?;
             (entry.manifest.epoch == epoch && entry.manifest.position == position).then_some(entry)
         };
         let need = self.reach.for_absence(need);
-        let find = |need| self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open);
+        let find = |need| self.reach.find(stores, place.name, need, Traffic::Control, open);
         // A disk that is a backup may not know it, and one home may have lost its last entries.
         let is_settling = device == self.me && !self.writer.knows_own_log();
-        let asks_all = is_settling && !stratum.homes.iter().any(|it| self.reach.is_shunned(*it));
+        let asks_all = is_settling && !stores.iter().any(|it| self.reach.is_shunned(*it));
         let mut of_all = None;
         if asks_all {
             of_all = self.clock().timeout(self.reach.lease_length() / 2, find(Need::All)).await;
@@ -396,7 +397,7 @@ impl Space {
         self.note_heard(log, position, &found);
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
-        let is_scarce = (1..read_quorum(stratum.homes.len())).contains(&found.holders.len());
+        let is_scarce = (1..read_quorum(stores.len())).contains(&found.holders.len());
         if is_scarce && self.keeps(Safeguard::WriteBack) {
             let lease = self.leases.hold_epoch().await?;
             if lease.epoch.id() == epoch
@@ -415,8 +416,7 @@ impl Space {
                         return Ok(found.values);
                     }
                     let is_authentic = |bytes| open(bytes).is_some();
-                    match self.reach.is_on_a_quorum(&stratum.homes, place.name, is_authentic).await
-                    {
+                    match self.reach.is_on_a_quorum(stores, place.name, is_authentic).await {
                         Some(true) => {}
                         // It is not saved, and must not hide the entries before it, which are.
                         Some(false) if device != self.me => return Ok(Vec::new()),

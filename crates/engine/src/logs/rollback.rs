@@ -218,7 +218,7 @@ impl Space {
     pub(crate) async fn watch_own_log(&self) -> Result<Next> {
         let mut checked = None;
         while self.is_resident() {
-            let (bell, ends) = (self.news.bell_changes(), self.latest_ends());
+            let (bell, ends) = (self.rings().changes, self.latest_ends());
             self.clock().sleep(self.staleness()).await;
             if checked != Some(bell) {
                 self.mend_logs(ends).await?;

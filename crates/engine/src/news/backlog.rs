@@ -13,13 +13,14 @@ use std::{
 use cranny_format::{keys::Identity, manifest::LogEntry, news::Digest};
 
 use super::{
+    News,
+    missed::Recall,
     pace::{BOARD_PAUSE, CHECK_PAUSE},
-    recall::Recall,
     relay::size_of,
     takeover::Strain,
 };
 use crate::{
-    Result, Space,
+    Result,
     logs::Log,
     state::{State, chains::Verified},
 };
@@ -116,7 +117,7 @@ impl Backlog {
     }
 }
 
-impl Space {
+impl News<'_> {
     /// Accepts the held entries whose turn has come. If that fails, they stay held.
     #[boxed]
     pub(super) async fn accept_held(&self, backlog: &mut Backlog) -> Result<()> {
@@ -136,7 +137,9 @@ impl Space {
         let copies = due.iter().flat_map(|(place, author)| {
             backlog.held[place].iter().map(|entry| (entry.clone(), *author))
         });
-        self.accept(Verified::all(copies.collect(), self.space, &mut self.rng())).await?;
+        self.space
+            .accept(Verified::all(copies.collect(), self.space.space, &mut self.space.rng()))
+            .await?;
         due.iter().for_each(|(place, _)| _ = backlog.held.remove(place));
         Ok(())
     }
@@ -172,7 +175,7 @@ impl Space {
             let logs = logs.into_iter().take(count).map(|(_, log)| (log, backlog.wanted[&log].0));
             let logs = BTreeMap::from_iter(logs);
             let began = self.now();
-            self.scan_reported(&logs).await?;
+            self.space.scan_reported(&logs).await?;
             self.accept_held(backlog).await?;
             backlog.wanted.retain(|log, (_, since)| !(logs.contains_key(log) && is_vain(*since)));
             let lease = self.reach.lease_length();

@@ -4,16 +4,16 @@
 use std::time::Duration;
 
 use super::{
-    Listener,
+    Listener, News,
     pace::{self, DIRECT_PAUSE, HOT_FOR, SWEEP_PAUSE, own_sweep_pause},
 };
 use crate::{
-    Result, Space,
+    Result,
     reach::Need,
     state::{State, standing::SMALL_SPACE_DEVICES},
 };
 
-impl Space {
+impl News<'_> {
     /// Reads the logs of recent writers, and now and then every log. Outside a small space it
     /// reads every log each time, and seldom. Returns the pause to take.
     #[boxed]
@@ -36,7 +36,8 @@ impl Space {
         } else {
             self.leases.hold_epoch().await?;
             let hot = self.hot_logs(&listener.named, HOT_FOR[0], listener.drained);
-            self.scan(hot.into_iter().map(|(log, _)| log).collect(), Need::Peek(self.reach.turn()))
+            self.space
+                .scan(hot.into_iter().map(|(log, _)| log).collect(), Need::Peek(self.reach.turn()))
                 .await?;
         }
         Ok(if is_large {
@@ -54,14 +55,14 @@ impl Space {
         let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES && !listener.is_thrifty();
         let drained = listener.drained.filter(|_| !is_cheap);
         // Only a copy of this device could add to its log, and each of its own writes looks for one.
-        let skips_own = listener.is_thrifty() && self.is_caught_up();
+        let skips_own = listener.is_thrifty() && self.space.is_caught_up();
         let wanted = |state: &State| {
             let mut logs = state.logs_to_sweep(drained);
-            logs.retain(|(_, device)| !skips_own || *device != self.me);
+            logs.retain(|(_, device)| !skips_own || *device != self.space.me);
             logs
         };
         let first = self.with(wanted);
-        let scan = self.scan(first.clone(), Need::Quorum);
+        let scan = self.space.scan(first.clone(), Need::Quorum);
         if listener.is_thrifty() {
             // A look that came first could lapse before anything was found, and be needed again.
             scan.await?;
@@ -70,7 +71,7 @@ impl Space {
             let (lease, scanned) = tokio::join!(biased; self.leases.hold_epoch(), scan);
             lease.and(scanned)?;
         }
-        self.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;
+        self.space.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;
         self.swept(listener, began)
     }
 }

@@ -11,21 +11,21 @@ use futures::future::join_all;
 use rand::RngExt;
 
 use super::{
-    Listener,
+    Listener, News,
     backlog::Backlog,
     lane::{Lane, Posting, Venues},
     pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE, Route},
     stream::{BULLETINS_AT_ONCE, EAGER, Effort, SPARING, Series, Stream},
     takeover::{Strain, Vacancy},
 };
-use crate::{Result, Space, Urgency, state::State};
+use crate::{Result, Urgency, state::State};
 
 /// A look for grants lasts as long as the slowest of its requests, about this many times their mean.
 const LOOK_ROUND_TRIPS: u32 = 5;
 /// How many of the latest missed bulletins are fetched first. Mostly they hold all that is lacking.
 const MISSED_AT_FIRST: u32 = 3;
 
-impl Space {
+impl News<'_> {
     /// Reads what the lanes have brought, and relays for a term if one is vacant. Returns the pause to take.
     #[boxed]
     pub(super) async fn follow_relays(&self, listener: &mut Listener) -> Result<Duration> {
@@ -50,7 +50,7 @@ impl Space {
                 false => lane.covers,
             };
             if let Some(moment) = listener.lanes.iter().filter_map(proven).max()
-                && (self.is_caught_up() && !is_guarded || listener.backlog.is_empty())
+                && (self.space.is_caught_up() && !is_guarded || listener.backlog.is_empty())
             {
                 covered = self.note_swept(listener, moment + self.staleness());
             }
@@ -81,12 +81,13 @@ impl Space {
                 false => pace::RECOVERED_AGE_MAX,
             };
             let kept = listener.lanes.iter().filter_map(|lane| lane.keeps_up_until);
-            match kept.chain(self.reader.covered().map(|covered| covered + age_max)).max() {
+            match kept.chain(self.space.reader.covered().map(|covered| covered + age_max)).max() {
                 Some(until) if now < until => due = due.min(until),
                 _ => self.sweep_for_want_of_relays(listener).await?,
             }
         }
-        let is_behind = self.reader.covered().is_some_and(|at| at + pace::RECOVERED_AGE_MAX < now);
+        let is_behind =
+            self.space.reader.covered().is_some_and(|at| at + pace::RECOVERED_AGE_MAX < now);
         let is_cheap = self.with(State::headcount) <= pace::SWEEPING_DEVICES_MAX;
         if (had_failed || took > CHECK_PAUSE) && is_behind && is_cheap && !self.is_hard_pressed() {
             self.sweep_for_want_of_relays(listener).await?;
@@ -131,7 +132,7 @@ impl Space {
         let flows = listener.stream.as_ref().is_some_and(Stream::flows);
         let has_stalled = listener.stream.as_ref().is_some_and(|stream| stream.stalls > 0);
         let (is_clean, has_written) = self.with(|state| {
-            let heard = state.chains.heard.get(&self.me);
+            let heard = state.chains.heard.get(&self.space.me);
             (state.standing.is_clean(), heard.is_some_and(|at| now < *at + pace::HOT_FOR[1]))
         });
         // A writer's saves wait for the new keys. Others hear of them when the bulletins stop.
@@ -159,7 +160,7 @@ impl Space {
         let former = self.with(|state| {
             former.filter_map(|(epoch, _)| state.epochs.strata.get(epoch).cloned()).collect()
         });
-        Some(Venues { current: self.stratum(current), former })
+        Some(Venues { current: self.space.stratum(current), former })
     }
 
     /// Takes in what the relays have published since the previous poll.
@@ -168,7 +169,7 @@ impl Space {
         self.reach.hold_lease().await?;
         // Accepting needs the epoch lease, and should not have to wait for a look after the bulletins.
         let margin = self.reach.patience().max(LOOK_ROUND_TRIPS * self.reach.mean_latency());
-        let space = self.clone();
+        let space = self.space.clone();
         self.reach.spawn(
             Urgency::News.over(async move { drop(space.leases.hold_epoch_for(margin).await) }),
         );
@@ -183,8 +184,11 @@ impl Space {
             return Ok(());
         }
         // Mostly a later bulletin brings what is missing, so a first miss costs no request.
-        let reported =
-            if self.is_caught_up() { began.saturating_sub(DIGEST_PAUSE) } else { Duration::MAX };
+        let reported = if self.space.is_caught_up() {
+            began.saturating_sub(DIGEST_PAUSE)
+        } else {
+            Duration::MAX
+        };
         if !Box::pin(self.recall_bulletins(venues, listener, reported)).await? {
             return Ok(());
         }
@@ -267,7 +271,8 @@ impl Space {
         lanes.iter_mut().for_each(|lane| self.unpark(backlog, lane));
         self.read_both_boards(venues, lanes, backlog).await?;
         // A store that was stale once need not be again, and the next poll is far off.
-        if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.wall())) {
+        if strain.is_slight() && lanes.iter().all(|lane| lane.is_outdated(began, self.space.wall()))
+        {
             self.read_both_boards(venues, lanes, backlog).await?;
         }
         if let Some(new) = self.choose_stream(lanes, stream.as_ref()) {
@@ -304,7 +309,7 @@ impl Space {
 
     /// A stream to read in place of `old`, if that is not the best to be had.
     fn choose_stream(&self, lanes: &[Lane], old: Option<&Stream>) -> Option<Stream> {
-        let (now, mut rng) = (self.now(), self.rng());
+        let (now, mut rng) = (self.now(), self.space.rng());
         let favourite = old.map_or_else(|| rng.random_range(0..LANES), |it| it.series.lane);
         let live = (0..).zip(lanes).filter(|(_, lane)| lane.is_publishing(now));
         let head_start = |index| if index == favourite { BOARD_PAUSE.as_secs() } else { 0 };

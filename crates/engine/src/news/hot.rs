@@ -11,10 +11,11 @@ use cranny_format::{DeviceId, epoch::EpochId, news::LANES};
 use futures::{StreamExt, stream};
 
 use super::{
+    News,
     pace::{BOARD_PAUSE, HOT_FOR},
     relay::Sweeps,
 };
-use crate::{Result, Space, logs::Log, reach::Need, tasks::Signal};
+use crate::{Result, logs::Log, reach::Need, tasks::Signal};
 
 /// The most logs that a relay reads for one bulletin, besides its sweep.
 const HOT_LOGS_MAX: usize = 400;
@@ -25,7 +26,7 @@ const BUSY_FOR: Duration = Duration::from_secs(20);
 /// On a slow link, so many of these readings overlap.
 const READINGS_AT_ONCE: usize = 2;
 
-impl Space {
+impl News<'_> {
     /// The logs that may still grow of the devices that wrote or were `named` lately, the latest first.
     pub(super) fn hot_logs(
         &self,
@@ -38,7 +39,7 @@ impl Space {
             let mut lately = BTreeMap::new();
             for (device, at) in state.chains.heard.iter().chain(named) {
                 if *at + within > now
-                    && *device != self.me
+                    && *device != self.space.me
                     && state.roster.devices.contains_key(device)
                 {
                     let latest = lately.entry(*device).or_insert(*at);
@@ -89,8 +90,8 @@ impl Space {
         let logs = |some: &[(Log, Duration)]| BTreeSet::from_iter(some.iter().map(|(log, _)| *log));
         let (busy, warm, other) = tokio::join!(
             biased;
-            self.scan(logs(busy), Need::Quorum),
-            self.scan(logs(warm), Need::Peek(turn)),
+            self.space.scan(logs(busy), Need::Quorum),
+            self.space.scan(logs(warm), Need::Peek(turn)),
             self.gather_from_lane((lane + 1) % LANES),
         );
         busy.and(warm).and(other)
@@ -99,17 +100,17 @@ impl Space {
     /// Reads the logs in which another lane's relay has come further. Otherwise each reader of this
     /// lane would, once it had seen that relay's board.
     async fn gather_from_lane(&self, lane: u8) -> Result<()> {
-        let boards = self.read_boards(&self.top().stratum, lane, Need::One).await?;
+        let boards = self.read_boards(&self.space.top().stratum, lane, Need::One).await?;
         let listed = boards.into_iter().flat_map(|board| board.digest.logs);
         let listed = listed.flat_map(|(epoch, logs)| {
             logs.into_iter().map(move |(device, length)| ((epoch, device), length))
         });
         let longer = self.with(|state| {
             let is_longer = |((epoch, device), length): &(Log, u64)| {
-                *device != self.me && *length > state.chains.cursor(*epoch, *device)
+                *device != self.space.me && *length > state.chains.cursor(*epoch, *device)
             };
             listed.filter(is_longer).take(HOT_LOGS_MAX).collect()
         });
-        self.scan_reported(&longer).await
+        self.space.scan_reported(&longer).await
     }
 }

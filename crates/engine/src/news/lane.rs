@@ -10,11 +10,17 @@ use cranny_format::{
 use futures::future::try_join_all;
 
 use super::{
+    News,
     pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE},
     stream::{BULLETINS_AT_ONCE, Delivery, Effort, Series},
     takeover::Vacancy,
 };
-use crate::{Error, Result, Space, Traffic, reach::Need, tasks::concurrently};
+use crate::{
+    Error, Result, Traffic,
+    placement::{Placement, Site},
+    reach::Need,
+    tasks::concurrently,
+};
 
 /// Far more than the terms whose boards three stores can serve at one time.
 const TERMS_REMEMBERED: usize = 32;
@@ -174,7 +180,7 @@ pub(super) fn put_after(
     now.saturating_sub(wall.checked_sub(time).map_or(bound, |age| age.min(bound)))
 }
 
-impl Space {
+impl News<'_> {
     /// Reads a lane's board, and returns what it brings if it is new.
     #[boxed]
     pub(super) async fn read_lane(
@@ -228,7 +234,8 @@ impl Space {
         }
         // With no recent look to date the board by, the wall clock gives a hint.
         let asked_before = asked_before.filter(|at| sent < *at + patience + check_pause);
-        let recent = asked_before.is_some() || self.wall().abs_diff(time) <= patience.as_secs();
+        let recent =
+            asked_before.is_some() || self.space.wall().abs_diff(time) <= patience.as_secs();
         let (now, wall) = (self.now(), self.clock().wall());
         let earliest = asked_before
             .unwrap_or(sent.saturating_sub(patience))
@@ -284,7 +291,8 @@ impl Space {
 
     fn note_relays_ring(&self, epoch: EpochId, put_after: Duration, ago: Option<Duration>) {
         let rang = ago.map(|ago| (epoch, put_after.saturating_sub(ago)));
-        self.news.with(|tidings| tidings.rang = tidings.rang.max(rang));
+        let latest = &mut self.space.rings.lock().latest;
+        *latest = rang.max(*latest);
     }
 
     /// Fetches some bulletins that this device has missed.
@@ -310,10 +318,10 @@ impl Space {
         lane: u8,
         need: Need,
     ) -> Result<Vec<Board>> {
-        let place = stratum.key.board(lane);
+        let Site { place, stores } = Placement::of(stratum).board(lane);
         let open = |bytes| place.open::<Board>(bytes).ok().filter(Board::is_valid);
         let mut boards =
-            self.reach.find(&stratum.homes, place.name, need, Traffic::Control, open).await?.values;
+            self.reach.find(stores, place.name, need, Traffic::Control, open).await?.values;
         self.with(|state| boards.retain(|board| !state.standing.revoked.contains(&board.relay)));
         Ok(boards)
     }

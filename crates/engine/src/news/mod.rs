@@ -6,59 +6,68 @@
 //! them itself if relays would be too slow.
 
 mod backlog;
-mod bell;
 mod cadence;
 mod direct;
 mod follow;
 mod hot;
 mod lane;
+mod listen;
+mod missed;
 mod pace;
-mod pool;
-mod recall;
 mod relay;
+mod shared_sweep;
 mod stream;
 mod takeover;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use cranny_format::{
-    DeviceId, Name,
-    epoch::{EpochId, Stratum},
+    DeviceId,
+    epoch::EpochId,
     manifest::LogEntry,
-    news::{Bells, DIGEST_SLOTS, LANES},
+    news::{Bells, LANES},
 };
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
-pub(crate) use self::pace::wait_for_promise;
 use self::{
     backlog::Backlog,
     lane::Lane,
-    pace::{BOARD_PAUSE, RING_COVERS, Route},
-    pool::Pool,
+    pace::{BOARD_PAUSE, Route},
+    shared_sweep::Pool,
     stream::Stream,
     takeover::Strain,
 };
 use crate::{
-    Result, Space,
-    leases::SLOW_EPOCH_LEASE,
-    logs::Log,
-    reach::Need,
+    Result, Runtime, Space,
+    leases::{Leases, SLOW_EPOCH_LEASE},
+    logs::{Log, RING_COVERS, is_loud},
+    reach::{Need, Reach},
     state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
-    upkeep::Next,
 };
+
+/// Finds out which logs have grown, and has them read.
+#[derive(Clone, Copy)]
+pub(crate) struct News<'a> {
+    kept: &'a NewsState,
+    reach: &'a Reach,
+    leases: &'a Arc<Leases>,
+    /// For the state and the logs.
+    space: &'a Space,
+}
 
 /// What one run keeps about news.
 #[derive(Default)]
-pub(crate) struct News {
+pub(crate) struct NewsState {
     tidings: Mutex<Tidings>,
     listener: tokio::sync::Mutex<Listener>,
 }
 
-impl News {
+impl NewsState {
     pub fn is_relaying(&self) -> bool {
         self.with(|tidings| tidings.relaying)
     }
@@ -66,11 +75,6 @@ impl News {
     /// Whether a rate limit has this device share its sweeps with the others.
     pub fn shares_sweeps(&self) -> bool {
         self.with(|tidings| tidings.shares_sweeps)
-    }
-
-    /// How often this run has found the bell changed.
-    pub fn bell_changes(&self) -> u64 {
-        self.with(|tidings| tidings.bell_changes)
     }
 
     fn with<T>(&self, edit: impl FnOnce(&mut Tidings) -> T) -> T {
@@ -81,14 +85,6 @@ impl News {
 /// What the rest of the engine tells the news duty, and learns from it.
 #[derive(Default)]
 struct Tidings {
-    /// The latest ring that this device knows to have reached a quorum: its epoch, and a moment
-    /// no later than when it was sent.
-    rang: Option<(EpochId, Duration)>,
-    bell_changes: u64,
-    /// When this device last rang the bell itself.
-    rang_myself: Option<Duration>,
-    /// The epoch whose ancestors' bells this device has seen to.
-    heralded: Option<EpochId>,
     /// Entries accepted lately, in case this device relays or is about to.
     recent: VecDeque<Recent>,
     /// How many entries have ever been added to `recent`.
@@ -145,19 +141,6 @@ struct Listener {
 }
 
 impl State {
-    /// The names of the objects that are overwritten in an epoch. Only a space that was ever large
-    /// has digests, and more than one board.
-    pub fn hint_names(&self, stratum: &Stratum) -> Vec<Name> {
-        let key = &stratum.key;
-        let lanes = 0..if self.headcount_of(stratum.id) > SMALL_SPACE_DEVICES { LANES } else { 0 };
-        let slots = |lane| (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot));
-        let board = |lane| (lane != pool::LANE).then(|| key.board(lane));
-        let relayed = lanes.flat_map(|lane| slots(lane).chain(board(lane)));
-        let single = [key.bell(), key.board(pool::LANE), key.slow_flag(), key.spare_closing()];
-        let rivals = self.is_former_epoch(stratum.id).then(|| key.former_rivals());
-        relayed.chain(single).chain(rivals).map(|place| place.name).collect()
-    }
-
     /// The logs that a sweep must read, given the latest epoch whose ancestors have drained.
     fn logs_to_sweep(&self, drained: Option<EpochId>) -> BTreeSet<Log> {
         let (mut logs, drained) = (self.open_logs(), self.drained_epochs(drained));
@@ -180,19 +163,46 @@ impl State {
 }
 
 impl Space {
+    pub(crate) fn news(&self) -> News<'_> {
+        News { kept: &self.news, reach: &self.reach, leases: &self.leases, space: self }
+    }
+
+    /// Notes entries that have just been accepted or saved.
+    pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
+        self.news().note(entries);
+    }
+}
+
+impl News<'_> {
+    fn with<T>(&self, read: impl FnOnce(&State) -> T) -> T {
+        self.space.with(read)
+    }
+
+    fn staleness(&self) -> Duration {
+        self.space.staleness()
+    }
+
+    fn clock(&self) -> &(dyn Runtime + 'static) {
+        self.reach.runtime()
+    }
+
+    fn now(&self) -> Duration {
+        self.reach.now()
+    }
+
     /// Looks for news once, then waits until it is time to look again.
     #[boxed]
-    pub(crate) async fn poll_news(&self) -> Result<Next> {
-        let listener = &mut *self.news.listener.lock().await;
+    pub(crate) async fn poll(&self) -> Result<()> {
+        let listener = &mut *self.kept.listener.lock().await;
         if listener.epoch.is_none() {
             self.leases.recheck_epoch().await?;
-            self.look_for_closings().await?;
+            self.space.look_for_closings().await?;
             listener.sampled_at = self.now();
         }
-        self.read_closings().await?;
+        self.space.read_closings().await?;
         self.notice_epoch(listener);
         self.look_for_spares(listener).await?;
-        let (began, rang) = (self.now(), self.news.with(|tidings| tidings.rang_myself));
+        let (began, rang) = (self.now(), self.space.rings().own);
         let relayed = self.uses_relays();
         let was_idle = listener.watch_until.is_none();
         if was_idle {
@@ -209,7 +219,7 @@ impl Space {
                 () = self.until_pool_is_due() => Duration::ZERO,
             },
             None => {
-                self.mark_covered(began.saturating_sub(self.staleness()))?;
+                self.space.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
                 let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
                 let quiet = began - listener.active_at.min(began);
@@ -226,19 +236,19 @@ impl Space {
         listener.due = Some(due.max(self.now())).filter(|_| !idle);
         while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
             let changes = self.reach.changed.get();
-            let stirred = idle && self.news.with(|tidings| tidings.rang_myself) != rang;
-            if stirred || Some(self.top().id()) != listener.epoch {
+            let stirred = idle && self.space.rings().own != rang;
+            if stirred || Some(self.space.top().id()) != listener.epoch {
                 listener.watch(self.now(), self.staleness());
                 break;
             }
             self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
         }
-        Ok(Next::Again)
+        Ok(())
     }
 
     /// The least pause before the next poll. Polls would use up all of a small allowance of requests.
     fn give_way_to_saves(&self, listener: &mut Listener, began: Duration) -> Duration {
-        let homes = &self.top().stratum.homes;
+        let homes = &self.space.top().stratum.homes;
         let (short_at, spells) = (self.reach.short_at(homes), self.reach.short_spells(homes));
         let was_short = std::mem::replace(&mut listener.short_at, short_at) != short_at;
         // A poll that sat out one long run of refusals met an outage, and must not rest as long again.
@@ -276,7 +286,7 @@ impl Space {
     /// A device keeps the long lease well after its link has recovered, so that counts only while it
     /// is needed.
     fn news_delay(&self) -> Duration {
-        let lease = (4 * self.reach.best_round_trip()).max(self.announced_lease());
+        let lease = (4 * self.reach.best_round_trip()).max(self.space.announced_lease());
         pace::delay(self.staleness(), lease.min(self.reach.lease_length()))
     }
 
@@ -286,7 +296,7 @@ impl Space {
     /// A lane only changes its names. If a new epoch restarted any wait for a relay, rotations in
     /// quick succession would keep a dead one from being replaced.
     fn notice_epoch(&self, listener: &mut Listener) {
-        let (top, now) = (self.top().id(), self.now());
+        let (top, now) = (self.space.top().id(), self.now());
         if listener.epoch.replace(top) == Some(top) {
             return;
         }
@@ -316,7 +326,7 @@ impl Space {
         if now >= listener.spares_at + pace::SPARE_PAUSE
             && self.with(|s| s.standing.open.len() > 1 && (is_ending || s.lacks_history()))
         {
-            self.read_spare_closings().await?;
+            self.space.read_spare_closings().await?;
             listener.spares_at = now;
         }
         Ok(())
@@ -328,26 +338,27 @@ impl Space {
             return Ok(());
         }
         let lease = self.leases.recheck_epoch().await?;
-        let logs =
-            self.with(State::open_logs).into_iter().sample(&mut self.rng(), pace::SAMPLE_LOGS);
-        let before = self.news.with(|tidings| tidings.loud_at);
-        self.scan(logs.into_iter().collect(), Need::Peek(self.reach.turn())).await?;
-        if self.news.with(|tidings| tidings.loud_at) != before {
+        let logs = self
+            .with(State::open_logs)
+            .into_iter()
+            .sample(&mut self.space.rng(), pace::SAMPLE_LOGS);
+        let before = self.kept.with(|tidings| tidings.loud_at);
+        self.space.scan(logs.into_iter().collect(), Need::Peek(self.reach.turn())).await?;
+        if self.kept.with(|tidings| tidings.loud_at) != before {
             self.reach.rare("a sample found news that the bell had not announced");
-            self.ring(&lease).await?;
+            self.space.ring(&lease).await?;
         }
         listener.sampled_at = self.now();
         Ok(())
     }
 
-    /// Notes entries that have just been accepted or saved.
-    pub(crate) fn note_news<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
-        let (now, relayed) = (self.now(), self.uses_relays() || self.news.is_relaying());
-        let is_shared = !relayed && (self.news.shares_sweeps() || self.reach.are_homes_short());
+    fn note<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
+        let (now, relayed) = (self.now(), self.uses_relays() || self.kept.is_relaying());
+        let is_shared = !relayed && (self.kept.shares_sweeps() || self.reach.are_homes_short());
         let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { pace::RECENT_FOR };
-        self.news.with(|tidings| {
+        self.kept.with(|tidings| {
             for Verified { entry, manifest } in entries {
-                if bell::is_loud(manifest) {
+                if is_loud(manifest) {
                     tidings.loud_at = Some(now);
                 }
                 if relayed || is_shared {
@@ -382,7 +393,7 @@ impl Space {
         let drain_time = self.with(State::drain_time) + longer;
         let drained = listener.learned.extract_if(.., |_, at| began >= *at + drain_time);
         listener.drained = drained.map(|(epoch, _)| epoch).max().or(listener.drained);
-        self.mark_covered(began.saturating_sub(self.staleness()))
+        self.space.mark_covered(began.saturating_sub(self.staleness()))
     }
 }
 

@@ -4,16 +4,11 @@ use std::time::Duration;
 
 use cranny_format::news::DIGEST_SLOTS;
 
-use crate::{state::standing::SMALL_SPACE_DEVICES, status::PROMISE};
+use crate::{promise::PROMISE, state::standing::SMALL_SPACE_DEVICES};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
-
-/// A ring announces every manifest that is acknowledged within this long of its being sent.
-pub(super) const RING_COVERS: Duration = millis(20_000);
-/// A writer relies on an earlier ring only if this much of its cover is left for the put.
-pub(super) const RING_MARGIN: Duration = millis(4_000);
 
 /// The pause between polls in an active small space.
 pub(super) const DIRECT_PAUSE: Duration = millis(400);
@@ -110,12 +105,6 @@ pub(super) const SLOW_LATENCY: Duration = millis(1_000);
 /// How long news may take to show: staleness, and on a slow link the round trips of a whole poll.
 pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {
     staleness + 2 * lease.saturating_sub(ORDINARY_LEASE)
-}
-
-/// How long a single look must wait, to show all that a running device is promised to. Reading
-/// takes time too, and so does a link's keeper, so most of the 30 s are left for those.
-pub(crate) fn wait_for_promise(staleness: Duration) -> Duration {
-    staleness.saturating_sub(PROMISE / 3)
 }
 
 /// What the slowest of its requests add to a sweep, given how long one takes on average. A lease

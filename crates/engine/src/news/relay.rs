@@ -9,7 +9,7 @@ use cranny_format::{
     DeviceId, Hash,
     epoch::EpochId,
     manifest::{LogEntry, Vector},
-    news::{Bells, Board, Bulletin, DIGEST_SLOTS, Digest},
+    news::{Bells, Board, Bulletin, Digest},
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -17,15 +17,15 @@ use rand::RngExt;
 use tokio::sync::oneshot;
 
 use super::{
-    Listener,
+    Listener, News, NewsState,
     pace::{
         self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
         SWEEP_PAUSE,
     },
 };
 use crate::{
-    Error, Result, Space, StoreErrorKind, Traffic, logs::Log, reach::Need, state::State,
-    tasks::Signal,
+    Error, Result, StoreErrorKind, Traffic, logs::Log, placement::Placement, reach::Need,
+    state::State, tasks::Signal,
 };
 
 /// A sweep is spread over this many slices.
@@ -95,7 +95,7 @@ fn is_refusal(error: &Error) -> bool {
         || !error.is_transient()
 }
 
-impl Space {
+impl News<'_> {
     /// Relays in a lane until the space goes quiet or another device has the lane. With a `pause`, it
     /// first only claims the lane, and looks that long for a better claim.
     #[boxed]
@@ -105,14 +105,14 @@ impl Space {
         lane: u8,
         pause: Duration,
     ) -> Result<()> {
-        let mut rng = self.rng();
+        let mut rng = self.space.rng();
         // Rivals start far apart, so that they seldom overwrite each other's digests.
         let first = rng.random_range(1..1 << 20);
         let term = Term {
             id: term_id(self.clock().wall() + pause, Hash::random(&mut rng)),
             lane,
             replaced: listener.lanes[usize::from(lane)].latest(),
-            began: self.wall(),
+            began: self.space.wall(),
             first,
             progress: Mutex::new(Progress { next: first, published: 0, due: Duration::ZERO }),
         };
@@ -126,7 +126,7 @@ impl Space {
             }
         }
         self.reach.rare("a device became a relay");
-        let _flag = Relaying::raise(self);
+        let _flag = Relaying::raise(self.kept);
         listener.watch(self.now(), self.staleness());
         let (sweeps, next_put) = (Signal::new(Sweeps::default()), Signal::new(Duration::ZERO));
         let pause = pace::own_sweep_pause(self.with(State::headcount), self.news_delay());
@@ -154,10 +154,10 @@ impl Space {
         let lease = self.leases.hold_epoch().await?;
         let (first, (entries, logs)) = (term.first - 1, Default::default());
         let digest = Digest { term: term.id, number: first, entries, logs, complete: false };
-        let (relay, time) = (self.me, self.wall());
+        let (relay, time) = (self.space.me, self.space.wall());
         let board = Board { relay, first, time, lag: None, rang_ago: None, finished: None, digest };
-        let place = lease.epoch.stratum.key.board(term.lane);
-        let (space, board) = (self.clone(), place.seal(&board, &mut self.rng()));
+        let place = Placement::of(&lease.epoch.stratum).board(term.lane).place;
+        let (space, board) = (self.space.clone(), place.seal(&board, &mut self.space.rng()));
         // If it fails, more devices sweep for a moment.
         self.reach.spawn(async move { drop(space.put_leased(&lease, place.name, board).await) });
         Ok(())
@@ -224,7 +224,7 @@ impl Space {
         let reads = (0..).zip(&starts).map(async |(slice, start)| {
             self.clock().sleep_until(*start).await;
             let logs = all.iter().filter(|log| u32::from(log.1.0[0]) % slices == slice);
-            self.scan(logs.copied().collect(), need).await
+            self.space.scan(logs.copied().collect(), need).await
         });
         // Everyone's news of a new epoch's logs waits for this device to find that epoch.
         let look = async {
@@ -252,7 +252,7 @@ impl Space {
         self.notice_epoch(listener);
         let newcomers = &self.with(|state| state.logs_to_sweep(listener.drained)) - swept;
         swept.extend(&newcomers);
-        self.scan(newcomers, Need::Quorum).await
+        self.space.scan(newcomers, Need::Quorum).await
     }
 
     /// Publishes on time whatever the sweep is doing, so that a slow sweep is not taken for death.
@@ -320,13 +320,14 @@ impl Space {
         let finished = sweeps
             .finished
             .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
-        let (rang, loud_at) = self.news.with(|tidings| (tidings.rang, tidings.loud_at));
+        let (rang, loud_at) =
+            (self.space.rings().latest, self.kept.with(|tidings| tidings.loud_at));
         let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
         let mut progress = *term.progress.lock();
         let listed = self.with(|state| state.saved_log_lengths());
         let digest = self.next_digest(term.id, &mut progress);
         // Entries of a later epoch must not go under this one's keys.
-        if self.top().id() != stratum.id {
+        if self.space.top().id() != stratum.id {
             return Err(Error::Waiting("the keys changed during a write"));
         }
         let is_crowded = self.with(State::headcount) > pace::QUICK_READERS_MAX;
@@ -342,20 +343,21 @@ impl Space {
         let ago = |at: Option<Duration>| at.map(|at| began.saturating_sub(at));
         let (number, lag, rang_ago) = (digest.number, ago(sweeps.began), ago(rang));
         let (time, next_in) = (self.clock().wall(), finished.is_none().then_some(period));
-        let slot = |number| stratum.key.digest(term.lane, number % DIGEST_SLOTS);
+        let slot = |number| Placement::of(stratum).bulletin(term.lane, number).place;
         let bulletin = Bulletin { time, next_in, lag, rang_ago, digest };
-        let mut objects = vec![(slot(number).name, slot(number).seal(&bulletin, &mut self.rng()))];
+        let mut objects =
+            vec![(slot(number).name, slot(number).seal(&bulletin, &mut self.space.rng()))];
         if has_board {
             let (entries, logs) = (Vec::new(), listed.into_iter().collect());
             let digest = Digest { term: term.id, number, entries, logs, complete: true };
-            let (relay, first, time) = (self.me, term.first, time.as_secs());
+            let (relay, first, time) = (self.space.me, term.first, time.as_secs());
             let board = Board { relay, first, time, lag, rang_ago, finished, digest };
-            let place = stratum.key.board(term.lane);
-            objects.push((place.name, place.seal(&board, &mut self.rng())));
+            let place = Placement::of(stratum).board(term.lane).place;
+            objects.push((place.name, place.seal(&board, &mut self.space.rng())));
         }
         let spent = number.checked_sub(BULLETINS_KEPT).filter(|spent| *spent >= term.first);
         let spent = spent.filter(|_| !self.reach.are_homes_short()).map(|it| slot(it).name);
-        let (space, (report, outcome)) = (self.clone(), oneshot::channel());
+        let (space, (report, outcome)) = (self.space.clone(), oneshot::channel());
         self.reach.spawn(async move {
             let puts =
                 objects.into_iter().map(|(name, bytes)| space.put_leased(&lease, name, bytes));
@@ -391,7 +393,7 @@ impl Space {
                 is_rival && (!theirs, id) < (!established, term.id)
             };
             self.clock().sleep(RIVAL_PAUSES[usize::from(established)]).await;
-            let boards = self.read_boards(&self.top().stratum, term.lane, Need::Quorum).await;
+            let boards = self.read_boards(&self.space.top().stratum, term.lane, Need::Quorum).await;
             if boards.is_ok_and(|boards| boards.iter().any(outranks)) {
                 return;
             }
@@ -404,7 +406,7 @@ impl Space {
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
-        let overflowed = self.news.with(|tidings| {
+        let overflowed = self.kept.with(|tidings| {
             let (recent, count) = (&tidings.recent, tidings.recent_count);
             let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
             for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
@@ -429,17 +431,17 @@ impl Space {
 }
 
 /// Shows in the status that this device relays.
-struct Relaying<'a>(&'a Space);
+struct Relaying<'a>(&'a NewsState);
 
 impl<'a> Relaying<'a> {
-    fn raise(space: &'a Space) -> Self {
-        space.news.with(|tidings| tidings.relaying = true);
-        Self(space)
+    fn raise(news: &'a NewsState) -> Self {
+        news.with(|tidings| tidings.relaying = true);
+        Self(news)
     }
 }
 
 impl Drop for Relaying<'_> {
     fn drop(&mut self) {
-        self.0.news.with(|tidings| tidings.relaying = false);
+        self.0.with(|tidings| tidings.relaying = false);
     }
 }

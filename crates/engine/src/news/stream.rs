@@ -8,16 +8,17 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{
     Hash, StoreId,
     epoch::{EpochId, Stratum},
-    news::{Bulletin, DIGEST_SLOTS},
+    news::Bulletin,
 };
 use futures::future::{join_all, select_ok};
 
 use super::{
+    News,
     cadence::{Arrival, Cadence},
     lane::Venues,
     pace::{self, BOARD_PAUSE, DIGEST_PAUSE},
 };
-use crate::{Result, Space, Traffic, reach::Need, state::State};
+use crate::{Result, Traffic, placement::Placement, reach::Need, state::State};
 
 /// The most bulletins that are asked for together.
 pub(super) const BULLETINS_AT_ONCE: u32 = 8;
@@ -108,7 +109,7 @@ impl Stream {
     }
 }
 
-impl Space {
+impl News<'_> {
     /// Fetches the bulletins that are due, oldest first.
     #[boxed]
     pub(super) async fn read_stream(
@@ -201,7 +202,8 @@ impl Space {
             Err(())
         };
         let looks = venues.down_to(lowest).flat_map(|stratum| {
-            let homes = stratum.homes.chunks(if is_wide { 1 } else { usize::MAX });
+            let stores = Placement::of(stratum).bulletin(wanted.0.lane, wanted.1).stores;
+            let homes = stores.chunks(if is_wide { 1 } else { usize::MAX });
             homes.map(|homes| Box::pin(look(stratum, homes)))
         });
         select_ok(Vec::from_iter(looks)).await.ok().map(|(delivery, _)| delivery)
@@ -214,7 +216,7 @@ impl Space {
         store: StoreId,
         (series, number): (Series, u32),
     ) -> Result<Option<Bulletin>> {
-        let place = stratum.key.digest(series.lane, number % DIGEST_SLOTS);
+        let place = Placement::of(stratum).bulletin(series.lane, number).place;
         let bytes = self.reach.get_in_turn(store, place.name, Traffic::Control).await?;
         let bulletin = bytes.and_then(|bytes| place.open::<Bulletin>(bytes).ok());
         Ok(bulletin.filter(|it| (it.digest.term, it.digest.number) == (series.term, number)))

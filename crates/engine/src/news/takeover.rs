@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use rand::RngExt;
 
-use super::pace::{self, BOARD_PAUSE, Turn};
-use crate::{Space, state::State, status::PROMISE};
+use super::{
+    News,
+    pace::{self, BOARD_PAUSE, Turn},
+};
+use crate::{promise::PROMISE, state::State};
 
 /// The most lateness in a device's own polls that counts. A laptop that wakes is hours late.
 const STRAIN_MAX: Duration = Duration::from_secs(4);
@@ -75,19 +78,19 @@ impl Vacancy {
     }
 }
 
-impl Space {
+impl News<'_> {
     /// Draws this device's turn at a vacant lane. It can wait longer if the other has a relay.
     pub(super) fn draw_turn(&self, lane: u8, is_other_alive: bool) -> Turn {
         let (now, devices) = (self.now(), self.with(State::headcount));
-        let (covered, woke_it) = self.news.with(|tidings| {
-            let just_rang = tidings.rang_myself.is_some_and(|at| now < at + BOARD_PAUSE);
+        let just_rang = self.space.rings().own.is_some_and(|at| now < at + BOARD_PAUSE);
+        let (covered, woke_it) = self.kept.with(|tidings| {
             (
-                self.reader.covered(),
-                just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.me),
+                self.space.reader.covered(),
+                just_rang && tidings.recent.iter().all(|recent| recent.log.1 == self.space.me),
             )
         });
         // A writer that has just woken a quiet space is known to be online, so it goes first.
-        let draw = if woke_it && lane == 0 { 0.0 } else { self.rng().random() };
+        let draw = if woke_it && lane == 0 { 0.0 } else { self.space.rng().random() };
         let age = covered.map_or(PROMISE, |at| now.saturating_sub(at));
         let age = if is_other_alive { Duration::ZERO } else { age };
         pace::takeover(age, self.staleness(), devices, draw)

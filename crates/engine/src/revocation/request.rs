@@ -7,9 +7,9 @@ use cranny_format::{DeviceId, enrolment::Role, epoch::Stratum, manifest::Fact};
 use crate::{
     Error, Result, Space,
     logs::Draft,
+    promise::PROMISE,
     reach::Need,
     state::{State, Update, local::Intent, roster::accumulate},
-    status::PROMISE,
     upkeep::Next,
 };
 

@@ -29,6 +29,7 @@ use super::{
 use crate::{
     Compaction, Error, Result, Safeguard, Space, Traffic,
     logs::Draft,
+    promise::PROMISE,
     reach::Need,
     state::{
         State,
@@ -36,7 +37,6 @@ use crate::{
         catalogue::{ReplacedRow, VersionRow},
         uploads::{self, UploadRow},
     },
-    status::PROMISE,
     tables::{self, Key, Table},
     tasks::try_concurrently,
 };

@@ -186,7 +186,7 @@ impl Duty {
             _ if needs_chain && space.with(State::awaits_upgrade) => {
                 Box::pin(async { Ok(Next::Idle) })
             }
-            Self::News => Box::pin(space.poll_news()),
+            Self::News => Box::pin(async { space.news().poll().await.map(|()| Next::Again) }),
             Self::Outbox => Box::pin(async { space.flush().await.map(|()| Next::Idle) }),
             Self::Admit => Box::pin(space.admit_joiners()),
             Self::StateRevocations => Box::pin(space.state_revocations()),

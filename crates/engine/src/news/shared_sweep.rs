@@ -13,16 +13,15 @@ use cranny_format::{
     news::{Board, Digest},
 };
 
-use super::{Listener, pace::DIGEST_BYTES_MAX, relay::size_of, takeover::Strain};
+use super::{Listener, News, pace::DIGEST_BYTES_MAX, relay::size_of, takeover::Strain};
 use crate::{
-    Error, Result, Space, Urgency,
+    Error, Result, Urgency,
+    placement::{Placement, SHARED_LANE},
+    promise::PROMISE,
     reach::Need,
     state::{State, standing::SMALL_SPACE_DEVICES},
-    status::PROMISE,
 };
 
-/// The lane whose board is used.
-pub(super) const LANE: u8 = 0;
 /// With fewer devices, a board costs as much as the sweeps that it saves.
 const DEVICES_MIN: usize = 4;
 /// Sweeps are shared until the stores have not run short for this long.
@@ -47,13 +46,6 @@ const LAST_SWEEP_TIME: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_secs(4);
 /// A device's own sweep that takes this long for want of requests is given up for a shared one.
 const OWN_SWEEP_TIME_MAX: Duration = Duration::from_millis(1_500);
-
-/// The longest, beyond S, that a step of other work waits for a cut-off, and how often it looks.
-const YIELD_MAX: Duration = Duration::from_secs(12);
-const YIELD_STEP: Duration = Duration::from_millis(250);
-
-/// After a cut-off, moves and upkeep leave the allowance this long to the devices that take up new keys.
-const NEW_KEYS_TIME: Duration = Duration::from_secs(60);
 
 /// This device's part in sharing sweeps.
 pub(super) struct Pool {
@@ -106,7 +98,7 @@ impl State {
     }
 }
 
-impl Space {
+impl News<'_> {
     /// Begins, prolongs or ends the sharing of sweeps, given how long a poll has taken.
     pub(super) fn reconsider_pool(&self, listener: &mut Listener, took: Duration) {
         let (now, is_short) = (self.now(), self.reach.are_homes_short());
@@ -123,7 +115,7 @@ impl Space {
             };
             listener.pool.get_or_insert(new).until = now + SHARED_FOR;
         }
-        self.news.with(|tidings| tidings.shares_sweeps = listener.pool.is_some());
+        self.kept.with(|tidings| tidings.shares_sweeps = listener.pool.is_some());
     }
 
     /// Finishes once a poll that began now had better be given up for a shared sweep.
@@ -137,31 +129,11 @@ impl Space {
         }
     }
 
-    /// Leaves a scarce allowance of requests to a cut-off that this device is making. Each refusal
-    /// pauses all of a device's requests, so ranking them is not enough.
-    #[boxed]
-    pub(crate) async fn yield_to_cut_offs(&self) {
-        let is_cutting = |state: &State| {
-            state.cuts_owed().iter().any(|device| !state.cut_reaches(*device, |cut| cut.quorum))
-        };
-        let until = self.now() + self.staleness() + YIELD_MAX;
-        while (self.news.shares_sweeps() || self.reach.are_homes_short())
-            && self.now() < until
-            && self.with(is_cutting)
-        {
-            // A store that refuses none of a cut-off's requests has enough for the new keys too.
-            if self.reach.are_homes_short() {
-                self.reach.reserve(&self.top().stratum.homes, NEW_KEYS_TIME);
-            }
-            self.clock().sleep(YIELD_STEP).await;
-        }
-    }
-
     /// Reads the board, and sweeps if it is this device's turn. Returns when to look again.
     #[boxed]
     pub(super) async fn share_sweeps(&self, listener: &mut Listener) -> Result<Duration> {
         let Some(mut pool) = listener.pool.take() else { return Ok(self.now()) };
-        let is_sweeper = pool.latest.is_some_and(|it| it.sweeper == self.me);
+        let is_sweeper = pool.latest.is_some_and(|it| it.sweeper == self.space.me);
         let urgency = if is_sweeper { Urgency::Save } else { Urgency::News };
         let due = urgency.over(self.take_turn_in(&mut pool, listener)).await;
         listener.pool = Some(pool);
@@ -173,10 +145,10 @@ impl Space {
         if std::mem::replace(&mut pool.epoch, listener.epoch) != listener.epoch {
             (pool.since, pool.vacant_since) = (began, None);
         }
-        let is_sweeper = |pool: &Pool| pool.latest.is_some_and(|it| it.sweeper == self.me);
+        let is_sweeper = |pool: &Pool| pool.latest.is_some_and(|it| it.sweeper == self.space.me);
         self.leases.take_long_epoch_lease().await?;
         let is_new = self.read_shared_sweep(pool, listener).await?;
-        let loud_at = self.news.with(|tidings| tidings.loud_at);
+        let loud_at = self.kept.with(|tidings| tidings.loud_at);
         if is_new && loud_at.is_some_and(|at| at >= began) {
             listener.watch(began, self.staleness());
         }
@@ -189,11 +161,12 @@ impl Space {
             || listener.watch_until.is_some_and(|until| until <= began)
         {
             self.listen(listener).await?;
-            if Some(self.top().id()) != listener.epoch {
+            if Some(self.space.top().id()) != listener.epoch {
                 return Ok(self.now());
             }
         }
-        let swept_at = self.reader.covered().map_or(Duration::ZERO, |at| at + self.staleness());
+        let swept_at =
+            self.space.reader.covered().map_or(Duration::ZERO, |at| at + self.staleness());
         if listener.watch_until.is_some_and(|until| until <= swept_at) {
             listener.watch_until = None;
             return Ok(began + pause);
@@ -219,7 +192,7 @@ impl Space {
             false => pool.vacant_since.unwrap_or(vacant_at) + deference(rank, count),
         };
         // Waiting for another device is worth a late file only while the stores have no request to spare.
-        let short_at = self.reach.short_at(&self.top().stratum.homes);
+        let short_at = self.reach.short_at(&self.space.top().stratum.homes);
         let at_ease_from = short_at.map_or(Duration::ZERO, |at| at + AT_EASE_AFTER);
         let last_moment = swept_at + PROMISE.saturating_sub(self.news_delay() + LAST_SWEEP_TIME);
         let turn = turn.min(last_moment.max(at_ease_from).max(swept_at + pause));
@@ -239,7 +212,7 @@ impl Space {
 
     /// Sweeps and puts the board, and returns when the sweep began. If a put fails, others sweep too.
     async fn sweep_for_all(&self, pool: &mut Pool, listener: &mut Listener) -> Result<Duration> {
-        if pool.latest.is_none_or(|it| it.sweeper != self.me) {
+        if pool.latest.is_none_or(|it| it.sweeper != self.space.me) {
             pool.latest = self.post_sweep(None).await.ok().or(pool.latest);
         }
         let began = self.now();
@@ -253,7 +226,7 @@ impl Space {
     /// Takes in the board, and returns whether it is another device's and new.
     async fn read_shared_sweep(&self, pool: &mut Pool, listener: &mut Listener) -> Result<bool> {
         let (sent, staleness) = (self.now(), self.staleness());
-        let boards = self.read_boards(&self.top().stratum, LANE, Need::One).await?;
+        let boards = self.read_boards(&self.space.top().stratum, SHARED_LANE, Need::One).await?;
         let asked_before = pool.asked_at.replace(sent);
         let is_new = |board: &Board| {
             pool.latest.is_none_or(|it| {
@@ -278,15 +251,15 @@ impl Space {
         if let Some(lag) = lag.filter(|_| is_complete && backlog.is_empty() && age < PROMISE) {
             self.note_swept(listener, put_at.saturating_sub(lag))?;
         }
-        Ok(relay != self.me)
+        Ok(relay != self.space.me)
     }
 
     /// Puts the length of every log on the board, with the latest entries. Unless a sweep `began` and
     /// has ended, that only claims the next.
     async fn post_sweep(&self, began: Option<Duration>) -> Result<Latest> {
         let lease = self.leases.hold_epoch().await?;
-        let (id, mut bytes) = (Hash::random(&mut self.rng()), 0);
-        let entries = self.news.with(|tidings| {
+        let (id, mut bytes) = (Hash::random(&mut self.space.rng()), 0);
+        let entries = self.kept.with(|tidings| {
             let latest = tidings.recent.iter().rev().filter_map(|recent| recent.entry.as_ref());
             let fits = |entry: &&_| {
                 bytes += size_of(entry);
@@ -296,16 +269,25 @@ impl Space {
         });
         let logs = self.with(State::saved_log_lengths).into_iter().collect();
         // Entries of a later epoch must not go under this one's keys.
-        if self.top().id() != lease.epoch.id() {
+        if self.space.top().id() != lease.epoch.id() {
             return Err(Error::Waiting("the keys changed during a write"));
         }
-        let (time, put_at) = (self.wall(), self.now());
+        let (time, put_at) = (self.space.wall(), self.now());
         let digest = Digest { term: id, number: 0, entries, logs, complete: true };
         let lag = began.map(|began| put_at - began);
-        let board =
-            Board { relay: self.me, first: 0, time, lag, rang_ago: None, finished: None, digest };
-        let place = lease.epoch.stratum.key.board(LANE);
-        self.put_leased(&lease, place.name, place.seal(&board, &mut self.rng())).await?;
-        Ok(Latest { id, time, put_at, sweeper: self.me, is_claim: lag.is_none() })
+        let board = Board {
+            relay: self.space.me,
+            first: 0,
+            time,
+            lag,
+            rang_ago: None,
+            finished: None,
+            digest,
+        };
+        let place = Placement::of(&lease.epoch.stratum).board(SHARED_LANE).place;
+        self.space
+            .put_leased(&lease, place.name, place.seal(&board, &mut self.space.rng()))
+            .await?;
+        Ok(Latest { id, time, put_at, sweeper: self.space.me, is_claim: lag.is_none() })
     }
 }

@@ -1,4 +1,4 @@
-//! Ringing the bell, and listening for it.
+//! Ringing the bell, which tells readers that a log is about to grow.
 //!
 //! Rings overwrite each other, so a reader never relies on a ring's contents. Any change starts a
 //! watch long enough for every manifest that an overwritten ring could have announced.
@@ -8,34 +8,49 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cranny_format::{
     Hash,
-    epoch::Stratum,
+    epoch::{EpochId, Stratum},
     limits::SMALL_RECORD_BYTES_MAX,
     manifest::{Fact, Manifest},
     news::{Bells, Ring},
 };
 
-use super::{
-    Listener,
-    pace::{HOT_FOR, RING_COVERS, RING_MARGIN},
-};
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     leases::EpochLease,
+    placement::{Placement, Site},
     reach::{Cover, Need},
     state::State,
-    upkeep::litter::{Litter, When},
 };
 
+/// A ring announces every manifest that is acknowledged within this long of its being sent.
+pub(crate) const RING_COVERS: Duration = Duration::from_secs(20);
+/// A writer relies on an earlier ring only if this much of its cover is left for the put.
+const RING_MARGIN: Duration = Duration::from_secs(4);
+
+/// What this run knows of the bell.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Rings {
+    /// The latest ring that is known to have reached a quorum: its epoch, and a moment no later than
+    /// when it was sent.
+    pub latest: Option<(EpochId, Duration)>,
+    /// When this device last rang.
+    pub own: Option<Duration>,
+    /// How often it has found the bell changed.
+    pub changes: u64,
+    /// The epoch whose ancestors' bells it has seen to.
+    heralded: Option<EpochId>,
+}
+
 /// What the home stores have at a bell.
-struct Heard {
-    bells: Bells,
-    rings: Vec<Ring>,
+pub(crate) struct Heard {
+    pub bells: Bells,
+    pub rings: Vec<Ring>,
     /// Whether any says that a later epoch exists.
-    superseded: bool,
+    pub superseded: bool,
 }
 
 /// Whether readers must hear of a manifest promptly. The rest are found by whoever needs them.
-pub(super) fn is_loud(manifest: &Manifest) -> bool {
+pub(crate) fn is_loud(manifest: &Manifest) -> bool {
     let is_quiet = |fact: &Fact| {
         matches!(
             fact,
@@ -48,6 +63,10 @@ pub(super) fn is_loud(manifest: &Manifest) -> bool {
 }
 
 impl Space {
+    pub(crate) fn rings(&self) -> Rings {
+        *self.rings.lock()
+    }
+
     /// Puts a manifest so that readers notice it, even if this device dies right after the put.
     pub(crate) async fn announced<T>(
         &self,
@@ -72,7 +91,7 @@ impl Space {
 
     /// Whether a known ring covers a put that takes `margin` more.
     fn is_covered(&self, lease: &EpochLease, margin: Duration) -> bool {
-        let rang = self.news.with(|tidings| tidings.rang);
+        let rang = self.rings().latest;
         rang.is_some_and(|(epoch, sent)| {
             epoch == lease.epoch.id() && self.now() + margin < sent + RING_COVERS
         })
@@ -84,11 +103,9 @@ impl Space {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
         let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
         self.leases.while_current(lease, put).await?;
-        let first_in_a_while = self.news.with(|tidings| {
-            tidings.rang = Some((stratum.id, sent));
-            tidings.rang_myself.replace(sent).is_none_or(|last| last + RING_COVERS / 2 < sent)
-        });
-        if first_in_a_while {
+        self.rings.lock().latest = Some((stratum.id, sent));
+        let before = self.rings.lock().own.replace(sent);
+        if before.is_none_or(|last| last + RING_COVERS / 2 < sent) {
             self.reach.wake_duties();
         }
         Ok(())
@@ -98,8 +115,8 @@ impl Space {
     #[boxed]
     pub(crate) async fn put_ring(&self, stratum: &Stratum) -> Result<()> {
         let ring = Ring::superseded(&mut self.rng());
-        let name = stratum.key.bell().name;
-        self.reach.put_quorum(&Cover::READ_LEASE, &stratum.homes, name, ring).await.map(drop)
+        let Site { place, stores } = Placement::of(stratum).bell();
+        self.reach.put_quorum(&Cover::READ_LEASE, stores, place.name, ring).await.map(drop)
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.
@@ -114,7 +131,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn herald(&self, lease: &EpochLease) -> Result<()> {
         let top = lease.epoch.id();
-        if self.news.with(|tidings| tidings.heralded) == Some(top) {
+        if self.rings().heralded == Some(top) {
             return Ok(());
         }
         let older: Vec<Arc<Stratum>> = self.with(|state| {
@@ -137,51 +154,21 @@ impl Space {
                 return Err(Error::Waiting("the stores answer too slowly to announce new keys"));
             }
             if self.with(|state| state.is_unclosed(stratum.id)) {
-                self.update(|_, update| {
-                    let (name, stores) = (stratum.key.bell().name, stratum.homes.clone());
-                    Litter { name, stores, when: When::Emptied(stratum.id) }.record(update);
-                    Ok(())
-                })?;
+                self.sweep_once_emptied(&stratum, stratum.key.bell().name)?;
                 self.put_ring(&stratum).await?;
             }
         }
-        self.news.with(|tidings| tidings.heralded = Some(top));
+        self.rings.lock().heralded = Some(top);
         Ok(())
     }
 
-    /// Polls the bell, and starts or extends a watch if any store's value has changed. Returns the
-    /// values that were read.
     #[boxed]
-    pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
-        let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
-        let Heard { bells, rings, superseded } = self.read_bell(&self.stratum(epoch)).await?;
-        let now = self.now();
-
-        let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
-        // A device that a rotation missed keeps looking, since no later one rings this bell again.
-        if superseded || changed && listener.watch_until.is_none() {
-            if self.leases.recheck_epoch().await?.epoch.id() == epoch && superseded && changed {
-                self.call_hearing();
-            }
-        } else if bells.values().any(Option::is_none) {
-            self.leases.hold_epoch().await?;
-        }
-        if changed {
-            self.news.with(|tidings| tidings.bell_changes += 1);
-            listener.watch(now, self.staleness());
-            listener.named.retain(|_, at| *at + HOT_FOR[0] > now);
-            listener.named.extend(rings.iter().map(|ring| (ring.writer, now)));
-            listener.bells.extend(bells.clone());
-        }
-        Ok(bells)
-    }
-
-    async fn read_bell(&self, stratum: &Stratum) -> Result<Heard> {
+    pub(crate) async fn read_bell(&self, stratum: &Stratum) -> Result<Heard> {
         self.reach.hold_lease().await?;
-        let place = stratum.key.bell();
+        let Site { place, stores } = Placement::of(stratum).bell();
         let ask =
             |store| self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-        let survey = self.reach.survey(&stratum.homes, Need::Quorum, ask).await;
+        let survey = self.reach.survey(stores, Need::Quorum, ask).await;
         survey.error.map_or(Ok(()), Err)?;
         let present = survey.found.iter().map(|(store, bytes)| (*store, Some(Hash::of(bytes))));
         let bells = present.chain(survey.lacking.iter().map(|store| (*store, None))).collect();

@@ -8,12 +8,12 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{Hash, news::Digest};
 
 use super::{
-    Listener,
+    Listener, News,
     lane::{Lane, Venues},
     pace::{BULLETINS_KEPT, DIGEST_PAUSE},
     stream::{BULLETINS_AT_ONCE, Effort, SPARING, Series},
 };
-use crate::{Result, Space};
+use crate::Result;
 
 /// Up to this many logs are cheaper to read than the bulletins that may hold their entries.
 const FEW_LOGS: usize = 12;
@@ -48,7 +48,7 @@ impl Recall {
     }
 }
 
-impl Space {
+impl News<'_> {
     /// Fetches unread bulletins while much is lacking that was reported before `reported`. Returns
     /// whether it is the logs' turn.
     #[boxed]
@@ -68,7 +68,8 @@ impl Space {
         if is_behind && backlog.is_newer_than(now.saturating_sub(STREAM_PATIENCE)) {
             return Ok(false);
         }
-        let unread_for = self.reader.covered().map_or(Duration::MAX, |at| now.saturating_sub(at));
+        let unread_for =
+            self.space.reader.covered().map_or(Duration::MAX, |at| now.saturating_sub(at));
         let count = (unread_for.div_duration_f64(DIGEST_PAUSE) as u32).min(BULLETINS_KEPT);
         let effort = Effort { tries: SPARING, patience: lease + strain.grace(), is_wide: false };
         // Both lanes bring the same entries, and most of its own a reader has had.

@@ -1,0 +1,36 @@
+//! Listening for the bell.
+
+use cranny_format::news::Bells;
+
+use super::{Listener, News, pace::HOT_FOR};
+use crate::{Result, logs::Heard};
+
+impl News<'_> {
+    /// Polls the bell, and starts or extends a watch if any store's value has changed. Returns the
+    /// values that were read.
+    #[boxed]
+    pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
+        let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
+        let Heard { bells, rings, superseded } =
+            self.space.read_bell(&self.space.stratum(epoch)).await?;
+        let now = self.now();
+
+        let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
+        // A device that a rotation missed keeps looking, since no later one rings this bell again.
+        if superseded || changed && listener.watch_until.is_none() {
+            if self.leases.recheck_epoch().await?.epoch.id() == epoch && superseded && changed {
+                self.space.call_hearing();
+            }
+        } else if bells.values().any(Option::is_none) {
+            self.leases.hold_epoch().await?;
+        }
+        if changed {
+            self.space.rings.lock().changes += 1;
+            listener.watch(now, self.staleness());
+            listener.named.retain(|_, at| *at + HOT_FOR[0] > now);
+            listener.named.extend(rings.iter().map(|ring| (ring.writer, now)));
+            listener.bells.extend(bells.clone());
+        }
+        Ok(bells)
+    }
+}

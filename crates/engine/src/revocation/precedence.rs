@@ -1,0 +1,34 @@
+//! Holding other work back while a cut-off needs the requests.
+
+use std::time::Duration;
+
+use crate::{Space, state::State};
+
+/// The longest, beyond S, that a step of other work waits for a cut-off, and how often it looks.
+const YIELD_MAX: Duration = Duration::from_secs(12);
+const YIELD_STEP: Duration = Duration::from_millis(250);
+
+/// After a cut-off, moves and upkeep leave the allowance this long to the devices that take up new keys.
+const NEW_KEYS_TIME: Duration = Duration::from_secs(60);
+
+impl Space {
+    /// Leaves a scarce allowance of requests to a cut-off that this device is making. Each refusal
+    /// pauses all of a device's requests, so ranking them is not enough.
+    #[boxed]
+    pub(crate) async fn yield_to_cut_offs(&self) {
+        let is_cutting = |state: &State| {
+            state.cuts_owed().iter().any(|device| !state.cut_reaches(*device, |cut| cut.quorum))
+        };
+        let until = self.now() + self.staleness() + YIELD_MAX;
+        while (self.news.shares_sweeps() || self.reach.are_homes_short())
+            && self.now() < until
+            && self.with(is_cutting)
+        {
+            // A store that refuses none of a cut-off's requests has enough for the new keys too.
+            if self.reach.are_homes_short() {
+                self.reach.reserve(&self.top().stratum.homes, NEW_KEYS_TIME);
+            }
+            self.clock().sleep(YIELD_STEP).await;
+        }
+    }
+}
