@@ -2,6 +2,7 @@
 
 pub mod bench;
 pub mod catalogue;
+pub mod census;
 pub mod check;
 pub mod cooperative;
 pub mod crack;

@@ -18,6 +18,7 @@ struct Cli {
 enum Command {
     Bench(cranny_lab::bench::Args),
     Catalogue(cranny_lab::catalogue::Args),
+    Census(cranny_lab::census::Args),
     Crack(cranny_lab::crack::Args),
     Envelope(cranny_lab::envelope::Args),
     Check(cranny_lab::check::Args),
@@ -42,6 +43,7 @@ fn main() -> ExitCode {
     let outcome: anyhow::Result<ExitCode> = match Cli::parse().command {
         Command::Bench(args) => cranny_lab::bench::run(args),
         Command::Catalogue(args) => cranny_lab::catalogue::run(args),
+        Command::Census(args) => cranny_lab::census::run(args),
         Command::Crack(args) => cranny_lab::crack::run(args),
         Command::Envelope(args) => cranny_lab::envelope::run(args),
         Command::Check(args) => cranny_lab::check::run(args),

@@ -17,13 +17,19 @@ pub use cranny_store::server::Manner;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::trace::{DeviceNo, Setup, StoreNo};
+use crate::{
+    census::{Counts, Step},
+    trace::{DeviceNo, Setup, StoreNo},
+};
 
 /// Wall time in microseconds from 1970.
 pub type Micros = i64;
 
 /// One second.
 pub const SECOND: Micros = 1_000_000;
+
+/// The time that each [`Fact::Counted`] covers.
+pub const COUNTED_EVERY: Micros = 3 * SECOND;
 
 /// The leading 48 bits of a hash or a random id: short, and exact in any JSON reader.
 pub type Id = u64;
@@ -143,6 +149,10 @@ pub enum Fact {
     Deleted { store: StoreNo, name: Id },
     /// The requests from devices that arrived at some stores in this second.
     Requests(Box<Requests>),
+    /// The requests that one process's devices sent in the time up to now.
+    Counted(Box<Counts>),
+    /// A device took a step of a revocation.
+    Stepped(Box<Step>),
     /// What a process that hosts these devices used between the start and the stop.
     Used {
         devices: Vec<DeviceNo>,

@@ -176,7 +176,7 @@ fn check_placings(entries: &[Entry], timeline: &Timeline, history: &History, rep
 
 /// Times each file from its user's save to another device's folder.
 fn placings(entries: &[Entry], timeline: &Timeline) -> Waits {
-    let (mut waits, mut changed) = (Waits::new(), HashMap::new());
+    let (mut waits, mut changed) = (Waits::default(), HashMap::new());
     for &Entry { t, ref fact } in entries.iter().filter(|entry| entry.t >= timeline.start) {
         match *fact {
             Fact::Changed { device, after: Some(content), .. } => {

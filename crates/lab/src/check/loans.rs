@@ -49,7 +49,7 @@ impl Loans {
 
 /// Times the opening of files and each `moved`, which must come if a lender is up.
 pub(super) fn measure(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
-    let (mut opened, mut moves) = (Waits::new(), Waits::new());
+    let (mut opened, mut moves) = (Waits::default(), Waits::default());
     let (mut done, mut moved) = (BTreeSet::new(), BTreeMap::new());
     for &Entry { t, ref fact } in entries {
         match *fact {

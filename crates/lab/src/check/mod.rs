@@ -18,18 +18,17 @@ mod tests;
 mod timeline;
 mod writes;
 
-use std::{
-    collections::BTreeMap,
-    fs,
-    path::{Path, PathBuf},
-    process::ExitCode,
-};
+use std::{collections::BTreeMap, fs, path::PathBuf, process::ExitCode};
 
 use anyhow::{Context, Result};
+pub(crate) use report::Waits;
 pub use report::{Breach, Report, Slice, Spread};
 
 use self::{history::History, timeline::Timeline};
-use crate::record::{self, Entry, Fact, Micros, Requests, SECOND};
+use crate::{
+    census::{Census, Revocation},
+    record::{self, COUNTED_EVERY, Entry, Fact, Micros, Requests, SECOND},
+};
 
 /// How soon after the stores' acknowledgement every device must see a write.
 pub const SEEN_WITHIN: Micros = 30 * SECOND;
@@ -40,20 +39,35 @@ pub struct Args {
     /// A record, or the parts of one.
     #[arg(required = true)]
     pub records: Vec<PathBuf>,
+    /// What to give beside the report.
+    #[command(flatten)]
+    pub extras: Extras,
+}
+
+/// What to give beside the report.
+#[derive(clap::Args, Debug, Default)]
+pub struct Extras {
     /// Writes the waits over time to this file, as CSV.
     #[arg(long)]
     pub waits: Option<PathBuf>,
+    /// Prints the requests by class and role, and the steps of each revocation. The real program
+    /// tells neither.
+    #[arg(long)]
+    pub census: bool,
 }
 
 /// Checks a record and prints the report.
 pub fn run(args: Args) -> Result<ExitCode> {
-    judge(&record::read(&args.records)?, args.waits.as_deref())
+    judge(&record::read(&args.records)?, &args.extras)
 }
 
-/// Checks a record, prints the report, and writes the waits over time if asked to.
-pub fn judge(entries: &[Entry], waits: Option<&Path>) -> Result<ExitCode> {
+/// Checks a record and prints the report.
+pub fn judge(entries: &[Entry], extras: &Extras) -> Result<ExitCode> {
     let report = check(entries)?;
-    if let Some(path) = waits {
+    if extras.census {
+        eprint!("{}", report.census);
+    }
+    if let Some(path) = &extras.waits {
         fs::write(path, report.waits())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
@@ -78,7 +92,32 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     links::check(entries, &timeline, &history, &mut report);
     errands::check(entries, &timeline, &mut report);
     count_costs(entries, &timeline, &mut report);
+    report.census = take_census(entries, &timeline, &report);
     Ok(report)
+}
+
+fn take_census(entries: &[Entry], timeline: &Timeline, report: &Report) -> Census {
+    let (mut counts, mut steps) = (Vec::new(), Vec::new());
+    let is_counted = |t: Micros| {
+        timeline.seconds(t - COUNTED_EVERY) >= timeline.setup.warm_up_s && t <= timeline.stop
+    };
+    for &Entry { t, ref fact } in entries {
+        match fact {
+            Fact::Counted(counted) if is_counted(t) => {
+                counts.push((timeline.seconds(t), &**counted))
+            }
+            Fact::Stepped(step) => steps.push((timeline.seconds(t), &**step)),
+            _ => {}
+        }
+    }
+    let revocations = report.revocations.iter();
+    let revocations = revocations.map(|&(asked, cut_off, done)| Revocation {
+        asked,
+        cut_off,
+        done,
+        steps: vec![],
+    });
+    Census::of(revocations.collect(), counts, (COUNTED_EVERY / SECOND) as f64, &steps)
 }
 
 fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {

@@ -7,7 +7,10 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use super::timeline::Timeline;
-use crate::record::{Micros, SECOND};
+use crate::{
+    census::Census,
+    record::{Micros, SECOND},
+};
 
 /// The examples kept of each kind of breach. The counts cover the rest.
 const EXAMPLES_MAX: usize = 8;
@@ -59,6 +62,8 @@ pub struct Report {
     pub bytes_moved: u64,
     pub seen_s: Spread,
     pub seen_after_saved_s: Spread,
+    pub seen_attentive_s: Spread,
+    pub seen_background_s: Spread,
     pub cut_off_s: Spread,
     pub done_s: Spread,
     pub saved_s: Spread,
@@ -94,6 +99,9 @@ pub struct Report {
     /// Each revocation, as the trace's seconds of the request, `cut off` and `done`.
     #[serde(skip)]
     pub revocations: Vec<(f64, Option<f64>, Option<f64>)>,
+    /// The requests by class and role, and the steps of each revocation.
+    #[serde(skip)]
+    pub census: Census,
     /// The waits over time.
     #[serde(skip)]
     pub slices: Vec<Slice>,
@@ -123,7 +131,7 @@ pub struct Slice {
 
 /// Collects waits to the millisecond, or to three figures where they are long.
 #[derive(Clone)]
-pub(super) struct Waits(Histogram<u64>);
+pub(crate) struct Waits(Histogram<u64>);
 
 impl Report {
     pub(super) fn new(timeline: &Timeline) -> Self {
@@ -202,11 +210,13 @@ impl Report {
     }
 }
 
-impl Waits {
-    pub fn new() -> Self {
+impl Default for Waits {
+    fn default() -> Self {
         Self(Histogram::new(3).expect("three figures are within the library's range"))
     }
+}
 
+impl Waits {
     /// Adds a wait. One below zero counts as none: a reader may see a write before its writer
     /// hears that it is saved.
     pub fn add(&mut self, wait: Micros) {

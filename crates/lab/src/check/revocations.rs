@@ -237,7 +237,7 @@ fn check_discarded(
 }
 
 fn measure(cases: &BTreeMap<DeviceNo, Case>, timeline: &Timeline, report: &mut Report) {
-    let (mut cut_offs, mut dones) = (Waits::new(), Waits::new());
+    let (mut cut_offs, mut dones) = (Waits::default(), Waits::default());
     let stores_up = !timeline.any_store_out.overlap(timeline.end - SEEN_WITHIN, timeline.end);
     let able = |device: &DeviceNo| timeline.in_service_at_end(*device, SEEN_WITHIN);
     let admin_up = (0..timeline.setup.devices).any(|no| timeline.setup.is_admin(no) && able(&no));

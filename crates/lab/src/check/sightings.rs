@@ -8,6 +8,7 @@ use super::{
     writes::Saves,
 };
 use crate::{
+    census::is_attentive,
     record::{Entry, Fact, Micros},
     trace::DeviceNo,
 };
@@ -20,7 +21,11 @@ struct Judge<'a> {
     report: &'a mut Report,
     after_user: Waits,
     after_saved: Waits,
+    attentive: Waits,
+    background: Waits,
     slices: Vec<Waits>,
+    /// When each device's user changed a file or ran a command.
+    acts: Vec<Vec<Micros>>,
 }
 
 pub(super) fn check<'a>(
@@ -31,7 +36,11 @@ pub(super) fn check<'a>(
     report: &'a mut Report,
 ) {
     let mut by_reader = vec![Vec::new(); history.chains.len()];
+    let mut acts = vec![Vec::new(); history.chains.len()];
     for entry in entries {
+        if let Some(device) = user_of(&entry.fact) {
+            acts[device as usize].push(entry.t);
+        }
         if let Fact::Seen(device, _)
         | Fact::Opened { device, .. }
         | Fact::Showed { device, .. }
@@ -40,16 +49,46 @@ pub(super) fn check<'a>(
             by_reader[device as usize].push(entry);
         }
     }
-    let (after_user, after_saved) = (Waits::new(), Waits::new());
-    let slices = vec![Waits::new(); report.slices.len()];
-    let mut judge = Judge { timeline, history, saves, report, after_user, after_saved, slices };
+    let (after_user, after_saved, attentive, background) = Default::default();
+    let slices = vec![Waits::default(); report.slices.len()];
+    let mut judge = Judge {
+        timeline,
+        history,
+        saves,
+        report,
+        after_user,
+        after_saved,
+        attentive,
+        background,
+        slices,
+        acts,
+    };
     for (reader, entries) in (0..).zip(by_reader) {
         judge.reader(reader, &entries);
     }
     judge.report.seen_s = judge.after_user.spread();
     judge.report.seen_after_saved_s = judge.after_saved.spread();
+    judge.report.seen_attentive_s = judge.attentive.spread();
+    judge.report.seen_background_s = judge.background.spread();
     for (slice, waits) in judge.report.slices.iter_mut().zip(judge.slices) {
         slice.seen_s = waits.spread();
+    }
+}
+
+/// The device on which a user changed a file or ran a command, if that is what happened.
+fn user_of(fact: &Fact) -> Option<DeviceNo> {
+    match *fact {
+        Fact::Changed { device, .. }
+        | Fact::Renamed { device, .. }
+        | Fact::Read { device, .. }
+        | Fact::Missed { device, .. } => Some(device),
+        Fact::Revoking { by, .. }
+        | Fact::Began { by, .. }
+        | Fact::Shared { by, .. }
+        | Fact::Unsharing { by, .. }
+        | Fact::Compacted { by, .. }
+        | Fact::Repaired { by, .. } => Some(by),
+        _ => None,
     }
 }
 
@@ -121,6 +160,10 @@ impl Judge<'_> {
         self.after_saved.add(seen - saved);
         for &changed in self.saves.get(&(author, sequence)).into_iter().flatten() {
             self.after_user.add(seen - changed);
+            match is_attentive(&self.acts[reader as usize], changed) {
+                true => self.attentive.add(seen - changed),
+                false => self.background.add(seen - changed),
+            }
             self.slices[self.report.slice_index(changed - timeline.start)].add(seen - changed);
         }
     }

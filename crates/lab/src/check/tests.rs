@@ -130,6 +130,8 @@ fn honest_record_passes_and_is_measured() {
     let about = |measured: f64, expected: f64| (measured - expected).abs() < 0.05;
     // Device 2's late sighting is left out, as it was offline.
     assert!(about(report.seen_s.max, 6.0) && about(report.seen_after_saved_s.max, 4.0));
+    // Only device 0's user had done anything before a save that it saw.
+    assert!(about(report.seen_attentive_s.p50, 6.0) && about(report.seen_background_s.max, 4.0));
     assert!(about(report.cut_off_s.max, 5.0) && about(report.done_s.max, 30.0));
 }
 

@@ -68,7 +68,7 @@ pub(super) fn check(
 ) -> Saves {
     let changes = changes(entries);
     let evidence = Evidence::new(entries, history);
-    let (mut saves, mut waits) = (Saves::new(), Waits::new());
+    let (mut saves, mut waits) = (Saves::new(), Waits::default());
     for (&(device, path), changes) in &changes {
         for (change, fate) in changes.iter().zip(evidence.fates(device, path, changes, history)) {
             let describe = |what: &str| {

@@ -10,6 +10,7 @@ use tokio::sync::watch;
 
 use super::Host;
 use crate::{
+    census::{Meter, Verb},
     record::{self, Fact, Who},
     trace::DeviceNo,
 };
@@ -24,19 +25,21 @@ struct Line {
     host: Arc<Host>,
     device: DeviceNo,
     online: watch::Sender<bool>,
+    meter: Arc<Meter>,
 }
 
 struct LinkedStore {
     store: Arc<dyn Store>,
+    url: Arc<str>,
     line: Arc<Line>,
 }
 
 impl Link {
-    pub fn new(host: Arc<Host>, device: DeviceNo, online: bool) -> Self {
+    pub fn new(host: Arc<Host>, device: DeviceNo, online: bool, meter: Arc<Meter>) -> Self {
         let connector = cranny_store::Connector::new().labelled(Who::Device(device).label());
         Self {
             connector,
-            line: Arc::new(Line { host, device, online: watch::Sender::new(online) }),
+            line: Arc::new(Line { host, device, online: watch::Sender::new(online), meter }),
         }
     }
 
@@ -48,12 +51,16 @@ impl Link {
 
 impl Connector for Link {
     fn connect(&self, spec: &StoreSpec) -> Arc<dyn Store> {
-        Arc::new(LinkedStore { store: self.connector.connect(spec), line: self.line.clone() })
+        Arc::new(LinkedStore {
+            store: self.connector.connect(spec),
+            url: spec.url.as_str().into(),
+            line: self.line.clone(),
+        })
     }
 
     fn connect_afresh(&self, spec: &StoreSpec) -> Arc<dyn Store> {
         let store = self.connector.connect_afresh(spec);
-        Arc::new(LinkedStore { store, line: self.line.clone() })
+        Arc::new(LinkedStore { store, url: spec.url.as_str().into(), line: self.line.clone() })
     }
 
     fn share_logins(&self, one: &StoreSpec, other: &StoreSpec) -> bool {
@@ -70,6 +77,8 @@ impl Store for LinkedStore {
         bytes: Bytes,
         traffic: Traffic,
     ) -> Result<(), StoreError> {
+        self.line.meter.sent(&self.url, Verb::Put, name, traffic);
+        self.line.meter.carried(Verb::Put, name, traffic, bytes.len());
         self.line.carry(self.store.put_under(lease, name, bytes, traffic)).await
     }
 
@@ -83,10 +92,13 @@ impl Store for LinkedStore {
         if line.host.config.targets.contains(&line.device) {
             line.host.record.add(Fact::Asked { device: line.device, name: record::id(&name.0) });
         }
-        line.carry(self.store.get(name, limit, traffic)).await
+        line.meter.sent(&self.url, Verb::Get, name, traffic);
+        let found = line.carry(self.store.get(name, limit, traffic)).await?;
+        Ok(found.inspect(|bytes| line.meter.carried(Verb::Get, name, traffic, bytes.len())))
     }
 
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
+        self.line.meter.sent(&self.url, Verb::Delete, name, traffic);
         self.line.carry(self.store.delete(name, traffic)).await
     }
 

@@ -3,6 +3,7 @@
 //! The replay that starts it sends requests to its standard input. It ends when that closes.
 
 mod absent;
+mod census;
 mod inspect;
 mod link;
 mod observer;
@@ -52,7 +53,6 @@ struct Host {
 /// Serves requests until standard input closes.
 pub fn run(args: Args) -> Result<ExitCode> {
     cranny_platform::process::raise_file_limit();
-    cranny_device::start_log();
     let config: Config = serde_json::from_slice(&fs::read(&args.config)?)?;
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.threads)
@@ -61,6 +61,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let record = Part::open(&config.record)?;
     let host =
         Arc::new(Host { config, record, tenants: Mutex::default(), numbers: RwLock::default() });
+    census::record_steps(host.clone());
+    runtime.spawn(census::record_counts(host.clone()));
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         // A task that died quietly would look like a slow device.

@@ -17,6 +17,7 @@ use super::{
     protocol::{Disk, Note, Output},
 };
 use crate::{
+    census::Meter,
     record::{self, Fact, Stage, Version},
     trace::DeviceNo,
 };
@@ -28,6 +29,7 @@ pub(super) struct Observer {
     host: Arc<Host>,
     device: DeviceNo,
     session: Session,
+    meter: Arc<Meter>,
     /// The device's manifests that hold versions.
     written: BTreeSet<u32>,
     saved: u32,
@@ -41,7 +43,12 @@ pub(super) struct Observer {
 impl Observer {
     /// Records the state that a space opened in, and then follows it. Nothing may have run on the
     /// space yet.
-    pub fn start(host: Arc<Host>, device: DeviceNo, session: Session) -> Result<AbortHandle> {
+    pub fn start(
+        host: Arc<Host>,
+        device: DeviceNo,
+        session: Session,
+        meter: Arc<Meter>,
+    ) -> Result<AbortHandle> {
         let space = session.space.clone();
         let mut events = space.subscribe();
         host.record.add(Fact::Opened { device, heads: host.numbered(&space, space.heads()) });
@@ -51,6 +58,7 @@ impl Observer {
             host,
             device,
             session,
+            meter,
             written: BTreeSet::new(),
             saved: 0,
             watched,
@@ -117,6 +125,7 @@ impl Observer {
         }
         for (sequence, versions) in manifests {
             self.written.insert(sequence);
+            self.meter.wrote(record::now());
             self.host.record.add(Fact::Authored { device: self.device, sequence, versions });
             self.note_chain();
         }

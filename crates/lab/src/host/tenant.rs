@@ -31,7 +31,8 @@ use super::{
     protocol::{self, Disk, Goal, Request, Shared},
 };
 use crate::{
-    record::{self, Fact, Status},
+    census::{Counts, Meter},
+    record::{self, Fact, Micros, Status},
     trace::{DeviceNo, Setup},
 };
 
@@ -52,6 +53,7 @@ pub(super) struct Tenant {
     number: DeviceNo,
     device: Device,
     link: Arc<Link>,
+    meter: Arc<Meter>,
     current: Current,
     /// How many devices it has been found to know. Counting them is slow in a large space.
     roster: AtomicU32,
@@ -79,17 +81,25 @@ impl Tenant {
     fn new(host: &Arc<Host>, number: DeviceNo, online: bool) -> Result<Arc<Self>> {
         let disk = Disk::of(&host.config.disks, number);
         fs::create_dir_all(disk.folder())?;
-        let link = Arc::new(Link::new(host.clone(), number, online));
+        let meter = Arc::new(Meter::new());
+        let link = Arc::new(Link::new(host.clone(), number, online, meter.clone()));
         let current = Current::default();
         let mut options = Options::new(Arc::new(SystemRuntime::new()), link.clone());
         options.watch = host.config.watch;
         options.on_open = Some(Arc::new({
-            let (host, current) = (host.clone(), current.clone());
-            move |session: &Session| observe(&host, number, session, &current)
+            let (host, current, meter) = (host.clone(), current.clone(), meter.clone());
+            move |session: &Session| observe(&host, number, session, &current, &meter)
         }));
         let device = Device::open(&disk.home(), options)?;
         let roster = AtomicU32::new(0);
-        Ok(Arc::new(Self { host: host.clone(), number, device, link, current, roster }))
+        Ok(Arc::new(Self { host: host.clone(), number, device, link, meter, current, roster }))
+    }
+
+    /// Adds the requests of the second that ends at `t`.
+    pub fn read_meter(&self, t: Micros, counts: &mut Counts) {
+        if let Ok(session) = self.session() {
+            self.meter.read_second(&session.space, t, counts);
+        }
     }
 
     pub async fn serve(&self, request: Request) -> Result<Value> {
@@ -165,7 +175,7 @@ impl Tenant {
                 return Ok(json!(invite.to_string()));
             }
             Request::ContentKey => return Ok(json!(space.content_key())),
-            Request::IsRelaying => return Ok(json!(space.status().relaying)),
+            Request::IsRelaying => return Ok(json!(space.is_relaying())),
             Request::IsRotating => {
                 let status = space.status();
                 return Ok(json!(status.rotating && status.saved == status.written));
@@ -260,11 +270,17 @@ pub(super) async fn retry<T, F: Future<Output = cranny_device::Result<T>>>(
     Ok(attempt().await?)
 }
 
-fn observe(host: &Arc<Host>, device: DeviceNo, session: &Session, current: &Current) {
+fn observe(
+    host: &Arc<Host>,
+    device: DeviceNo,
+    session: &Session,
+    current: &Current,
+    meter: &Arc<Meter>,
+) {
     if let Some((_, observer)) = current.lock().take() {
         observer.abort();
     }
-    match Observer::start(host.clone(), device, session.clone()) {
+    match Observer::start(host.clone(), device, session.clone(), meter.clone()) {
         Ok(observer) => *current.lock() = Some((session.clone(), observer)),
         Err(error) => host.record.add(Fact::Failed { device, error: error.to_string() }),
     }

@@ -65,9 +65,9 @@ pub struct Args {
     /// Keeps the record in this file, compressed if its name ends in `.zst`.
     #[arg(long)]
     pub record: Option<PathBuf>,
-    /// Writes the waits over time to this file, as CSV.
-    #[arg(long)]
-    pub waits: Option<PathBuf>,
+    /// What to give beside the report.
+    #[command(flatten)]
+    pub extras: check::Extras,
     /// How to run it.
     #[command(flatten)]
     pub options: Options,
@@ -126,7 +126,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     if let Some(path) = &args.record {
         record::write(path, &entries)?;
     }
-    if is_whole { check::judge(&entries, args.waits.as_deref()) } else { Ok(ExitCode::SUCCESS) }
+    if is_whole { check::judge(&entries, &args.extras) } else { Ok(ExitCode::SUCCESS) }
 }
 
 /// Replays a trace and gives its record. `program` is `cranny-lab`, which the processes run.

@@ -21,6 +21,9 @@ const SHELF_DOCUMENTS: u32 = 500;
 /// The size of a desk's documents in bytes.
 const DESK_BYTES: std::ops::Range<u64> = 2_000..16_000;
 
+/// The exponent by which a few writers are far busier than the rest.
+pub(crate) const WRITERS_SKEW: f64 = 0.7;
+
 /// The sizes of a workload.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Shape {
@@ -125,7 +128,8 @@ impl Builder {
         if self.shape.writers == 0 || self.shape.rate <= 0.0 {
             return;
         }
-        let (writers, documents) = (zipf(self.shape.writers, 0.7), zipf(DESK_DOCUMENTS, 1.0));
+        let (writers, documents) =
+            (zipf(self.shape.writers, WRITERS_SKEW), zipf(DESK_DOCUMENTS, 1.0));
         let mut made: BTreeMap<DeviceNo, Vec<DocPath>> = BTreeMap::new();
         let mut t = 0.0;
         for serial in 0.. {
@@ -214,7 +218,8 @@ fn path(text: String) -> DocPath {
     DocPath::new(&text).expect("built-in paths are valid")
 }
 
-fn zipf(count: u32, exponent: f64) -> WeightedIndex<f64> {
+/// Draws ranks from 0 by Zipf's law.
+pub(crate) fn zipf(count: u32, exponent: f64) -> WeightedIndex<f64> {
     WeightedIndex::new((1..=count).map(|rank| f64::from(rank).powf(-exponent)))
         .expect("there is at least one positive weight")
 }

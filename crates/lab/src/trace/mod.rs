@@ -22,6 +22,7 @@ use anyhow::{Context, Result, ensure};
 pub use builtin::{Args, Name, Scale};
 use cranny_format::DocPath;
 pub use event::{Event, Op};
+pub(crate) use load::{WRITERS_SKEW, zipf};
 use serde::{Deserialize, Serialize};
 
 /// A device's number in a trace.

@@ -1,0 +1,331 @@
+//! `cranny-lab census`: one space's requests, waits and revocations, on the simulator's virtual time.
+
+use std::{cell::RefCell, collections::HashMap, process::ExitCode, sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use cranny_engine::{Batch, Change, Event, Space, Stage, Target};
+use cranny_format::{DocPath, enrolment::Role};
+use cranny_sim::{
+    Exchange, Process, StoreProfile, World,
+    envelope::{ask_to_join, found, join, open_and_run},
+    simulate,
+};
+use futures::future::join_all;
+use humantime::parse_duration;
+use parking_lot::Mutex;
+use rand::{RngExt, distr::Distribution};
+use serde_json::json;
+use tracing_subscriber::layer::SubscriberExt;
+
+use super::{Census, Counts, Meter, Revocation, Step, StepLayer, Verb, is_attentive};
+use crate::{
+    check::{SEEN_WITHIN, Waits},
+    record::{Micros, SECOND},
+    trace::{WRITERS_SKEW, zipf},
+};
+
+/// How long a revocation is given.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+/// Counts one space's requests by class and role, and times its revocations, on virtual time.
+///
+/// It measures, and checks no promise but the 30 s.
+#[derive(clap::Args, Clone)]
+pub struct Args {
+    /// The running devices: first the admins, then the writers.
+    #[arg(long, default_value_t = 40)]
+    devices: usize,
+    /// Further devices that are enrolled and never run.
+    #[arg(long, default_value_t = 0)]
+    absent: usize,
+    /// How many of the devices are admins.
+    #[arg(long, default_value_t = 3)]
+    admins: usize,
+    /// How many of them save, a few far more often than the rest [default: a quarter].
+    #[arg(long)]
+    writers: Option<usize>,
+    /// Saves a second, over all writers. With 0 the space is quiet.
+    #[arg(long, default_value_t = 1.0)]
+    rate: f64,
+    /// The bytes in each save.
+    #[arg(long, default_value_t = 4096)]
+    bytes: usize,
+    /// How many stores the space has.
+    #[arg(long, default_value_t = 12)]
+    stores: usize,
+    /// The staleness bound S.
+    #[arg(long, default_value = "3s", value_parser = parse_duration)]
+    stale: Duration,
+    /// The usual round trip. One request in a hundred takes up to twelve times as long.
+    #[arg(long, default_value = "50ms", value_parser = parse_duration)]
+    latency: Duration,
+    /// How long the space runs before anything is counted.
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    warm_up: Duration,
+    /// How long it then runs before the first revocation.
+    #[arg(long, default_value = "60s", value_parser = parse_duration)]
+    calm: Duration,
+    /// How many devices are revoked: a writer and a reader in turn.
+    #[arg(long, default_value_t = 2)]
+    revocations: u32,
+    /// The time from one revocation's request to the next.
+    #[arg(long, default_value = "54s", value_parser = parse_duration)]
+    gap: Duration,
+    /// How many admins take turns to revoke, from the founder on.
+    #[arg(long, default_value_t = 2)]
+    revokers: usize,
+    /// Kills each revoker this long after its request, and restarts it once another says `done`.
+    #[arg(long, value_name = "AFTER", value_parser = parse_duration)]
+    kill_revoker: Option<Duration>,
+    /// Decides every random choice.
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+}
+
+/// A simulated space under load.
+struct Run {
+    args: Args,
+    world: World,
+    devices: RefCell<Vec<(Process, Space)>>,
+    /// By the number of the machine.
+    meters: HashMap<usize, Meter>,
+    saves: Arc<Mutex<Saves>>,
+}
+
+/// What has become of the saves so far.
+#[derive(Default)]
+struct Saves {
+    by_path: HashMap<DocPath, Save>,
+    /// When each device's user did something.
+    acts: HashMap<usize, Vec<Micros>>,
+    attentive: Waits,
+    background: Waits,
+}
+
+struct Save {
+    author: usize,
+    asked: Micros,
+    saved: Option<Micros>,
+    /// How many devices saw it more than 30 s after that.
+    late: u64,
+}
+
+/// Prints the tables on standard error, and then the report as JSON.
+pub fn run(args: Args) -> Result<ExitCode> {
+    ensure!(args.admins >= 1 && args.revokers >= 1, "--admins and --revokers must be at least 1");
+    ensure!(
+        args.stores >= 1 && args.writers != Some(0),
+        "--stores and --writers must be at least 1"
+    );
+    ensure!(args.rate.is_finite() && args.rate >= 0.0, "--rate must be 0 or more");
+    ensure!(
+        args.admins + args.revocations as usize <= args.devices,
+        "--devices must be at least --admins plus --revocations"
+    );
+    simulate(args.seed, async |world| {
+        let steps = Arc::new(Mutex::new(Vec::new()));
+        let note = {
+            let (world, steps) = (world.clone(), steps.clone());
+            move |step: Step| steps.lock().push((world.now(), step))
+        };
+        let log = tracing_subscriber::registry().with(StepLayer(note));
+        let _logging = tracing::subscriber::set_default(log);
+        let run = Run::start(args, world.clone()).await;
+        let start = world.now() + run.args.warm_up;
+        let mut counts = Vec::new();
+        let revocations = tokio::select! {
+            biased;
+            revocations = run.revoke_all(start) => revocations,
+            () = run.keep_saving(start) => unreachable!(),
+            () = run.keep_counting(start, &mut counts) => unreachable!(),
+        };
+        world.sleep(Duration::from_micros(SEEN_WITHIN as u64) * 2).await;
+        let steps = steps.lock();
+        let since = steps.iter().filter_map(|(at, step)| Some((at.checked_sub(start)?, step)));
+        let steps = Vec::from_iter(since.map(|(at, step)| (at.as_secs_f64(), step)));
+        run.report(&Census::of(revocations, (1..).map(f64::from).zip(&counts), 1.0, &steps));
+    });
+    Ok(ExitCode::SUCCESS)
+}
+
+impl Run {
+    async fn start(args: Args, world: World) -> Self {
+        // Before the first name is derived.
+        drop(Meter::new());
+        let (latency, latency_tail, staleness) = (args.latency, 12 * args.latency, args.stale);
+        let profile = StoreProfile { latency, latency_tail, staleness, ..StoreProfile::default() };
+        let mut devices = vec![found(&world, args.stores, profile).await];
+        let founder = devices[0].1.clone();
+        for (numbers, role) in
+            [(1..args.admins, Role::Admin), (args.admins..args.devices, Role::Writer)]
+        {
+            devices.extend(join_all(numbers.map(|no| join(&world, &founder, no, role))).await);
+        }
+        let absent = args.devices..args.devices + args.absent;
+        join_all(absent.map(|no| ask_to_join(&world, &founder, no, Role::Writer))).await;
+        let meters = devices.iter().map(|(process, _)| (process.machine().id(), Meter::new()));
+        let (meters, devices) = (meters.collect(), RefCell::new(devices));
+        let run = Self { args, world, devices, meters, saves: Arc::default() };
+        (0..run.args.devices).for_each(|device| run.note_sightings(device));
+        run
+    }
+
+    fn device(&self, number: usize) -> (Process, Space) {
+        self.devices.borrow()[number].clone()
+    }
+
+    /// Times what a device sees, until it is killed.
+    fn note_sightings(&self, device: usize) {
+        let (process, space) = self.device(device);
+        let (world, mut events, saves) =
+            (self.world.clone(), space.subscribe(), self.saves.clone());
+        process.start(async move {
+            while let Some(event) = events.recv().await {
+                if let Event::Accepted { paths, .. } = event {
+                    paths.iter().for_each(|path| saves.lock().seen(device, path, micros(&world)));
+                }
+            }
+        });
+    }
+
+    async fn keep_saving(&self, start: Duration) {
+        let (Args { devices, admins, rate, bytes, .. }, world) = (self.args.clone(), &self.world);
+        if rate == 0.0 {
+            return std::future::pending().await;
+        }
+        let writers = zipf(self.args.writers.unwrap_or(devices.div_ceil(4)) as u32, WRITERS_SKEW);
+        let mut rng = world.fork_rng();
+        for serial in 0_u64.. {
+            world.sleep(Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate)).await;
+            let (author, asked) = ((admins + writers.sample(&mut rng)) % devices, micros(world));
+            let path = DocPath::new(&format!("note-{serial}")).expect("the path is plain");
+            let (process, space) = self.device(author);
+            self.meters[&process.machine().id()].wrote(asked);
+            self.saves.lock().acts.entry(author).or_default().push(asked);
+            if world.now() >= start {
+                let save = Save { author, asked, saved: None, late: 0 };
+                self.saves.lock().by_path.insert(path.clone(), save);
+            }
+            let source = Arc::new(Vec::from_iter((&mut rng).random_iter::<u8>().take(bytes)));
+            let target =
+                Target::File { path: path.clone(), attributes: Default::default(), source };
+            let (world, saves) = (world.clone(), self.saves.clone());
+            process.start(async move {
+                let change = Change { base: Vec::new(), target };
+                if space.save(vec![change], |_| Batch::new()).await.is_ok()
+                    && let Some(save) = saves.lock().by_path.get_mut(&path)
+                {
+                    save.saved = Some(micros(&world));
+                }
+            });
+        }
+    }
+
+    /// Adds the counts of each second from `start` on.
+    async fn keep_counting(&self, start: Duration, seconds: &mut Vec<Counts>) {
+        let stores = Vec::from_iter((0..self.args.stores).map(|no| Arc::from(no.to_string())));
+        self.world.sleep(start - self.world.now()).await;
+        self.world.take_log();
+        loop {
+            self.world.sleep(Duration::from_secs(1)).await;
+            for Exchange { request, size, .. } in self.world.take_log() {
+                let Some(meter) = self.meters.get(&request.from) else { continue };
+                let verb = match request.verb {
+                    cranny_sim::Verb::Get => Verb::Get,
+                    cranny_sim::Verb::Put => Verb::Put,
+                    cranny_sim::Verb::Delete => Verb::Delete,
+                };
+                meter.sent(&stores[request.store], verb, request.name, request.traffic);
+                size.inspect(|size| meter.carried(verb, request.name, request.traffic, *size));
+            }
+            let mut counts = Counts::default();
+            for (process, space) in self.devices.borrow().iter().filter(|it| it.0.is_alive()) {
+                let meter = &self.meters[&process.machine().id()];
+                meter.read_second(space, micros(&self.world), &mut counts);
+            }
+            seconds.push(counts);
+        }
+    }
+
+    async fn revoke_all(&self, start: Duration) -> Vec<Revocation> {
+        self.world.sleep(self.args.warm_up + self.args.calm).await;
+        join_all((0..self.args.revocations).map(|turn| self.revoke(turn, start))).await
+    }
+
+    async fn revoke(&self, turn: u32, start: Duration) -> Revocation {
+        let (args, world) = (&self.args, &self.world);
+        world.sleep(args.gap * turn).await;
+        let (by, rank) = (turn as usize % args.revokers.min(args.admins), turn as usize / 2);
+        let lost =
+            if turn.is_multiple_of(2) { args.admins + rank } else { args.devices - 1 - rank };
+        let (lost, (revoker, space)) = (self.device(lost).1.device(), self.device(by));
+        let now = || (world.now() - start).as_secs_f64();
+        let asked = now();
+        self.saves.lock().acts.entry(by).or_default().push(micros(world));
+        // A revoker that is still dead from an earlier turn asks for nothing.
+        if space.revoke(&[lost], Some(u64::MAX)).is_err() {
+            return Revocation { asked, ..Revocation::default() };
+        }
+        let reached = async |stage: Stage| {
+            let says = |(_, admin): &(Process, Space)| {
+                admin.revocation(lost).is_some_and(|it| it.stage >= stage)
+            };
+            let is_said = || self.devices.borrow()[..args.admins].iter().any(says);
+            world.until(PATIENCE, is_said).await.then(now)
+        };
+        let kill = async {
+            world.sleep(args.kill_revoker?).await;
+            revoker.machine().crash();
+            revoker.machine().with_disk(|disk| disk.anchor.clone())
+        };
+        let (cut_off, done, killed) =
+            futures::join!(reached(Stage::CutOff), reached(Stage::Done), kill);
+        if let Some(anchor) = killed {
+            let process = revoker.machine().boot();
+            let space = open_and_run(&process, anchor).await;
+            self.devices.borrow_mut()[by] = (process, space);
+        }
+        Revocation { asked, cut_off, done, steps: Vec::new() }
+    }
+
+    fn report(&self, census: &Census) {
+        let (saves, devices) = (self.saves.lock(), self.devices.borrow());
+        let running = devices.iter().filter(|(_, space)| space.check_running().is_ok());
+        let (mut waits, mut saved, mut late) = (Waits::default(), 0, 0);
+        for (path, save) in &saves.by_path {
+            let Some(at) = save.saved else { continue };
+            waits.add(at - save.asked);
+            let blind = running.clone().filter(|(_, space)| matches!(space.entry(path), Ok(None)));
+            let is_due = at + SEEN_WITHIN < micros(&self.world);
+            late += save.late + if is_due { blind.count() as u64 } else { 0 };
+            saved += 1;
+        }
+        let mut report = json!({
+            "saved": saved,
+            "late": late,
+            "saved_s": waits.spread(),
+            "seen_attentive_s": saves.attentive.spread(),
+            "seen_background_s": saves.background.spread(),
+        });
+        eprintln!("{census}{report}");
+        report["census"] = json!(census);
+        println!("{report}");
+    }
+}
+
+impl Saves {
+    fn seen(&mut self, device: usize, path: &DocPath, t: Micros) {
+        let Some(save) = self.by_path.get_mut(path).filter(|it| it.author != device) else {
+            return;
+        };
+        save.late += u64::from(save.saved.is_some_and(|saved| t - saved > SEEN_WITHIN));
+        match self.acts.get(&device).is_some_and(|acts| is_attentive(acts, save.asked)) {
+            true => self.attentive.add(t - save.asked),
+            false => self.background.add(t - save.asked),
+        }
+    }
+}
+
+fn micros(world: &World) -> Micros {
+    (world.now().as_secs_f64() * SECOND as f64) as Micros
+}

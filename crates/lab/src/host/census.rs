@@ -1,0 +1,29 @@
+//! Records the requests and the steps of this process's devices.
+
+use std::{mem, sync::Arc, time::Duration};
+
+use super::Host;
+use crate::{
+    census::{Counts, Step, StepLayer},
+    record::{self, COUNTED_EVERY, Fact, SECOND},
+};
+
+/// Records each step in the engine's log, which also goes to standard error if it is turned on.
+pub(super) fn record_steps(host: Arc<Host>) {
+    let steps = StepLayer(move |step: Step| host.record.add(Fact::Stepped(Box::new(step))));
+    cranny_device::start_log_with(steps);
+}
+
+/// Reads every device's meter each second. All hosts record their sums at the same moments.
+pub(super) async fn record_counts(host: Arc<Host>) {
+    let mut counts = Counts::default();
+    for second in record::now() / SECOND + 1.. {
+        let t = second * SECOND;
+        tokio::time::sleep(Duration::from_micros((t - record::now()).max(0) as u64)).await;
+        let tenants = Vec::from_iter(host.tenants.lock().values().cloned());
+        tenants.iter().for_each(|tenant| tenant.read_meter(t, &mut counts));
+        if t % COUNTED_EVERY == 0 {
+            host.record.add_at(t, Fact::Counted(Box::new(mem::take(&mut counts))));
+        }
+    }
+}
