@@ -57,7 +57,32 @@ The existing tests found each of these in the first version.
 An independent test did what `rsync --delete` does. The old texts were held, but a colleague's new file was deleted for everyone.
 His rename was undone too, or `--undo` left that file under neither name. Now deletions that are found with a new old copy, or up to
 10 s later, join its question. Holding every deletion while an old copy is held was tried first: an unanswered question then stopped
-ordinary work. Beside `run`, a deletion that comes 0.7 s or more before the first old copy is still saved, since nothing tells it from a user's.
+ordinary work.
+
+## Deletions that come first
+
+`rsync --delete-before` deletes, and writes only then. Beside `run` those deletions were saved, and nothing spoke of them again.
+
+They cannot be held. Take two stories that are equal up to an `unlink`: in one the user meant it, and in the other an old copy follows after a
+time T. Until then the disk and its events are the same. A device that saves the first within any bound saves the second too, for a T above that bound.
+
+| option | why not |
+|---|---|
+| let every deletion wait longer | no wait is long enough, and the 30 s bound it |
+| hold each deletion of a colleague's file | ordinary work would ask |
+| look at which program deleted it | that needs root, and people run `rm` and `rsync` for both reasons |
+| bring the files back unasked once old copies come | the user may have meant some of them |
+| have them join the question | **chosen.** The index keeps what `run` deleted in the last ten minutes. An old copy or an older marker puts those in doubt, and `--undo` restores them from the history |
+
+A path can then be in the question twice, as after `rm -r` and `cp -a`. Undoing only the old copy had left nobody with that file.
+A deletion that `sync` saved is not doubted: its user chose the moment, and the safe answer would revive what she withdrew just before a restore.
+
+## Editing a held copy
+
+The edit was saved over the recorded version, and so over the colleague's text, which its author had never seen. Keeping it held would
+leave new work on one disk. So the hold notes which version the copy is, and any change at that path is saved on that one: prose merges, and
+the rest is a conflict. A database stays held instead, since its files need not be of one version. A copy that undoes only its user's own work
+is still saved over it, or the merge would bring back what she was getting rid of.
 
 ## What stays automatic
 

@@ -26,3 +26,9 @@ The cost is that `chmod g+w` does not reach a colleague whose umask is 022. A sa
 
 **Left.** A user outside the old file's group cannot give it that group, so the group and others get only what both had. New files do not get SELinux labels,
 NFSv4 inheritance or `grpid` from their own directory. A file that was evicted or deleted comes back as a new one, as does a database after a kill between its stages.
+
+## A file that is moved over another
+
+Two local files then have a claim. The moved one's settings always won, so a colleague's `mv draft sources.txt` stripped that file's list. Letting the
+replaced one always win would strip a private draft's. So the replaced file's owner, group and list win if they differ from what its
+directory hands down, and the attributes of both are kept. Such a file is copied instead of renamed, since only a staged one can be fitted out of sight.

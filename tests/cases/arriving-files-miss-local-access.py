@@ -67,6 +67,28 @@ def check_replaced(world: rig.Rig, ana: rig.Device, ben: rig.Device) -> None:
         rig.expect(access(ana.folder / name) == before[was], f"{name} has {access(ana.folder / name)}, and not {before[was]}")
 
 
+def check_moved_over(world: rig.Rig, ana: rig.Device, ben: rig.Device) -> None:
+    """Ben moves each `NAME.new` over `NAME`. What Ana set on either stays, and the replaced file's goes first."""
+    marked = {"target": [""], "reworded": [""], "mover": [".new"], "both": ["", ".new"]}
+    for name, ends in marked.items():
+        for number, end in enumerate(["", ".new"]):
+            ana.write(name + end, (name + end).encode())
+            (file := ana.folder / (name + end)).chmod(0o660)
+            if end in ends:
+                os.chown(file, -1, 4100 + number)
+                os.setxattr(file, ACCESS, list_for(1100 + number, 6))
+                os.setxattr(file, "user.xdg.tags", file.name.encode())
+    before = {name: access(ana.folder / (name + ends[0])) for name, ends in marked.items()}
+    world.settle(ana, ben)
+    for name in marked:
+        (ben.folder / f"{name}.new").rename(ben.folder / name)
+    ben.write("reworded", b"Ben's")
+    world.settle(ben, ana)
+    rig.expect(ana.tree()["target"] == b"target.new", "setting up: the move did not arrive")
+    for name, was in before.items():
+        rig.expect(access(ana.folder / name) == was, f"{name} has {access(ana.folder / name)}, and not {was}")
+
+
 def check_new(world: rig.Rig, ana: rig.Device, ben: rig.Device) -> None:
     places = ["plain", "team", "listed"]
     for place in places:
@@ -109,5 +131,6 @@ def check() -> str:
         ana.do("create", ana.folder, "--store", world.store.url, "--staleness", "0s")
         ben = world.join(ana, "ben")
         check_replaced(world, ana, ben)
+        check_moved_over(world, ana, ben)
         check_new(world, ana, ben)
         return "each file is as its place has it"

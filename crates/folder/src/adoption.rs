@@ -165,6 +165,10 @@ impl Shared {
             return Err(age::replaced());
         }
         ignores::put_back(&self.index, &self.root)?;
+        if !is_of_one_age {
+            self.state.lock().doubt_saved_deletions(self.runtime.wall());
+            self.store_hindsight()?;
+        }
         self.state.lock().unload();
         // A copy is no witness of how far a killed job had come.
         if is_of_one_age && self.index.intents()?.is_empty() {

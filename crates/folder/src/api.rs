@@ -167,12 +167,17 @@ pub enum WaitReason {
     OldCopy,
     #[error("it is gone, but a restore or a move of the folder may have left it out")]
     LeftOut,
+    #[error(
+        "it was deleted for everyone shortly before a restore showed, which may have done that"
+    )]
+    DeletedBeforeRestore,
 }
 
 impl WaitReason {
     /// Whether what waits is a change that only this device has.
     pub fn is_unsaved(self) -> bool {
-        self == Self::DatabaseOpen || self.held_change().is_some()
+        self == Self::DatabaseOpen
+            || self.held_change().is_some() && self != Self::DeletedBeforeRestore
     }
 }
 

@@ -10,7 +10,13 @@ use std::{
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, folder::Shared, limits::BRAKE_FILES_MAX, old_copies::Mark, state::State};
+use crate::{
+    Result,
+    folder::Shared,
+    limits::BRAKE_FILES_MAX,
+    old_copies::{Copied, Mark},
+    state::State,
+};
 
 /// One brake's memory. Its times are the wall clock's, which processes share.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +31,9 @@ pub struct Brake {
     /// The old copies that have been held. The index keeps these two in a row of their own.
     #[serde(skip)]
     pub marks: BTreeSet<Mark>,
+    /// Where those lie that would undo a colleague's work, edited or not. This has its own row too.
+    #[serde(skip)]
+    pub copied: BTreeMap<DocPath, Copied>,
 }
 
 impl Brake {
@@ -69,6 +78,7 @@ impl State {
         [self.vanished.brake, self.overwrites.brake] = stored.map(|mut brake| {
             brake.held.retain(|path| self.queued.contains_key(path));
             brake.alone.retain(|path| brake.held.contains(path));
+            brake.copied.retain(|path, _| self.queued.contains_key(path));
             brake
         });
     }
@@ -77,6 +87,7 @@ impl State {
 impl Shared {
     /// Makes the brakes durable, if they have changed. Only a round calls it.
     pub fn store_brakes(&self) -> Result<()> {
+        self.store_hindsight()?;
         let mut state = self.state.lock();
         if state.queued.is_empty() {
             state.overwrites.brake.marks.clear();

@@ -271,23 +271,26 @@ impl Folder {
         let count = {
             let state = &mut *self.0.state.lock();
             // One that was overwritten first would be held anew at the next look.
-            state.vanished.held().iter().for_each(|path| state.overwrites.release(path));
-            state.vanished.confirm()
+            state.vanished.held().iter().for_each(|path| state.overwrites.settle(path));
+            let saved = state.doubted_deletions().count() as u64;
+            state.hindsight.confirm();
+            saved + state.vanished.confirm()
         };
+        self.0.store_hindsight()?;
         self.settle().await.map(|()| count)
     }
 
-    /// Fetches again the files whose deletion the brake holds, and counts them.
+    /// Brings back the files whose deletion is held, and counts them.
     #[boxed]
     pub async fn undo_deletions(&self) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
         let (paths, count): (Vec<_>, _) = {
-            let vanished = &self.0.state.lock().vanished;
-            (vanished.held().iter().cloned().collect(), vanished.held_files())
+            let state = self.0.state.lock();
+            (state.vanished.held().iter().cloned().collect(), state.held_deletions())
         };
         self.wish(&paths, Wish::Get);
-        self.settle().await.map(|()| count)
+        self.undo_saved_deletions().await.map(|()| count)
     }
 
     pub(crate) fn wish(&self, paths: &[DocPath], wish: Wish) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cranny_engine::Entry;
+use cranny_engine::{Entry, VersionRef};
 use cranny_format::{DocPath, Hash};
 
 use crate::{
@@ -44,6 +44,8 @@ pub struct Case {
     pub step: Step,
     /// Why its user has to be asked before it is saved.
     pub doubt: Option<WaitReason>,
+    /// The [old version](Examiner::copy_of) that its file is, or has grown from.
+    pub copy_of: Option<VersionRef>,
     /// Whether the stamp will show any later write.
     pub trusted: bool,
     /// Whether the path has conflict copies, or a file saved there would become one.
@@ -232,6 +234,7 @@ impl Examiner<'_> {
         if step == Step::Save && self.is_old_copy(path, &facts)? {
             doubt = Some(WaitReason::OldCopy);
         }
+        let copy_of = self.copy_of(path, &facts, doubt == Some(WaitReason::OldCopy))?;
         // A database waits for its program instead, and never goes without its other parts.
         let upload = facts.stamp().filter(|_| step == Step::Save && database.is_none());
         if let Some(finding) = self.put_off(path, upload) {
@@ -252,6 +255,7 @@ impl Examiner<'_> {
             facts,
             step,
             doubt,
+            copy_of,
             trusted,
             has_rivals,
             holder,

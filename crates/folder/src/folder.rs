@@ -20,6 +20,7 @@ use crate::{
     Error, Event, FolderStatus, Progress, Result, Selection, Watch,
     adoption::{self, Grounds},
     disk::{self, Tree},
+    hindsight::Hindsight,
     ignores,
     index::Index,
     job::Meter,
@@ -98,6 +99,7 @@ impl Folder {
         let index = Index(space.db());
         let selection = index.selection()?.ok_or(Error::NotAttached)?;
         let stranded = index.intents()?;
+        let hindsight = Hindsight::new(index.deletions()?);
         let (path, owner) = (root.to_owned(), owner(&space));
         space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner), 0).ok()?)));
         let shared = Arc::new(Shared {
@@ -106,7 +108,7 @@ impl Folder {
             root: root.to_owned(),
             news: Arc::new(Mutex::new(space.subscribe())),
             next_intent: stranded.iter().max().map_or(0, |last| last + 1).into(),
-            state: Mutex::new(State::new(selection, stranded)),
+            state: Mutex::new(State { hindsight, ..State::new(selection, stranded) }),
             wake: Notify::new(),
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             aging: Mutex::default(),
@@ -210,6 +212,7 @@ impl Folder {
     #[boxed]
     pub async fn run(&self, watch: Watch) -> Error {
         let _driver = self.0.driver();
+        self.0.state.lock().hindsight.is_watching = true;
         let mut watching = Watching::new(watch);
         loop {
             let interval = match watching.renew(&self.0).await {

@@ -49,7 +49,9 @@ impl WaitReason {
     /// The change that waits for an [`Answer`], if one does.
     pub fn held_change(self) -> Option<HeldChange> {
         match self {
-            Self::DeletionBrake | Self::LeftOut => Some(HeldChange::Deletion),
+            Self::DeletionBrake | Self::LeftOut | Self::DeletedBeforeRestore => {
+                Some(HeldChange::Deletion)
+            }
             Self::OverwriteBrake | Self::OldCopy => Some(HeldChange::Overwrite),
             _ => None,
         }
@@ -62,6 +64,12 @@ impl FolderStatus {
         self.waiting.iter().filter_map(|&Waiting { ref path, reason }| {
             Some(Hold { change: reason.held_change()?, path: path.clone(), reason })
         })
+    }
+
+    /// How many of those are deletions that count as queued.
+    pub fn unsaved_deletions(&self) -> u64 {
+        let is_one = |it: &Hold| it.change == HeldChange::Deletion && it.reason.is_unsaved();
+        self.holds().filter(is_one).count() as u64
     }
 
     /// How many of those are no deletions.

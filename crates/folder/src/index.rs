@@ -17,6 +17,7 @@ use crate::{
     brake::Brake,
     copied::Restore,
     disk::{Age, FileId, Stamp, Witness},
+    hindsight::Deletions,
     rereading::Cursor,
 };
 
@@ -338,14 +339,26 @@ impl Index {
         for (brake, doubts) in brakes.iter_mut().zip(doubts) {
             (brake.alone, brake.marks) = doubts;
         }
+        brakes[1].copied = self.get(&[BRAKES, 2])?.unwrap_or_default();
         Ok(brakes)
     }
 
     pub fn set_brakes(&self, brakes: &[Brake; 2]) -> Result<()> {
         let doubts = brakes.each_ref().map(|brake| (&brake.alone, &brake.marks));
-        let batch =
-            [(vec![BRAKES], Some(encode(brakes))), (vec![BRAKES, 1], Some(encode(&doubts)))];
+        let batch = [
+            (vec![BRAKES], Some(encode(brakes))),
+            (vec![BRAKES, 1], Some(encode(&doubts))),
+            (vec![BRAKES, 2], Some(encode(&brakes[1].copied))),
+        ];
         Ok(self.0.write(batch.into(), true)?)
+    }
+
+    pub fn deletions(&self) -> Result<Deletions> {
+        Ok(self.get(&[BRAKES, 3])?.unwrap_or_default())
+    }
+
+    pub fn set_deletions(&self, deletions: &Deletions) -> Result<()> {
+        Ok(self.0.write([(vec![BRAKES, 3], Some(encode(deletions)))].into(), true)?)
     }
 
     /// The ignore rules of the last survey, after those that an adoption has yet to make up for.

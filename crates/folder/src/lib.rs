@@ -33,6 +33,7 @@ mod error;
 mod examine;
 mod folder;
 mod halves;
+mod hindsight;
 mod hold;
 mod holdings;
 mod identity;

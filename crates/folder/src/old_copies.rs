@@ -8,12 +8,13 @@ use std::collections::{BTreeSet, HashSet};
 
 use cranny_engine::{DeviceInfo, Revision, Superseded, VersionRef, databases::hides_bond};
 use cranny_format::{DeviceId, DocPath, Hash};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Result,
     adoption::{TIME_TOLERANCE_NS, has_time},
     disk::{FileSource, Local, Stamp},
-    examine::{Examiner, ancestors},
+    examine::{Case, Examiner, ancestors},
     folder::Shared,
     job::Meter,
     past::lineage::{is_withdrawal, lineage, original_of, versions_at},
@@ -23,7 +24,47 @@ use crate::{
 /// A held copy's size, time and hash, by which it stays held wherever it is moved.
 pub type Mark = (u64, i64, Hash);
 
+/// What a held copy that undoes a colleague's work was taken for.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Copied {
+    of: VersionRef,
+    /// The version that its path has on record.
+    over: VersionRef,
+}
+
+impl Case {
+    pub fn copied(&self) -> Option<(DocPath, Copied)> {
+        let (of, over) = (self.copy_of?, self.facts.record.as_ref()?.version);
+        Some((self.path.clone(), Copied { of, over }))
+    }
+
+    /// The versions that a change here supersedes. Whoever edits an old copy has not seen what came later.
+    pub fn base(&self) -> Option<Vec<VersionRef>> {
+        let recorded = self.facts.record.as_ref()?.base(self.facts.entry.as_ref());
+        Some(self.copy_of.filter(|_| self.database.is_none()).map_or(recorded, |old| vec![old]))
+    }
+}
+
 impl Examiner<'_> {
+    /// The version that a changed file goes back to, behind a colleague's work. It has that one's
+    /// bytes, or was held with them before its user edited or moved it.
+    pub fn copy_of(
+        &self,
+        path: &DocPath,
+        facts: &Facts,
+        is_old: bool,
+    ) -> Result<Option<VersionRef>> {
+        let Some(record) = &facts.record else { return Ok(None) };
+        if let Some((stamp, hash)) = facts.stamp().zip(facts.hash).filter(|_| is_old) {
+            let copied = self.shared.space.superseded_like(path, Some((stamp.size, hash)))?;
+            if let Some(version) = self.behind_colleague(path, facts, &copied)? {
+                return Ok(Some(version));
+            }
+        }
+        let held = self.shared.state.lock().overwrites.brake.copied.get(path).copied();
+        Ok(held.filter(|it| it.over == record.version).map(|it| it.of))
+    }
+
     /// Whether only its bytes can tell a changed file from an old copy.
     pub fn may_be_old_copy(&self, path: &DocPath, stamp: &Stamp) -> Result<bool> {
         let marks = (stamp.size, stamp.modified_ns, Hash([0; 20]))..;
@@ -79,7 +120,7 @@ impl Examiner<'_> {
             || copied.iter().any(|(it, _)| path.file_name().contains(&format!("{:.8}", it.id)));
         let may_undo = stamp.size > 0 && !is_in_git && is_in_place;
         Ok(looks_copied && self.shared.index.departed(path)? != Some(stamp.id())
-            || may_undo && self.undoes_colleague(&original, facts, &copied)?)
+            || may_undo && self.behind_colleague(&original, facts, &copied)?.is_some())
     }
 
     /// The stamp of a file or an empty folder.
@@ -96,21 +137,21 @@ impl Examiner<'_> {
         self.shared.state.lock().shuffles.origin_of(stamp).is_some_and(|origin| origin != path)
     }
 
-    /// Whether going back to the latest of these versions takes back another person's change.
-    fn undoes_colleague(
+    /// The latest of these versions, if going back to it takes back another person's change.
+    fn behind_colleague(
         &self,
         path: &DocPath,
         facts: &Facts,
         copied: &[(VersionRef, Superseded)],
-    ) -> Result<bool> {
+    ) -> Result<Option<VersionRef>> {
         let own = self.past.own_devices.get_or_init(|| self.shared.own_devices());
         let base = facts.record.as_ref().map(|record| record.version);
         let is_base = |doc| base.is_some_and(|it| it.doc == doc);
         let rank =
             |(it, old): &&(VersionRef, Superseded)| (is_base(it.doc), old.time, old.sequence);
-        let Some((latest, old)) = copied.iter().max_by_key(rank) else { return Ok(false) };
+        let Some((latest, old)) = copied.iter().max_by_key(rank) else { return Ok(None) };
         if self.is_other_side(base, *latest, old)? {
-            return Ok(false);
+            return Ok(None);
         }
         let copied = HashSet::<_>::from_iter(copied.iter().map(|(version, _)| *version));
         for doc in BTreeSet::from_iter(base.iter().chain([latest]).map(|version| version.doc)) {
@@ -138,10 +179,10 @@ impl Examiner<'_> {
             if is_freed && !own.contains(&old.by)
                 || others.any(|one| is_undone(one) && !is_withdrawal(&history, one))
             {
-                return Ok(true);
+                return Ok(Some(*latest));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Whether a version was in conflict with the recorded one until this device ended that.

@@ -49,6 +49,12 @@ impl Overwrites {
         self.judged.remove(path);
     }
 
+    /// The same for a path that needs nothing more, so that a later edit is one of its record.
+    pub fn settle(&mut self, path: &DocPath) {
+        self.release(path);
+        self.brake.copied.remove(path);
+    }
+
     /// Holds a destroyed file under its new name if it was held under the old, and says whether it was.
     pub fn follow_rename(&mut self, from: &DocPath, to: &Case) -> bool {
         let renamed = to.facts.stamp().map(|stamp| (to.path.clone(), stamp));
@@ -86,10 +92,11 @@ impl State {
         stops
     }
 
-    /// Holds the deletions that are found with an old copy, or just after. One restore may have done both.
-    pub fn hold_left_out(&mut self, now: Duration) {
+    /// Holds the deletions that are found with an old copy, or around then. One restore may have done both.
+    pub fn hold_left_out(&mut self, now: Duration, wall: Duration) {
         if std::mem::take(&mut self.overwrites.has_found_old_copy) {
             self.overwrites.doubts_deletions_until = now + BRAKE_WINDOW;
+            self.doubt_saved_deletions(wall);
         }
         if now < self.overwrites.doubts_deletions_until {
             self.vanished.doubt(|stamp| self.shuffles.place_of(stamp).is_some());
@@ -121,7 +128,13 @@ impl Examiner<'_> {
             let is_half = |stamp| self.shared.state.lock().may_be_half(&case.path, stamp);
             let half =
                 case.facts.stamp().is_some_and(is_half).then_some(WaitReason::OverwriteBrake);
-            let doubt = case.doubt_of_whole().or(half);
+            // Its files need not all be of one version, so an edit of an old database has no base.
+            let was_held = || {
+                let brake = &self.shared.state.lock().overwrites.brake;
+                case.with_logs().any(|it| brake.copied.contains_key(&it.path))
+            };
+            let old = (case.database.is_some() && was_held()).then_some(WaitReason::OldCopy);
+            let doubt = case.doubt_of_whole().or(old).or(half);
             let mut marks = Vec::new();
             // A database is held, and undone, with all of its files that have changed.
             for part in case.with_logs().filter(|it| doubt.is_some() && !it.facts.is_as_stamped()) {
@@ -137,7 +150,10 @@ impl Examiner<'_> {
             let overwrites = &mut state.overwrites;
             let is_sound = |part: &&Case| files.iter().all(|(path, _)| *path != part.path);
             case.with_logs().filter(is_sound).for_each(|part| overwrites.release(&part.path));
-            if files.is_empty() || files.iter().any(|file| overwrites.confirmed.contains(file)) {
+            if files.iter().any(|file| overwrites.confirmed.contains(file)) {
+                case.copy_of = None;
+                continue;
+            } else if files.is_empty() {
                 continue;
             }
             if doubt.is_some() || overwrites.brake.alone.contains(&case.path) {
@@ -145,6 +161,7 @@ impl Examiner<'_> {
                 for mark in marks {
                     overwrites.has_found_old_copy |= overwrites.brake.marks.insert(mark);
                 }
+                overwrites.brake.copied.extend(case.with_logs().filter_map(Case::copied));
                 state.hold_alone(files);
             } else {
                 positions.push(at);
@@ -234,7 +251,10 @@ impl Folder {
             overwrites.brake.reset();
             held.iter().for_each(|(path, _)| _ = overwrites.judged.remove(path));
             match answer {
-                Answer::Confirm => overwrites.confirmed.extend(held),
+                Answer::Confirm => {
+                    held.iter().for_each(|(path, _)| _ = overwrites.brake.copied.remove(path));
+                    overwrites.confirmed.extend(held);
+                }
                 Answer::Undo => overwrites.undone.extend(held),
             }
         }

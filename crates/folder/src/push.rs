@@ -61,10 +61,7 @@ impl Outgoing {
 
     fn change(&self, tree: &Tree, source: Option<Arc<FileSource>>) -> Change {
         // Unless it is a newcomer, a file that is moved over another continues that one's document.
-        let base =
-            self.cases().skip(self.is_newcomer.into()).filter_map(|Case { facts, .. }| {
-                Some(facts.record.as_ref()?.base(facts.entry.as_ref()))
-            });
+        let base = self.cases().skip(self.is_newcomer.into()).filter_map(Case::base);
         let before = &self.moved_from.as_ref().unwrap_or(&self.case).facts;
         let path = self.case.path.clone();
         let target = match source.zip(self.case.facts.stamp()) {
@@ -116,7 +113,8 @@ impl Outgoing {
                 (record, entry) => record.is_none() && entry.is_none(),
             };
             let replaced = case.step == Step::Vanish && case.facts.local != Local::Absent;
-            agreed && !replaced && !case.has_rivals && !self.is_newcomer && case.database.is_none()
+            let has_rivals = case.has_rivals || case.copy_of.is_some();
+            agreed && !replaced && !has_rivals && !self.is_newcomer && case.database.is_none()
         })
     }
 }

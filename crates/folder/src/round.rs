@@ -133,6 +133,11 @@ impl Round<'_> {
                     paths.push(path);
                 }
             }
+            for case in
+                cases.iter().filter(|it| it.facts.entry.is_some() && it.step != Step::Vanish)
+            {
+                state.hindsight.forget(&case.path);
+            }
             all.append(&mut cases);
         }
         self.examiner.brake_overwrites(&mut all)?;
@@ -216,7 +221,7 @@ impl Round<'_> {
         if is_last {
             let held = state.vanished.held_files();
             state.vanished.foresee(|stamp| state.shuffles.place_of(stamp).is_some());
-            state.hold_left_out(self.shared.runtime.now());
+            state.hold_left_out(self.shared.runtime.now(), self.shared.runtime.wall());
             let now_held = state.vanished.held_files();
             self.report.events.extend((now_held > held).then_some(Event::DeletionsHeld(now_held)));
         }
@@ -333,7 +338,7 @@ impl Round<'_> {
                 false => arrivals.withdraw(&case.path),
             }
         }
-        let mut pulls = pull::pair_up(pulls);
+        let mut pulls = pull::pair_up(self.examiner.tree, pulls);
         self.postpone_dependents(&mut pulls, is_last);
         database::add_incoming_logs(&mut pulls);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
@@ -492,12 +497,21 @@ impl Round<'_> {
         }
         let origin = case.facts.record.as_ref().and_then(|record| record.conflict_of.clone());
         let since = Some(self.shared.runtime.now());
-        state.vanished.add(&case.path, Gone { stamp, origin, since, braked });
+        state.vanished.add(&case.path, Gone { stamp, origin, since, braked, is_confirmed: false });
         state.waiting.remove(&case.path);
         state.skipped.remove(case.path.as_str());
         state.queue_change(case);
         if case.facts.has_news() {
             state.contests.note_again(&case.path, self.shared.runtime.now());
+        }
+    }
+
+    fn note_deleted(&self, case: &Case) {
+        let record = case.facts.record.as_ref().filter(|_| !self.is_git_housekeeping(&case.path));
+        let mut state = self.shared.state.lock();
+        let is_confirmed = state.vanished.get(&case.path).is_some_and(|gone| gone.is_confirmed);
+        if let Some(record) = record.filter(|_| !is_confirmed) {
+            state.hindsight.note(&case.path, record.version, self.shared.runtime.wall());
         }
     }
 
@@ -540,7 +554,7 @@ impl Round<'_> {
         }
         let mut gone: Vec<_> = moves.keys().cloned().collect();
         if is_last {
-            state.hold_left_out(self.shared.runtime.now());
+            state.hold_left_out(self.shared.runtime.now(), self.shared.runtime.wall());
         }
         if is_last && state.vanished.has_ripe() {
             let held = state.vanished.held_files();
@@ -582,6 +596,7 @@ impl Round<'_> {
                 // An edit beats a deletion.
                 self.forget(&case)?;
             } else {
+                self.note_deleted(&case);
                 pushes.push(Outgoing::new(case, None));
             }
         }

@@ -21,6 +21,7 @@ use crate::{
     disk::{Displaced, Identity, Stamp, Tree, Trouble},
     disputes::Merges,
     examine::Case,
+    hindsight::Hindsight,
     holdings::Holdings,
     ignores::Ignores,
     index::{Edit, Failure},
@@ -66,6 +67,7 @@ pub struct State {
     pub queue: Queue,
     pub loans: Loans,
     pub vanished: Vanished,
+    pub hindsight: Hindsight,
     pub shuffles: Shuffles,
     pub overwrites: Overwrites,
     /// The brakes as the index has them.
@@ -162,6 +164,7 @@ impl State {
             queue: Queue::default(),
             loans: Loans::default(),
             vanished: Vanished::default(),
+            hindsight: Hindsight::default(),
             shuffles: Shuffles::default(),
             overwrites: Overwrites::default(),
             stored_brakes: Default::default(),
@@ -283,7 +286,7 @@ impl State {
             self.waiting.remove(path);
             self.halves.remove(path);
             self.hashes.remove(path);
-            self.overwrites.release(path);
+            self.overwrites.settle(path);
             self.arrivals.end(path);
             for retry in self.retries() {
                 retry.paths.remove(path);

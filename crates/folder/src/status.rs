@@ -47,6 +47,8 @@ impl State {
                     false => (*path, WaitReason::DeletionBrake),
                 },
             ));
+        let saved = self.doubted_deletions().map(|path| (path, WaitReason::DeletedBeforeRestore));
+        let waiting = waiting.chain(saved);
         let changed_files = changes().filter(|(_, is_file)| *is_file).count() as u64;
         FolderStatus {
             files: self.holdings.files,
@@ -56,7 +58,7 @@ impl State {
             fetching: (marked + retried.len() + self.merges.waiting()) as u64
                 + self.only_looked.unwrap_or(0),
             scanning: self.is_scanning(),
-            held_deletions: held.len() as u64,
+            held_deletions: self.held_deletions(),
             unread_bytes: self.rereading.unread_bytes,
             conflicts: self.holdings.conflicts(),
             skipped: self.skipped.iter().map(skipped).collect(),

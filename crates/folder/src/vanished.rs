@@ -51,6 +51,8 @@ pub struct Gone {
     pub since: Option<Duration>,
     /// Whether the brake has yet to let it go.
     pub braked: bool,
+    /// Whether its user has said that it was meant.
+    pub is_confirmed: bool,
 }
 
 /// Something by which a moved file is recognised.
@@ -268,7 +270,10 @@ impl Vanished {
     /// Lets the held deletions go, and counts their files.
     pub fn confirm(&mut self) -> u64 {
         let (count, held) = (self.held_files(), take(&mut self.held));
-        held.iter().for_each(|path| self.brake.release(path));
+        for path in &held {
+            self.brake.release(path);
+            self.paths.entry(path.clone()).and_modify(|gone| gone.is_confirmed = true);
+        }
         self.release(held);
         count
     }

@@ -4,6 +4,7 @@
 //! then moved into place has to be given them.
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
     io,
     os::{
@@ -36,7 +37,7 @@ pub struct Access {
     owner: Option<u32>,
     group: Option<u32>,
     list: Option<Vec<u8>>,
-    attributes: Vec<(Vec<u8>, Vec<u8>)>,
+    attributes: BTreeMap<Vec<u8>, Vec<u8>>,
     /// Whether backup programs are to pass it by.
     is_not_dumped: bool,
 }
@@ -44,7 +45,7 @@ pub struct Access {
 impl Access {
     /// What this file has.
     pub fn of(file: &File) -> io::Result<Self> {
-        let (found, mut attributes) = (file.metadata()?, Vec::new());
+        let (found, mut attributes) = (file.metadata()?, BTreeMap::new());
         let names = sized(|buffer| flistxattr(file, buffer))?.unwrap_or_default();
         for name in names.split(|byte| *byte == 0) {
             if name.starts_with(b"user.") || LABELS.contains(&name) {
@@ -65,6 +66,26 @@ impl Access {
         let own = group_of(made_in)?.map(|_| rustix::process::getegid().as_raw());
         let (group, list) = (group_of(directory)?.or(own), attribute(directory, DEFAULT_LIST)?);
         Ok(Self { group, list, ..Self::default() })
+    }
+
+    /// Whether it has just the owner, group and list that any file which is made in a directory gets.
+    pub fn is_usual_in(&self, directory: &Directory) -> io::Result<bool> {
+        let group = group_of(directory)?.unwrap_or(rustix::process::getegid().as_raw());
+        Ok(self.owner == Some(rustix::process::geteuid().as_raw())
+            && self.group == Some(group)
+            && named_in(&self.list).eq(named_in(&attribute(directory, DEFAULT_LIST)?)))
+    }
+
+    /// Whether a program has noted anything on it.
+    pub fn has_attributes(&self) -> bool {
+        !self.attributes.is_empty() || self.is_not_dumped
+    }
+
+    /// The same with another's attributes too, which replace those of the same name.
+    pub fn with_attributes_of(mut self, other: &Self) -> Self {
+        self.attributes.extend(other.attributes.clone());
+        self.is_not_dumped |= other.is_not_dumped;
+        self
     }
 
     /// Gives all this, and a mode, to a file of this user's that nobody else can reach yet.
@@ -131,6 +152,12 @@ fn mode_of(list: &[u8]) -> u16 {
         entries.find(|entry| entry[0] == tag).map(|entry| u16::from(entry[2] & 0o7))
     });
     owner.unwrap_or(0) << 6 | mask.or(group).unwrap_or(0) << 3 | others.unwrap_or(0)
+}
+
+/// The entries of a list that name a user or a group.
+fn named_in(list: &Option<Vec<u8>>) -> impl Iterator<Item = &[u8; 8]> {
+    let entries = list.iter().filter_map(|list| list.get(4..)).flat_map(|it| it.as_chunks().0);
+    entries.filter(|entry: &&[u8; 8]| [0x02, 0x08].contains(&entry[0]))
 }
 
 fn attribute(file: impl AsFd, name: &[u8]) -> io::Result<Option<Vec<u8>>> {

@@ -25,7 +25,7 @@ pub fn of_open(
     let has_lost_files = session.space.lost_files().is_ok_and(|lost| !lost.is_empty());
     let state = match &files {
         FolderStatus { paused: Some(_), .. } => State::Stopped,
-        _ if files.queued > files.held_deletions => State::Queued,
+        _ if files.queued > files.unsaved_deletions() => State::Queued,
         FolderStatus { scanning: true, .. } => State::Unchecked,
         _ if files.needs_attention() || has_lost_files => State::NeedsAttention,
         _ if !files.is_in_sync() => State::Fetching,

@@ -61,7 +61,7 @@ impl Rewrite {
 
 impl Restored {
     /// Notes a path whose earlier state is past the history period.
-    pub(super) fn note_expired(&mut self, path: &DocPath) {
+    pub(crate) fn note_expired(&mut self, path: &DocPath) {
         self.note_failed(path, "its earlier version is no longer kept");
     }
 
@@ -86,7 +86,7 @@ impl Folder {
 
     /// Saves the rewrites, and brings the followed ones to the disk. The caller holds a driver.
     #[boxed]
-    pub(super) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
+    pub(crate) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
         let tree = Arc::new(self.0.open_tree()?);
         let size = |one: &Rewrite| {
             one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)

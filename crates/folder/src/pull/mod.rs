@@ -11,7 +11,7 @@ use std::{
 use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
 use cranny_format::{DocId, DocPath};
 
-pub use self::models::Fit;
+pub use self::models::{Fit, Model};
 use crate::{
     Error, Folder, Result, SkipReason, WaitReason, database,
     disk::{FileSource, Staged, Stamp, Tree, Trouble},
@@ -115,7 +115,7 @@ impl Incoming {
 
 /// Pairs each fetch with the removal that depends on it, and finds local bytes for it.
 #[allow(clippy::vec_box)]
-pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
+pub fn pair_up(tree: &Tree, cases: Vec<Box<Case>>) -> Vec<Incoming> {
     let local = |case: &Case| {
         let record = case.facts.record.as_ref().filter(|_| !case.facts.remnant)?;
         Some((record.file?.info.hash, (case.path.clone(), case.facts.stamp()?, record.version)))
@@ -162,6 +162,10 @@ pub fn pair_up(cases: Vec<Box<Case>>) -> Vec<Incoming> {
         let same = file.and_then(|file| replaced.get(&file.hash)).cloned();
         let similar = same.or_else(|| old.or_else(|| local(&case)).map(|(_, old)| old));
         all.push(Incoming::new(case, moved_from, is_reused, similar));
+    }
+    // Only a file that is written anew can be fitted out of everyone's sight.
+    for (replaced, one) in models::replaced(&all).into_iter().zip(&mut all) {
+        one.is_reused = one.is_reused && !replaced.is_some_and(|it| tree.has_settings(&it.path));
     }
     all.extend(spare.into_iter().flatten().map(|case| Incoming::new(case, None, false, None)));
     all

@@ -2,9 +2,9 @@
 //! Nothing here does I/O.
 //!
 //! What its user set on a file follows the document: through edits, renames and swaps, to the sides of
-//! a conflict, and to a database's logs.
+//! a conflict, and to a database's logs. What she set on a file that another is moved over stays at its path.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use cranny_format::{DocId, DocPath};
 
@@ -19,6 +19,8 @@ use crate::{
 pub struct Fit {
     pub path: DocPath,
     pub models: Vec<Model>,
+    /// The file of another document, which ends here. What its user has set on it goes before the rest.
+    pub replaced: Option<Model>,
 }
 
 /// A file that an arriving one replaces, continues or accompanies.
@@ -35,15 +37,22 @@ pub fn fits(all: &[Incoming]) -> Vec<Fit> {
     let leaving: HashMap<_, _> = cases.filter_map(|case| model(case)).collect();
     let databases = all.iter().filter(|one| one.case.main() == Some(&one.case.path));
     let databases: HashMap<_, _> = databases.map(|one| (&one.case.path, one)).collect();
-    let fit = |change: &Incoming| {
+    let fit = |(change, replaced): (&Incoming, _)| {
         let mut all = models(change, &leaving);
         if let Some(main) = change.case.main() {
             all.extend(databases.get(main).into_iter().flat_map(|one| models(one, &leaving)));
             all.push(Model { path: main.clone(), synced_mode: None });
         }
-        Fit { path: change.case.path.clone(), models: all }
+        Fit { path: change.case.path.clone(), models: all, replaced }
     };
-    all.iter().map(fit).collect()
+    all.iter().zip(replaced(all)).map(fit).collect()
+}
+
+/// For each change, the file at its path if no change takes that document anywhere.
+pub fn replaced(all: &[Incoming]) -> Vec<Option<Model>> {
+    let going_on: HashSet<_> = all.iter().filter_map(|one| Some(one.brings()?.doc)).collect();
+    let ending = |one: &Incoming| model(&one.case).filter(|(doc, _)| !going_on.contains(doc));
+    all.iter().map(|one| Some(ending(one)?.1)).collect()
 }
 
 /// Its own document's file comes first, wherever the job has that `leaving`.

@@ -125,6 +125,58 @@ fn a_held_copy_stays_held_under_another_name() {
 }
 
 #[test]
+fn an_edit_of_a_held_copy_is_one_of_the_old_version() {
+    with_two(async |a, b| {
+        let names = ["moved.csv", "story.txt", "table.csv"];
+        for text in ["1\n\n2\n\n3\n", "1\n\n2\n\nBen's\n"] {
+            names.iter().for_each(|name| b.write(name, format!("{text}{name}")));
+            sync_all(&[b, a]).await;
+        }
+        names.iter().for_each(|name| a.write(name, format!("1\n\n2\n\n3\n{name}")));
+        a.expect_held(&names).await;
+        names.iter().for_each(|name| a.write(name, format!("Ana's\n\n2\n\n3\n{name}")));
+        a.rename("moved.csv", "new name.csv");
+        a.scan().await.unwrap();
+        a.restart().await;
+        sync_all(&[a, b]).await;
+        a.expect_held(&[]).await;
+        let his = ["moved.csv", "table.csv"].map(|name| format!("1\n\n2\n\nBen's\n{name}"));
+        let hers = ["moved.csv", "table.csv"].map(|name| format!("Ana's\n\n2\n\n3\n{name}"));
+        let all = [&his[..], &hers, &["Ana's\n\n2\n\nBen's\nstory.txt".into()]].concat();
+        assert_eq!([a.contents(), b.contents()], [all.clone(), all]);
+    });
+}
+
+#[test]
+fn what_a_restore_deletes_before_it_writes_joins_the_question() {
+    let undone = &["finished", "newer", "same"][..];
+    for (answer, left) in [(Answer::Undo, undone), (Answer::Confirm, &["edited", "same"])] {
+        with_two(async |a, b| {
+            a.write("same", "same");
+            move_on(a, b).await;
+            ["newer", "unwanted"].iter().for_each(|name| b.write(name, name));
+            sync_all(&[b, a]).await;
+            a.start(Watch::Nudges);
+            for (names, pause) in [(&["unwanted"][..], 6), (&["edited", "newer", "same"], 1)] {
+                names.iter().for_each(|name| a.remove(name));
+                a.rescan();
+                a.world.sleep(PATIENCE * pause).await;
+            }
+            b.sync().await;
+            assert!(b.names().is_empty() && a.status().is_in_sync());
+
+            ["../backup/edited", "../backup/same"].iter().for_each(|it| copy(&a.at(it), &a.at("")));
+            let held = ["edited", "edited", "newer", "same", "same"];
+            a.expect_held(&held).await;
+            a.restart().await;
+            a.settle_held(answer, &held).await;
+            b.sync().await;
+            assert_eq!([a.contents(), b.contents()], [left; 2]);
+        });
+    }
+}
+
+#[test]
 fn a_hold_outlasts_the_history_and_undoing_it_keeps_the_last_copy() {
     with_two(async |a, b| {
         move_on(a, b).await;

@@ -15,7 +15,7 @@ use cranny_platform::{
 use crate::{
     disk::{Stamp, Tree, Trouble, tree::Parent},
     examine::ancestors,
-    pull::Fit,
+    pull::{Fit, Model},
 };
 
 impl Tree {
@@ -23,18 +23,35 @@ impl Tree {
     pub(super) fn fit(&self, file: &File, fit: &Fit, mode: u16) -> Result<(), Trouble> {
         let directory = self.nearest_directory(&fit.path)?;
         let widest = widest_mode(&directory)?;
-        let model = fit.models.iter().find_map(|it| Some((self.open_model(&it.path)?, it)));
-        let (access, mode) = match model {
-            Some((old, model)) => {
-                let old = old?;
-                (
-                    Access::of(&old)?,
-                    next_mode(Node::of(&old)?.mode, model.synced_mode, mode, widest),
-                )
+        let like = |model: &Model| {
+            Some(self.open_model(&model.path)?.and_then(|old| {
+                let mode = next_mode(Node::of(&old)?.mode, model.synced_mode, mode, widest);
+                Ok((Access::of(&old)?, mode))
+            }))
+        };
+        let own = fit.models.iter().find_map(like).transpose()?;
+        let (access, mode) = match (own, fit.replaced.as_ref().and_then(like).transpose()?) {
+            (Some((own, mode)), Some((replaced, _))) if replaced.is_usual_in(&directory)? => {
+                (own.with_attributes_of(&replaced), mode)
             }
-            None => (Access::new_in(&directory, &self.staging)?, mode & (widest | 0o700)),
+            (Some((own, _)), Some((replaced, mode))) => {
+                let both = own.with_attributes_of(&replaced);
+                (replaced.with_attributes_of(&both), mode)
+            }
+            (Some(only), None) | (None, Some(only)) => only,
+            (None, None) => (Access::new_in(&directory, &self.staging)?, mode & (widest | 0o700)),
         };
         Ok(access.give(file, readable(mode))?)
+    }
+
+    /// Whether a file may have a group, a list or attributes that a new one there would lack.
+    pub fn has_settings(&self, path: &DocPath) -> bool {
+        let is_plain = || {
+            let access = Access::of(&self.open_model(path)?.ok()?).ok()?;
+            let is_usual = access.is_usual_in(&*self.nearest_directory(path).ok()?).ok()?;
+            Some(is_usual && !access.has_attributes())
+        };
+        is_plain() != Some(true)
     }
 
     /// The time and permissions that a file which is here gets from a new version of the same bytes.

@@ -1,0 +1,134 @@
+//! Deletions that `run` has saved, and that a restore may turn out to have made.
+//!
+//! Some backup programs first delete, and write only then. Such a deletion is exactly a user's, so it
+//! is saved. Once old copies or an old marker follow, it joins the [question](crate::Hold), and undoing
+//! that brings the file back from the history.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_engine::VersionRef;
+use cranny_format::DocPath;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Event, Folder, Restored, Result, Rewrite, folder::Shared, state::State};
+
+/// How long a backup program may take from a deletion to the first sign of its restore.
+const WINDOW: Duration = Duration::from_secs(600);
+
+/// The recent deletions, as the index keeps them.
+pub type Deletions = BTreeMap<DocPath, Deletion>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deletion {
+    /// What was deleted.
+    version: VersionRef,
+    /// When, by the wall clock. One that is in doubt has no time, and stays until it is answered.
+    at: Option<Duration>,
+}
+
+#[derive(Default)]
+pub struct Hindsight {
+    deletions: Deletions,
+    has_changed: bool,
+    /// Whether deletions are saved as they happen, and not when their user asks.
+    pub is_watching: bool,
+}
+
+impl Hindsight {
+    pub fn new(deletions: Deletions) -> Self {
+        Self { deletions, ..Self::default() }
+    }
+
+    /// Notes a deletion that goes out with no word from the user.
+    pub fn note(&mut self, path: &DocPath, version: VersionRef, wall: Duration) {
+        if self.is_watching {
+            self.deletions.entry(path.clone()).or_insert(Deletion { version, at: Some(wall) });
+            self.has_changed = true;
+        }
+    }
+
+    /// Forgets a path that has a document again, or that the user has answered for.
+    pub fn forget(&mut self, path: &DocPath) {
+        self.has_changed |= self.deletions.remove(path).is_some();
+    }
+
+    /// Forgets those in doubt, since the user meant them.
+    pub fn confirm(&mut self) {
+        self.keep(Option::is_some);
+    }
+
+    fn expire(&mut self, wall: Duration) {
+        self.keep(|at| at.is_none_or(|at| at.abs_diff(wall) < WINDOW));
+    }
+
+    fn keep(&mut self, stays: impl Fn(&Option<Duration>) -> bool) {
+        self.has_changed |= self.deletions.extract_if(.., |_, it| !stays(&it.at)).count() > 0;
+    }
+
+    fn doubted(&self) -> impl Iterator<Item = (&DocPath, VersionRef)> {
+        self.deletions.iter().filter(|(_, it)| it.at.is_none()).map(|(path, it)| (path, it.version))
+    }
+}
+
+impl State {
+    /// Has the recent deletions join the question, since a restore is under way.
+    pub fn doubt_saved_deletions(&mut self, wall: Duration) {
+        self.hindsight.expire(wall);
+        if self.hindsight.deletions.values_mut().filter_map(|it| it.at.take()).count() > 0 {
+            self.hindsight.has_changed = true;
+            self.emit(Event::DeletionsHeld(self.held_deletions()));
+        }
+    }
+
+    /// The saved deletions that wait for an answer. One whose save failed may be held anyway.
+    pub fn doubted_deletions(&self) -> impl Iterator<Item = &DocPath> {
+        let doubted = self.hindsight.doubted().map(|(path, _)| path);
+        doubted.filter(|path| !self.vanished.held().contains(*path))
+    }
+
+    /// How many deletions wait for an answer, saved or not.
+    pub fn held_deletions(&self) -> u64 {
+        self.vanished.held_files() + self.doubted_deletions().count() as u64
+    }
+}
+
+impl Shared {
+    /// Makes the recent deletions durable, if they have changed.
+    pub fn store_hindsight(&self) -> Result<()> {
+        // The lock stays held, so that two callers cannot store their changes out of order.
+        let hindsight = &mut self.state.lock().hindsight;
+        hindsight.expire(self.runtime.wall());
+        if hindsight.has_changed {
+            self.index.set_deletions(&hindsight.deletions)?;
+            hindsight.has_changed = false;
+        }
+        Ok(())
+    }
+}
+
+impl Folder {
+    /// Brings back, for everyone, what the deletions in doubt took. The caller holds a driver.
+    #[boxed]
+    pub(crate) async fn undo_saved_deletions(&self) -> Result<()> {
+        let doubted = {
+            let hindsight = &self.0.state.lock().hindsight;
+            Vec::from_iter(hindsight.doubted().map(|(path, version)| (path.clone(), version)))
+        };
+        let (mut rewrites, mut done) = (Vec::new(), Restored::default());
+        for (path, version) in &doubted {
+            let history = self.0.space.history(version.doc)?;
+            let deletions = history.iter().filter(|one| one.live && one.path.is_none());
+            let base = Vec::from_iter(deletions.map(|one| one.version));
+            let like = history.iter().find(|one| one.version == *version).cloned();
+            match like.as_ref().and_then(|it| it.path.clone()) {
+                _ if base.is_empty() && !history.is_empty() || self.0.space.stands(*version)? => {}
+                Some(path) => rewrites.push(Rewrite { base, path, like }),
+                None => done.note_expired(path),
+            }
+        }
+        let done = self.rewrite(rewrites, done).await?;
+        doubted.iter().for_each(|(path, _)| self.0.state.lock().hindsight.forget(path));
+        self.0.store_hindsight()?;
+        done.failed.into_iter().next().map_or(Ok(()), |failed| Err(Error::Skipped(failed)))
+    }
+}
