@@ -101,6 +101,8 @@ macro_rules! replies {
 }
 
 replies! {
+    Browse => browse,
+    Desktop => desktop,
     Device => device,
     Events => events,
     Files => files,

@@ -12,6 +12,23 @@ pub struct Failure {
     pub message: String,
     /// The next step, in sentences.
     pub hint: Option<String>,
+    /// The same step, for a client that has its own way to take it.
+    pub cure: Option<Cure>,
+}
+
+/// The next steps that are common enough for a window to offer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cure {
+    /// The user said no.
+    Unneeded,
+    /// Giving the right passphrase.
+    Passphrase,
+    /// A new credential for the store at this URL.
+    Login(String),
+    /// Making room on a store.
+    Room,
+    /// Joining with a new invite, on the same folder.
+    JoinAgain,
 }
 
 /// What a client can do about a failure. The numbers are the command line's exit statuses.
@@ -29,7 +46,7 @@ pub enum Kind {
 
 impl Failure {
     pub fn new(kind: Kind, message: impl fmt::Display) -> Self {
-        Self { kind, message: message.to_string(), hint: None }
+        Self { kind, message: message.to_string(), hint: None, cure: None }
     }
 
     /// A failure that needs the user.

@@ -11,6 +11,8 @@
 // A field has a comment where its name and type do not say it all.
 #![allow(missing_docs)]
 
+pub mod browse;
+pub mod desktop;
 pub mod device;
 pub mod events;
 pub mod files;
@@ -36,7 +38,7 @@ mod values;
 
 pub use self::{
     call::{Call, Caller, Consent, Greeting, Message, Reply, VERSION},
-    failure::{Failure, Kind},
+    failure::{Cure, Failure, Kind},
     progress::{Activity, Moving, Progress},
     question::{Answer, Confirmation, Question, Secret},
     request::{Manner, Request},

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    device, events, files, invites, links, pairing, past, people, revoke, spaces, status, stores,
-    travel, upkeep,
+    browse, desktop, device, events, files, invites, links, pairing, past, people, revoke, spaces,
+    status, stores, travel, upkeep,
 };
 
 /// Everything that a client can ask for.
@@ -15,6 +15,19 @@ pub enum Request {
     Unlock,
     /// Keeps every space in step for as long as the client stays, and sends it each event.
     Run,
+    /// As [`Self::Run`], and it goes on while the device has no name, or is revoked from every space.
+    Stay,
+    /// Tells what can be known with no key.
+    About,
+    Children(browse::Children),
+    ListDeleted(browse::ListDeleted),
+    Preview(browse::Preview),
+    Search(browse::Search),
+    Settle(browse::Settle),
+    /// Shows a folder in the file manager.
+    Reveal(desktop::LocalFolder),
+    Subfolders(desktop::LocalFolder),
+    Ui(desktop::Ui),
     Init(device::Init),
     Passphrase(device::Passphrase),
     Events(events::Events),
@@ -94,8 +107,10 @@ impl Request {
             | LenderOff(_) | LenderOn(_) | Exposure(_) | Follow(_) | Get(_) | Upgrade(_) => {
                 Manner::Resumable
             }
-            Lock | Unlock => Manner::Keyless,
-            Run => Manner::Daemon,
+            Children(_) | ListDeleted(_) | Search(_) | Settle(_) | Reveal(_) => Manner::Once,
+            Preview(_) | Subfolders(_) => Manner::Resumable,
+            Lock | Unlock | About | Ui(_) => Manner::Keyless,
+            Run | Stay => Manner::Daemon,
         }
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Failure, LocalPath, Moving, Reason, Role, Stage, Text,
+    Activity, Failure, LocalPath, Moving, Reason, Role, Stage, Text,
     links::Link,
     people::Notices,
     revoke::{Remembered, Witness},
@@ -84,6 +84,8 @@ pub struct Details {
     pub files: u64,
     pub saved: u64,
     pub fetching: u64,
+    /// How far the files are that are being saved or fetched.
+    pub transfer: Option<Activity>,
     /// How much looks unchanged and was not read, on a disk that can hide an edit.
     pub unread_bytes: u64,
     pub held_deletions: u64,
@@ -115,12 +117,16 @@ pub struct Conflict {
     pub path: Text,
     /// Whose version it is, if it is a copy.
     pub author: Option<Text>,
+    /// Where the other side is, unless that is a deletion.
+    pub other: Option<Text>,
     pub reason: Reason,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Revocation {
     pub device: Text,
+    /// The id of its entry in the space.
+    pub id: String,
     pub stage: Stage,
     /// Whether lenders have nothing left to move.
     pub is_moved: bool,

@@ -5,6 +5,7 @@
 
 mod codes;
 mod commands;
+mod local_page;
 #[cfg(test)]
 mod reference;
 mod relay;

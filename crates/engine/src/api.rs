@@ -52,6 +52,39 @@ pub struct Entry {
     pub conflict_of: Option<DocPath>,
 }
 
+/// What lies directly in a folder.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Child {
+    /// A folder. It may exist only because something is in it.
+    Folder(DocPath),
+    /// A file.
+    File(Box<Entry>),
+}
+
+/// A part of a folder's children, in the order of their names' bytes.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Children {
+    /// Conflict copies follow their file.
+    pub page: Vec<Child>,
+    /// If there are more, what to ask for them with.
+    pub after: Option<String>,
+}
+
+/// A file that is gone, and whose last version is still kept.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DeletedFile {
+    /// Where it was. Nothing is there now.
+    pub path: DocPath,
+    /// That version.
+    pub last: VersionRef,
+    /// Its size in bytes.
+    pub size: u64,
+    /// Who deleted it.
+    pub by: DeviceId,
+    /// When, by that device's clock.
+    pub time: u64,
+}
+
 /// Names one version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VersionRef {

@@ -1,12 +1,14 @@
 //! Looking at the catalogue. Nothing here touches a store, and this device's own changes show at
 //! once, even while they are queued.
 
+mod listing;
+
 use std::cmp::Reverse;
 
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Batch, Db, Entry, Result, Revision, Space, VersionRef,
+    Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
     state::{
         catalogue::{VersionRow, file_info, version_of},
         tree,
@@ -52,6 +54,48 @@ impl Space {
     /// Every entry at or below `under`, or in the whole space, read a page at a time.
     pub fn entries(&self, under: Option<&DocPath>) -> impl Iterator<Item = Result<Entry>> + use<> {
         tree::entries_under(&self.db, under)
+    }
+
+    /// About `limit` of what lies directly in a folder, or at the top of the space. The time that it takes
+    /// depends on neither what is deeper nor how many pages came before.
+    pub fn children(
+        &self,
+        folder: Option<&DocPath>,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Children> {
+        listing::children(&self.db, folder, after, limit)
+    }
+
+    /// The entries below `under` whose authors' paths are wanted. Most items are empty, so that the
+    /// caller can pause or stop between two finds.
+    pub fn search<F: Fn(&str) -> bool>(
+        &self,
+        under: Option<&DocPath>,
+        is_wanted: F,
+    ) -> impl Iterator<Item = Result<Vec<Entry>>> + use<F> {
+        listing::search(&self.db, under, is_wanted)
+    }
+
+    /// The deleted files, in no order. Most items are empty, as in [`Self::search`].
+    pub fn deleted_files(&self) -> impl Iterator<Item = Result<Option<DeletedFile>>> {
+        listing::changed_documents(&self.db)
+            .map(|doc| doc?.map_or(Ok(None), |doc| self.as_deleted(doc)))
+    }
+
+    fn as_deleted(&self, doc: DocId) -> Result<Option<DeletedFile>> {
+        let history = self.history(doc)?;
+        if history.iter().any(|it| it.live && it.path.is_some()) {
+            return Ok(None);
+        }
+        let last =
+            history.iter().find_map(|it| Some((it.path.clone()?, it.version, it.file?.size)));
+        let (Some(end), Some((path, last, size))) = (history.iter().find(|it| it.live), last)
+        else {
+            return Ok(None);
+        };
+        let is_free = self.entry(&path)?.is_none();
+        Ok(is_free.then_some(DeletedFile { path, last, size, by: end.author, time: end.time }))
     }
 
     /// A document's kept versions. Each comes before those that it descends from.

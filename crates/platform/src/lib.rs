@@ -14,6 +14,7 @@ compile_error!("Cranny builds only for Linux. This crate's documentation says wh
 pub mod access;
 mod allocator;
 pub mod clock;
+pub mod desktop;
 pub mod directory;
 pub mod files;
 pub mod front;

@@ -2,6 +2,7 @@
 
 use std::{fmt, ops::Deref};
 
+use cranny_api::Cure;
 pub use cranny_api::Kind;
 use cranny_device::Error as DeviceError;
 use cranny_engine::{Error as EngineError, StoreErrorKind};
@@ -47,6 +48,11 @@ impl Failure {
         Self(self.0.hint(hint))
     }
 
+    /// Names the next step for clients that can offer it.
+    pub fn cure(self, cure: Cure) -> Self {
+        Self(cranny_api::Failure { cure: Some(cure), ..self.0 })
+    }
+
     /// Adds a sentence after any next step that it has.
     pub fn and_hint(self, more: String) -> Self {
         let hint = self.hint.iter().chain([&more]).cloned().collect::<Vec<_>>().join(" ");
@@ -76,17 +82,18 @@ impl From<&EngineError> for Failure {
         let kind = if error.is_transient() { Kind::Unfinished } else { Kind::Error };
         let failure = Self::new(kind, error);
         match error {
-            EngineError::Unavailable { cause, .. } => failure.hint(match cause.kind {
-                StoreErrorKind::Full => "Nothing is lost. Raise that store's quota or free some of its disk, or run `cranny \
+            EngineError::Unavailable { url, cause } => match cause.kind {
+                StoreErrorKind::Full => failure.hint("Nothing is lost. Raise that store's quota or free some of its disk, or run `cranny \
                      compact FOLDER` on an admin's device. To move off it, give it a little room, then run \
-                     `cranny store add` and `cranny store remove`.",
-                StoreErrorKind::Refused => "Nothing is lost. If that store's credential has changed, put the new one in the \
-                     environment and run `cranny store login URL`.",
-                _ => "Nothing is lost. Check the connection and try again.",
-            }),
+                     `cranny store add` and `cranny store remove`.").cure(Cure::Room),
+                StoreErrorKind::Refused => failure.hint("Nothing is lost. If that store's credential has changed, put the new one in the \
+                     environment and run `cranny store login URL`.").cure(Cure::Login(url.clone())),
+                _ => failure.hint("Nothing is lost. Check the connection and try again."),
+            },
             EngineError::Revoked => Self::new(Kind::Revoked, error)
-                .hint("Your files stay. Join again with a new invite, or run `cranny forget FOLDER`."),
-            EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN),
+                .hint("Your files stay. Join again with a new invite, or run `cranny forget FOLDER`.")
+                .cure(Cure::JoinAgain),
+            EngineError::PickupLost | EngineError::Cloned => failure.hint(JOIN_AGAIN).cure(Cure::JoinAgain),
             EngineError::Disk(_) => failure.hint(format!(
                 "Check the disk, and that it has room. If this stays, run `cranny forget FOLDER --force`. {JOIN_AGAIN}"
             )),

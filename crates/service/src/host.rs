@@ -47,6 +47,20 @@ pub struct Settings {
     pub swap: Swap,
     /// Begins to rid the computer of the process's memory, if that may come to hold keys.
     pub purge: Option<Arc<dyn Fn() + Send + Sync>>,
+    /// The local page, if the process can serve it.
+    pub page: Option<Arc<dyn PageSwitch>>,
+}
+
+/// Turns the local page on and off. The choice outlasts the process.
+pub trait PageSwitch: Send + Sync {
+    /// Whether it was last turned on.
+    fn was_on(&self) -> bool;
+
+    /// Returns its address.
+    fn turn_on(&self) -> io::Result<String>;
+
+    /// Ends that address for good.
+    fn turn_off(&self) -> io::Result<()>;
 }
 
 /// What the commands in one host share.
@@ -135,6 +149,10 @@ impl Host {
         let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));
+        if let Some(page) = shared.settings.page.as_ref().filter(|page| page.was_on()) {
+            // Syncing matters more, and `cranny ui` says what is wrong.
+            let _ = page.turn_on();
+        }
         Ok(Some(Self { shared, door, own: JoinSet::new(), guests }))
     }
 

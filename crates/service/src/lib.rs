@@ -22,7 +22,7 @@ mod workflows;
 pub use cranny_device::start_log;
 
 pub use self::{
-    host::{Host, Settings},
+    host::{Host, PageSwitch, Settings},
     latch::lock_marks,
     workflows::open::open_link,
 };

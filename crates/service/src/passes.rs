@@ -34,18 +34,23 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
 
 /// What a space is doing.
 pub fn progress(session: &Session) -> Progress {
-    let (done, is_scanning) = session.folder.progress();
-    let cranny_folder::Progress { files_done, files_total, bytes_done, bytes_total } = done;
+    let (_, is_scanning) = session.folder.progress();
     let activity = match session.space.status().moving {
-        _ if files_done < files_total => {
-            Activity::Transferring { files_done, files_total, bytes_done, bytes_total }
-        }
+        _ if let Some(transfer) = transfer(session) => transfer,
         Some(moving) => Activity::Moving(describe::moving(moving)),
         None if !session.space.is_caught_up() => Activity::CatchingUp,
         None if is_scanning => Activity::LookingForChanges,
         None => awaited_admin(&session.space).unwrap_or(Activity::Housekeeping),
     };
     Progress::Space(Text::of(session.root().file_name().unwrap_or_default().display()), activity)
+}
+
+/// How far a space's transfers are, if it has any.
+pub fn transfer(session: &Session) -> Option<Activity> {
+    let (done, _) = session.folder.progress();
+    let cranny_folder::Progress { files_done, files_total, bytes_done, bytes_total } = done;
+    let transfer = Activity::Transferring { files_done, files_total, bytes_done, bytes_total };
+    (files_done < files_total).then_some(transfer)
 }
 
 /// The devices that wait for an admin to let them in.

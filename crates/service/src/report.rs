@@ -75,12 +75,17 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
     let conflicts = files.conflicts.iter().map(|it| {
         let copy = matches!(it.kind, ConflictKind::CopyOf(_)).then(|| space.entry(&it.path));
         let author = copy.and_then(|entry| Some(name(entry.ok()??.author)));
-        Conflict { path: Text::of(&it.path), author, reason: describe::reason(&it.kind) }
+        let other = match &it.kind {
+            ConflictKind::CopyOf(path) | ConflictKind::PartedFrom(path) => Some(Text::of(path)),
+            ConflictKind::DeletedElsewhere => None,
+        };
+        Conflict { path: Text::of(&it.path), author, other, reason: describe::reason(&it.kind) }
     });
     let revocations = status.revocations.iter().map(|it| {
         let absent = space.absent_witnesses(it.device);
         Revocation {
             device: name(it.device),
+            id: it.device.to_string(),
             stage: describe::stage(it.stage),
             is_moved: it.is_moved,
             waiting_for: it.waiting_for.as_ref().map(Text::of),
@@ -100,6 +105,7 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         files: files.files,
         saved: files.saved,
         fetching: files.fetching,
+        transfer: passes::transfer(session),
         unread_bytes: files.unread_bytes,
         held_deletions: files.held_deletions,
         held_overwrites: files.held_overwrites(),

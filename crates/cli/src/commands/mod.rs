@@ -97,6 +97,7 @@ mod status;
 mod store;
 mod sync;
 mod travel;
+mod ui;
 mod undo;
 mod unlock;
 mod unshare;
@@ -143,6 +144,7 @@ commands! {
         Signpost => signpost;
     }
     standalone {
+        Ui => ui;
         Demo => demo;
         Open => open;
         Serve => serve;

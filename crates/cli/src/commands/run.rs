@@ -10,10 +10,13 @@ pub struct Args {
     /// Name files and folders even when not printing to a terminal
     #[arg(long)]
     pub show_names: bool,
+    /// Go on even while this device has no name, or is revoked from every space
+    #[arg(long, hide = true)]
+    stay: bool,
 }
 
 impl Args {
     pub fn request(self) -> Request {
-        Request::Run
+        if self.stay { Request::Stay } else { Request::Run }
     }
 }

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use self::{client::Client, ending::Purge, stall::Vigil};
 use crate::{
     Globals,
+    local_page::LocalPage,
     render::{self, Printer},
     terminal,
 };
@@ -71,6 +72,7 @@ pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(
             is_daemon: manner == Manner::Daemon,
             swap,
             purge: may_hold_keys.then(|| begin(purge.clone())),
+            page: (manner == Manner::Daemon).then(|| LocalPage::new(&home) as _),
         };
         let outcome = tokio::select! {
             outcome = converse(&mut client, &home, &mut host, vigil, &purge, &settings) => outcome,

@@ -126,7 +126,7 @@ pub fn problems(it: &Details) -> Vec<String> {
         .waiting
         .iter()
         .map(|(path, why)| format!("Waiting: {path} ({})", why.text))));
-    lines.extend(few(it.conflicts.iter().map(|Conflict { path, author, reason }| {
+    lines.extend(few(it.conflicts.iter().map(|Conflict { path, author, reason, .. }| {
         let whose = author.as_ref().map(|author| format!("{author}'s version, "));
         format!("Conflict: {path} ({}{})", whose.unwrap_or_default(), reason.text)
     })));

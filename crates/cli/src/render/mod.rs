@@ -2,6 +2,8 @@
 //!
 //! Each area of [`cranny_api`] has a file of the same name here.
 
+mod browse;
+mod desktop;
 mod details;
 mod device;
 mod events;
@@ -37,6 +39,8 @@ impl Printer {
     /// Prints a reply.
     pub fn reply(&mut self, reply: Reply) {
         match reply {
+            Reply::Browse(reply) => browse::show(reply, self),
+            Reply::Desktop(reply) => desktop::show(reply, self),
             Reply::Device(reply) => device::show(reply, self),
             Reply::Events(reply) => events::show(reply, self),
             Reply::Files(reply) => files::show(reply, self),

@@ -1,6 +1,6 @@
 //! Turns live versions into a tree, with conflict names that every device computes alike.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{borrow::Cow, cmp::Reverse, collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
     DocPath, Hash, VersionId,
@@ -53,7 +53,7 @@ pub(crate) fn entries_under(
     itself.into_iter().flatten().chain(entries(db, below, false))
 }
 
-fn below(path: &DocPath) -> Key {
+pub(crate) fn below(path: &DocPath) -> Key {
     Table::Path.key((path.as_str(), "/"))
 }
 
@@ -63,7 +63,17 @@ fn entries(
     prefix: Key,
     exact: bool,
 ) -> impl Iterator<Item = Result<Entry>> + use<> {
-    let mut claims = tables::rows(db, prefix).map(|row| Claim::parse(&row?)).peekable();
+    entries_from(db, prefix.clone(), &prefix, exact)
+}
+
+/// Those of the [`entries`] whose keys are `start` or later.
+pub(crate) fn entries_from(
+    db: &Arc<dyn Db>,
+    start: Key,
+    prefix: &Key,
+    exact: bool,
+) -> impl Iterator<Item = Result<Entry>> + use<> {
+    let mut claims = tables::rows_from(db, start, prefix).map(|row| Claim::parse(&row?)).peekable();
     let db = db.clone();
     let groups = std::iter::from_fn(move || {
         Some(claims.next()?.and_then(|first| {
@@ -237,6 +247,11 @@ fn marked(path: &DocPath, mark: &str) -> DocPath {
     DocPath::new(&format!("{folder}{stem}{ending}")).expect("the name was cut to fit")
 }
 
+/// The path in a key of the path index.
+pub(crate) fn path_in(key: &[u8]) -> Cow<'_, str> {
+    String::from_utf8_lossy(&key[1..key.len() - KEY_TAIL_BYTES])
+}
+
 impl Claim {
     fn rank(&self) -> (bool, Reverse<u32>, VersionRef) {
         (self.row.file.is_some(), Reverse(self.row.generation), self.version)
@@ -251,9 +266,8 @@ impl Claim {
     }
 
     fn parse((key, value): &Row) -> Result<Self> {
-        let path = String::from_utf8_lossy(&key[1..key.len() - KEY_TAIL_BYTES]);
         Ok(Self {
-            path: DocPath::new(&path)?,
+            path: DocPath::new(&path_in(key))?,
             version: version_of(key),
             row: tables::parse(value)?,
         })

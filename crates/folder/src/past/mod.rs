@@ -13,6 +13,7 @@ mod restore;
 mod rewind;
 mod rewrite;
 mod tampering;
+mod verdict;
 
 pub use exposure::{Exposure, Fate, Suspects, Tampered};
 pub use history::history_at;

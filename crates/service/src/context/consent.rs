@@ -1,7 +1,7 @@
 //! Getting the user's yes. Silence is never one: it is an answer, or came with the request.
 
 use anyhow::Result;
-use cranny_api::{Answer, Confirmation, Consent, Question, device::Reply};
+use cranny_api::{Answer, Confirmation, Consent, Cure, Question, device::Reply};
 
 use super::Context;
 use crate::failure::Failure;
@@ -22,7 +22,11 @@ impl Context {
         if !self.will_ask() {
             return self.check_can_confirm(question);
         }
-        anyhow::ensure!(self.is_told_yes(question).await?, "cancelled, with nothing changed");
+        if !self.is_told_yes(question).await? {
+            return Err(Failure::error("cancelled, with nothing changed")
+                .cure(Cure::Unneeded)
+                .into());
+        }
         Ok(())
     }
 

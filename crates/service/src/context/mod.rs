@@ -14,7 +14,7 @@ use std::{
 };
 
 use anyhow::Result;
-use cranny_api::{Answer, Caller, Manner, Message, Reply, Request, Secret};
+use cranny_api::{Answer, Caller, Cure, Manner, Message, Reply, Request, Secret};
 use cranny_device::{Device, Error};
 use cranny_platform::memory::Swap;
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
@@ -163,7 +163,9 @@ impl Context {
             })?);
         }
         self.device().unlock(passphrase).map_err(|error| match error {
-            Error::WrongPassphrase => Failure::from(error).and_hint(if_forgotten()),
+            Error::WrongPassphrase => {
+                Failure::from(error).and_hint(if_forgotten()).cure(Cure::Passphrase)
+            }
             _ => error.into(),
         })?;
         Ok(Latch::clear_all(home.dir())?)

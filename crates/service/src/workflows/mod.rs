@@ -1,10 +1,12 @@
 //! One file for each request.
 
 mod attach;
+mod browse;
 mod check;
 mod compact;
 mod create;
 mod deletions;
+mod desktop;
 mod devices;
 mod events;
 mod evict;
@@ -46,6 +48,7 @@ use crate::context::Context;
 
 pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
     match request {
+        Request::About => desktop::about(cx).boxed(),
         Request::AccessCancelled(args) => store::credentials::cancelled(args, cx).boxed(),
         Request::AddStore(args) => store::membership::add(args, cx).boxed(),
         Request::Attach(args) => attach::run(args, cx).boxed(),
@@ -53,6 +56,7 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Check(args) => check::run(args, cx).boxed(),
         Request::CheckKit(args) => recover::check(args, cx).boxed(),
         Request::CheckStores(args) => store::inspect::check(args, cx).boxed(),
+        Request::Children(args) => browse::children(args, cx).boxed(),
         Request::Compact(args) => compact::run(args, cx).boxed(),
         Request::Create(args) => create::run(args, cx).boxed(),
         Request::Deletions(args) => deletions::run(args, cx).boxed(),
@@ -70,6 +74,7 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::LenderOff(args) => lender::turn_off(args, cx).boxed(),
         Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
         Request::Limit(args) => limit::run(args, cx).boxed(),
+        Request::ListDeleted(args) => browse::deleted(args, cx).boxed(),
         Request::ListInvites(args) => invite::list(args, cx).boxed(),
         Request::ListStores(args) => store::inspect::list(args, cx).boxed(),
         Request::Lock => lock::lock(cx).boxed(),
@@ -77,20 +82,27 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Ls(args) => ls::run(args, cx).boxed(),
         Request::Pair(args) => pair::run(args, cx).boxed(),
         Request::Passphrase(args) => passphrase::run(args, cx).boxed(),
+        Request::Preview(args) => browse::content::preview(args, cx).boxed(),
         Request::Recover(args) => recover::run(args, cx).boxed(),
         Request::RemoveStore(args) => store::membership::remove(args, cx).boxed(),
         Request::ReplaceCredential(args) => store::credentials::replace(args, cx).boxed(),
         Request::Restore(args) => restore::run(args, cx).boxed(),
+        Request::Reveal(args) => desktop::reveal(args, cx).boxed(),
         Request::Revoke(args) => revoke::run(args, cx).boxed(),
-        Request::Run => run::run(cx).boxed(),
+        Request::Run => run::run(false, cx).boxed(),
+        Request::Search(args) => browse::search(args, cx).boxed(),
+        Request::Settle(args) => browse::content::settle(args, cx).boxed(),
         Request::SetRole(args) => role::run(args, cx).boxed(),
         Request::Share(args) => share::run(args, cx).boxed(),
         Request::Signpost(args) => signpost::run(args, cx).boxed(),
         Request::Status(args) => status::run(args, cx).boxed(),
+        Request::Stay => run::run(true, cx).boxed(),
         Request::StoreDestroyed(args) => store::membership::destroyed(args, cx).boxed(),
         Request::StoreRestored(args) => store::restored::run(args, cx).boxed(),
+        Request::Subfolders(args) => desktop::subfolders(args, cx).boxed(),
         Request::SyncOnce(args) => sync::run(args, cx).boxed(),
         Request::Travel(args) => travel::run(args, cx).boxed(),
+        Request::Ui(args) => desktop::ui(args, cx).boxed(),
         Request::Undo(args) => undo::run(args, cx).boxed(),
         Request::Unlock => lock::unlock(cx).boxed(),
         Request::Unshare(args) => unshare::run(args, cx).boxed(),

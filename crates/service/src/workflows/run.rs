@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use anyhow::Result;
 use cranny_api::{
     LocalPath, Text,
@@ -14,7 +16,10 @@ use crate::{
     latch::{self, Latch},
 };
 
-pub async fn run(cx: &Context) -> Result<()> {
+/// How often a device with nothing to run looks whether it has been named, or has joined a space.
+const IDLE_POLL: Duration = Duration::from_millis(500);
+
+pub async fn run(stays: bool, cx: &Context) -> Result<()> {
     let _daemon = cx.shared().daemon.try_lock().map_err(|_| {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
@@ -31,12 +36,22 @@ pub async fn run(cx: &Context) -> Result<()> {
     } else if cx.is_locked() && can_ask {
         cx.unlock().await?;
     }
-    cx.publish(match cx.device().profile() {
-        Err(Error::Locked) => Event::Locked,
-        profile => Event::Started { device: Text(profile?.device) },
-    });
+    match cx.device().profile() {
+        Err(Error::Locked) => cx.publish(Event::Locked),
+        Err(Error::Unnamed | Error::Damaged(_)) if stays => {}
+        profile => cx.publish(Event::Started { device: Text(profile?.device) }),
+    }
     let (sender, mut news) = unbounded_channel();
-    let running = cx.device().run(move |event| _ = sender.send(News::of(event)));
+    let running = async move {
+        loop {
+            let sender = sender.clone();
+            let error = cx.device().run(move |event| _ = sender.send(News::of(event))).await;
+            if !stays {
+                return error;
+            }
+            tokio::time::sleep(IDLE_POLL).await;
+        }
+    };
     let logging = async {
         let mut feeds = FuturesUnordered::new();
         loop {

@@ -1,0 +1,50 @@
+//! The local page, and what a window needs of the computer around it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LocalPath, Text};
+
+/// Has `cranny run` serve the local page from now on, or no longer.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Ui {
+    pub off: bool,
+}
+
+/// A folder on this computer, which need not be in a space.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LocalFolder {
+    pub folder: LocalPath,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// The page's address, with its token. It has none once it is off.
+    Page {
+        url: Option<String>,
+    },
+    About(About),
+    Subfolders(Vec<LocalPath>),
+}
+
+/// What a device can tell with no key and no store.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct About {
+    pub standing: Standing,
+    pub has_passphrase: bool,
+    /// Whether `cranny run` is keeping the spaces in step.
+    pub is_running: bool,
+    pub user_home: Option<LocalPath>,
+    pub release: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    /// It needs [`crate::device::Init`].
+    Unnamed,
+    Locked,
+    Ready {
+        device: Text,
+        member: Text,
+        spaces: Vec<LocalPath>,
+    },
+}

@@ -1,0 +1,100 @@
+//! Serving the local page from `cranny run`.
+//!
+//! No port is opened until `cranny ui` asks. From then on a file in the home has the page's address, so
+//! that it is the same after a restart or a lock.
+
+use std::{
+    fs, io,
+    net::SocketAddrV4,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex, PoisonError},
+};
+
+use cranny_api::{Call, Caller, Greeting, Request};
+use cranny_page::{Address, Program, Server};
+use cranny_platform::{desktop, files, socket};
+use cranny_service::{PageSwitch, wire::build};
+use tokio::io::{AsyncRead, AsyncWrite};
+
+use crate::when;
+
+/// The file that has the address.
+fn address_file(home: &Path) -> PathBuf {
+    home.join("page")
+}
+
+/// The page of one home. Only the process that holds the home may use it.
+pub struct LocalPage {
+    home: PathBuf,
+    server: Mutex<Option<Server>>,
+}
+
+impl LocalPage {
+    pub fn new(home: &Path) -> Arc<Self> {
+        Arc::new(Self { home: home.to_owned(), server: Mutex::default() })
+    }
+
+    fn start(&self) -> io::Result<Server> {
+        let path = address_file(&self.home);
+        let earlier: Option<Address> =
+            fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let server = Server::start(Run { home: self.home.clone() }, earlier.clone())?;
+        if earlier.as_ref() != Some(server.address()) {
+            let file = files::private_file().truncate(true).open(path)?;
+            serde_json::to_writer(file, server.address())?;
+        }
+        Ok(server)
+    }
+}
+
+impl PageSwitch for LocalPage {
+    fn was_on(&self) -> bool {
+        address_file(&self.home).exists()
+    }
+
+    fn turn_on(&self) -> io::Result<String> {
+        let mut server = self.server.lock().unwrap_or_else(PoisonError::into_inner);
+        let running = server.take().map_or_else(|| self.start(), Ok)?;
+        Ok(server.insert(running).address().url())
+    }
+
+    fn turn_off(&self) -> io::Result<()> {
+        self.server.lock().unwrap_or_else(PoisonError::into_inner).take();
+        if self.was_on() { fs::remove_file(address_file(&self.home)) } else { Ok(()) }
+    }
+}
+
+/// A call that takes no passphrase or credential from this process's environment.
+pub fn call(request: Request) -> Call {
+    let home = std::env::var("HOME").ok();
+    let caller = Caller {
+        dir: home.as_deref().map(|home| Path::new(home).into()),
+        env: home.map(|home| ("HOME".to_owned(), home)).into_iter().collect(),
+        proxies: cranny_store::proxy_settings(),
+        zone: when::zone_name(),
+        ..Caller::default()
+    };
+    Call { greeting: Greeting::new(build()), caller, request }
+}
+
+struct Run {
+    home: PathBuf,
+}
+
+impl Program for Run {
+    fn build(&self) -> &str {
+        build()
+    }
+
+    fn call(&self, request: Request) -> Call {
+        call(request)
+    }
+
+    async fn connect(&self) -> io::Result<impl AsyncRead + AsyncWrite + Send> {
+        socket::connect(&self.home).await
+    }
+
+    fn is_users(&self, client: SocketAddrV4, server: SocketAddrV4) -> bool {
+        desktop::is_own_connection(client, server).unwrap_or(false)
+    }
+}

@@ -1,0 +1,77 @@
+//! Queries that read as little of the catalogue as they can.
+
+use std::sync::Arc;
+
+use cranny_format::{DocId, DocPath};
+
+use crate::{
+    Child, Children, Db, Entry, Result,
+    state::{catalogue::version_of, tree},
+    tables::{self, Table},
+};
+
+/// Reads one row of each subfolder, and then seeks past the rest of it.
+pub(crate) fn children(
+    db: &Arc<dyn Db>,
+    folder: Option<&DocPath>,
+    after: Option<&str>,
+    limit: usize,
+) -> Result<Children> {
+    let prefix = folder.map(|folder| format!("{folder}/")).unwrap_or_default();
+    let within = Table::Path.key(&*prefix);
+    // A place is a name, and the byte that follows it in a key.
+    let past = |place: &str| Table::Path.key((&*prefix, place)).end();
+    let from = |start| tree::entries_from(db, tables::Key(start), &within, false);
+    let mut entries = from(after.map_or_else(|| within.0.clone(), past));
+    let (mut page, mut last) = (Vec::new(), None);
+    while let Some(entry) = entries.next().transpose()? {
+        let rest = &entry.conflict_of.as_ref().unwrap_or(&entry.path).as_str()[prefix.len()..];
+        let (place, child) = match rest.split_once('/') {
+            Some((name, _)) => {
+                let place = format!("{name}/");
+                entries = from(past(&place));
+                (place, Child::Folder(DocPath::new(&format!("{prefix}{name}"))?))
+            }
+            None if entry.file.is_some() => (format!("{rest}\0"), Child::File(entry.into())),
+            None if tables::any(&**db, &tree::below(&entry.path))? => continue,
+            None => (format!("{rest}\0"), Child::Folder(entry.path)),
+        };
+        if page.len() >= limit.max(1) && last.as_ref() != Some(&place) {
+            return Ok(Children { page, after: last });
+        }
+        page.push(child);
+        last = Some(place);
+    }
+    Ok(Children { page, after: None })
+}
+
+/// For each path, what it shows if it `is_wanted`, and else nothing. Other rows are not decoded.
+pub(crate) fn search<F: Fn(&str) -> bool>(
+    db: &Arc<dyn Db>,
+    under: Option<&DocPath>,
+    is_wanted: F,
+) -> impl Iterator<Item = Result<Vec<Entry>>> + use<F> {
+    let rows = tables::rows(db, under.map_or(Table::Path.key(()), tree::below));
+    let (db, mut last) = (db.clone(), String::new());
+    rows.map(move |row| {
+        let (key, _) = row?;
+        let path = tree::path_in(&key);
+        if path == last || !is_wanted(&path) {
+            return Ok(Vec::new());
+        }
+        last = path.into_owned();
+        tree::entries_at(&db, &DocPath::new(&last)?)
+    })
+}
+
+/// For each version, its document if it is the second of that. Only those can have been deleted.
+pub(crate) fn changed_documents(
+    db: &Arc<dyn Db>,
+) -> impl Iterator<Item = Result<Option<DocId>>> + use<> {
+    let (mut last, mut count) = (None, 0);
+    tables::rows(db, Table::Version.key(())).map(move |row| {
+        let doc = version_of(&row?.0).doc;
+        count = if last.replace(doc) == Some(doc) { count + 1 } else { 1 };
+        Ok((count == 2).then_some(doc))
+    })
+}

@@ -1,0 +1,119 @@
+// A request that the user has made, from its first question to its end.
+
+import { fill, h } from "../lib/dom.js";
+import { call } from "../service/call.js";
+import { refresh } from "../service/live.js";
+import { showFailure } from "../words/failure.js";
+import { progressWords } from "../words/progress.js";
+import { showReply } from "../words/replies.js";
+import { actions, bullets, button, p, spinner, stack } from "./blocks.js";
+import { dialog, toast } from "./dialog.js";
+import { putQuestion } from "./question.js";
+
+/** @import { Reply, Request } from "#api" */
+
+/** What ends sooner than this, with only a line to say, opens no dialog. */
+const QUIET_MS = 500;
+/** Lines past these wait for the end, and come as a list. */
+const LINES_MAX = 20;
+
+/**
+ * @typedef {object} Options
+ * @property {Record<string, string>} [env] Credentials that the user has typed.
+ * @property {string} [file] The text of the one file that the request names.
+ * @property {Node} [head] It stands above the replies.
+ * @property {(reply: Reply) => boolean} [takes] Sees each reply first, and says whether that is enough.
+ */
+
+/** Whether a task has begun that no dialog shields yet from a second click. */
+let isStarting = false;
+
+/**
+ * Runs a request in front of the user. It says whether that finished, once the user has seen the end.
+ * @type {(title: string, request: Request, options?: Options) => Promise<boolean>}
+ */
+export const task = async (title, request, { env, file, head, takes } = {}) => {
+  if (isStarting) return false;
+  const sheet = new Sheet(title, head);
+  const { failure } = await call(request, {
+    env,
+    signal: sheet.dismissed.signal,
+    onReply: (reply) => takes?.(reply) || sheet.add(showReply(reply)),
+    onProgress: (progress) => fill(sheet.state, spinner(progressWords(progress))),
+    ask: async (question) => {
+      if ("File" in question) return { Text: file ?? "" };
+      sheet.open();
+      return putQuestion(question, sheet.question);
+    },
+  });
+  await refresh();
+  if (failure?.cure === "Unneeded") sheet.element?.close();
+  await sheet.end(failure && showFailure(failure));
+  return !failure;
+};
+
+/** A task's dialog, which opens only if it is needed. */
+class Sheet {
+  dismissed = new AbortController();
+  log = h("div", { class: "stack", role: "log" });
+  question = h("div", { class: "stack question" });
+  state = h("div", { class: "stack", role: "status" }, spinner("Working"));
+  leave = button("Stop waiting", () => this.mayClose() && this.element?.close());
+  /** @type {Set<string>} */
+  lines = new Set();
+  /** @type {HTMLDialogElement | undefined} */
+  element;
+
+  /**
+   * @param {string} title
+   * @param {Node} [head]
+   */
+  constructor(title, head) {
+    this.title = title;
+    this.content = stack(head, this.log, this.question, this.state, actions(this.leave));
+    this.timer = setTimeout(() => this.open(), head ? 0 : QUIET_MS);
+    isStarting = true;
+  }
+
+  open() {
+    if (this.element) return;
+    isStarting = false;
+    this.element = dialog(this.title, this.content);
+    this.element.addEventListener("cancel", (event) => this.mayClose() || event.preventDefault());
+    this.element.addEventListener("keydown", (event) => event.key !== "Escape" || this.mayClose() || event.preventDefault());
+    this.element.addEventListener("close", () => this.dismissed.abort());
+  }
+
+  /** A reply may hold a box that has to be ticked first. */
+  mayClose() {
+    return [...this.log.querySelectorAll("input")].every((box) => box.reportValidity());
+  }
+
+  /** @param {Node | string | null} shown */
+  add(shown) {
+    if (typeof shown === "string") {
+      if (!this.lines.has(shown) && this.lines.add(shown).size <= LINES_MAX) this.log.append(p(shown));
+    } else if (shown) {
+      this.open();
+      this.log.append(shown);
+    }
+  }
+
+  /** @param {Node | null} trouble */
+  async end(trouble) {
+    clearTimeout(this.timer);
+    const lines = [...this.lines];
+    if (!this.element && !trouble && lines.length <= 1) {
+      isStarting = false;
+      return lines.forEach(toast);
+    }
+    this.open();
+    if (lines.length > LINES_MAX) this.log.append(bullets(lines.slice(LINES_MAX)));
+    fill(this.question);
+    fill(this.state, trouble);
+    fill(this.leave, trouble ? "Close" : "Done");
+    this.leave.classList.toggle("primary", !trouble);
+    this.leave.focus({ preventScroll: true });
+    if (this.element?.open) await new Promise((closed) => this.element?.addEventListener("close", closed));
+  }
+}

@@ -1,0 +1,61 @@
+// One request's conversation with the service.
+
+import { match } from "../lib/variants.js";
+import { openLine } from "./connection.js";
+
+/** @import { Answer, Failure, Message, Progress, Question, Reply, Request } from "#api" */
+
+/**
+ * @typedef {object} Options
+ * @property {Record<string, string>} [env] Credentials for this request alone.
+ * @property {AbortSignal} [signal] Hangs up.
+ * @property {(reply: Reply) => void} [onReply] With this, the outcome lists none.
+ * @property {(progress: Progress) => void} [onProgress]
+ * @property {(question: Exclude<Question, "CaughtUp">) => Promise<Answer>} [ask] Without this, nobody is there.
+ */
+/** @typedef {{ replies: Reply[], failure: Failure | null }} Outcome */
+
+/** @type {Failure} */
+export const BROKEN_OFF = {
+  kind: "Unfinished",
+  message: "Cranny was stopped or locked before this had finished",
+  hint: "Nothing is lost.",
+  cure: null,
+};
+
+/** @type {(request: Request, options?: Options) => Promise<Outcome>} */
+export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {}) =>
+  new Promise((resolve) => {
+    /** @type {Reply[]} */
+    const replies = [];
+    /** @type {(failure: Failure | null) => void} */
+    const end = (failure) => {
+      line.close();
+      resolve({ replies, failure });
+    };
+    const line = openLine((body) => {
+      if (body === null) return end(BROKEN_OFF);
+      match(/** @type {Message} */ (body), {
+        Started: () => {},
+        Reply: (reply) => (onReply ? onReply(reply) : replies.push(reply)),
+        Progress: (progress) => onProgress?.(progress),
+        Ask: async (question) => line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") }),
+        End: (outcome) => end("Err" in outcome ? outcome.Err : null),
+      });
+    });
+    signal?.addEventListener("abort", () => end(BROKEN_OFF));
+    line.send({ Call: { request, env, can_ask: Boolean(ask) } });
+  });
+
+/**
+ * The rows of a QR code, with `#` for black.
+ * @type {(text: string) => Promise<string[]>}
+ */
+export const draw = (text) =>
+  new Promise((resolve) => {
+    const line = openLine((rows) => {
+      line.close();
+      resolve(Array.isArray(rows) ? rows : []);
+    });
+    line.send({ Draw: text });
+  });

@@ -1,0 +1,154 @@
+// What the service last said of this device.
+//
+// Every state here is the answer to `Status`, as `cranny status` gets it. An event is only a reason to ask
+// again, and an answer that may be out of date is dropped.
+
+import { fill, h } from "../lib/dom.js";
+import { now } from "../lib/format.js";
+import { only } from "../lib/variants.js";
+import { BROKEN_OFF, call } from "./call.js";
+import { stayConnected } from "./connection.js";
+
+/** @import { Failure, desktop, events, status } from "#api" */
+/** @import { Child } from "../lib/dom.js" */
+/** @typedef {{ folder: string, event: events.FileEvent, path: string, time: number }} Happening */
+
+const POLL_MS = 5000;
+const REST_MS_MIN = 250;
+/** A status looks at every file, so the page rests this many times as long as the last one took. */
+const REST_FACTOR = 4;
+const AGE_MS_MAX = 20_000;
+const HAPPENINGS_MAX = 200;
+
+const nothing = () => ({
+  /** @type {desktop.About | undefined} */
+  about: undefined,
+  /** @type {status.Reply[]} */
+  status: [],
+  /** @type {Failure | null} */
+  failure: null,
+  /** @type {Happening[]} */
+  happenings: [],
+});
+
+export const live = { link: /** @type {import("./connection.js").Link} */ ("connecting"), ...nothing() };
+
+/** @type {Set<() => void>} */
+const observers = new Set();
+let [asked, answered, answeredAt] = [0, 0, 0];
+let [hasNews, isAsking, restUntil] = [false, false, 0];
+
+/** @type {(observer: () => void) => void} */
+export const observe = (observer) => void observers.add(observer);
+
+/**
+ * An element that is drawn anew whenever what `select` gives has changed.
+ * @type {<T>(select: () => T, draw: (value: T) => Child, element?: HTMLElement) => HTMLElement}
+ */
+export const watch = (select, draw, element = h("div", { class: "stack" })) => {
+  let drawn = "";
+  const update = () => {
+    if (drawn && !element.isConnected) return void observers.delete(update);
+    const value = select();
+    const text = JSON.stringify([value]);
+    if (text !== drawn) fill(element, draw(value));
+    drawn = text;
+  };
+  update();
+  observe(update);
+  return element;
+};
+
+/**
+ * Calls `onNews` after each new status, for as long as an element is on the page.
+ * @type {(element: HTMLElement, onNews: () => unknown) => void}
+ */
+export const whileShown = (element, onNews) => {
+  let seen = answered;
+  const update = () => {
+    if (!element.isConnected) observers.delete(update);
+    else if (seen !== answered) onNews();
+    seen = answered;
+  };
+  observe(update);
+};
+
+/** @type {() => { device: string, member: string, spaces: string[] } | undefined} */
+export const thisDevice = () => only(live.about ? [live.about.standing] : [], "Ready")[0];
+
+/** @type {() => string[]} */
+export const spaces = () => thisDevice()?.spaces ?? [];
+
+/** @type {(folder: string) => status.Report | undefined} */
+export const reportOf = (folder) => only(live.status, "Status").find((it) => it.folder === folder);
+
+/** @type {(folder: string) => status.Details | undefined} */
+export const detailsOf = (folder) => reportOf(folder)?.open ?? undefined;
+
+/**
+ * Asks again at once. It ends when the device's standing is known, and the status follows.
+ * @type {() => Promise<void>}
+ */
+export const refresh = async () => {
+  await askAbout();
+  askStatus();
+};
+
+/** @type {() => void} */
+export const start = () => {
+  setInterval(poll, REST_MS_MIN);
+  document.addEventListener("visibilitychange", poll);
+  stayConnected((link) => {
+    change({ ...nothing(), link });
+    if (link !== "up") return;
+    call({ Events: { after: null } }, { onReply: (reply) => only([reply], "Events").forEach(hear) });
+    [answeredAt, restUntil] = [0, 0];
+    poll();
+  });
+};
+
+/** @type {(news: Partial<typeof live>) => void} */
+const change = (news) => {
+  Object.assign(live, news);
+  for (const observer of [...observers]) observer();
+};
+
+const poll = async () => {
+  const began = Date.now();
+  const age = Math.abs(began - answeredAt);
+  if (age > AGE_MS_MAX && live.status.length > 0) change({ status: [] });
+  if (isAsking || performance.now() < restUntil || (!hasNews && age < POLL_MS)) return;
+  if (document.hidden && live.about) return;
+  [hasNews, isAsking] = [false, true];
+  await askAbout();
+  await askStatus();
+  [isAsking, restUntil] = [false, performance.now() + Math.min(REST_FACTOR * (Date.now() - began), POLL_MS)];
+};
+
+const askAbout = async () => {
+  const { replies, failure } = await call("About");
+  if (failure === BROKEN_OFF) return;
+  change(failure ? { failure } : { about: only(only(replies, "Desktop"), "About")[0] });
+};
+
+const askStatus = async () => {
+  const number = ++asked;
+  const { replies, failure } = thisDevice()
+    ? await call({ Status: { folder: null, look: false } })
+    : { replies: [], failure: null };
+  if (failure === BROKEN_OFF || number < answered) return;
+  [answered, answeredAt] = [number, Date.now()];
+  change({ status: only(replies, "Status"), failure: failure?.kind === "Revoked" ? null : failure });
+};
+
+/** @type {(reply: events.Reply) => void} */
+const hear = (reply) => {
+  hasNews = true;
+  const events = only([reply], "Event").map(([, event]) => event);
+  for (const { folder, event: inSpace } of only(events, "InSpace")) {
+    for (const [event, path] of only([inSpace], "File").filter(([event]) => event !== "Queued")) {
+      live.happenings.unshift({ folder, event, path, time: now() });
+      live.happenings.splice(HAPPENINGS_MAX);
+    }
+  }
+};

@@ -1,0 +1,63 @@
+// What a lost device held, and what it changed.
+
+import { h } from "../lib/dom.js";
+import { baseName, count, moment, size } from "../lib/format.js";
+import { only } from "../lib/variants.js";
+import { actions, aside, bullets, button, p, stack } from "../parts/blocks.js";
+import { dialog } from "../parts/dialog.js";
+import { folded, form, momentField, tick } from "../parts/form.js";
+import { query } from "../parts/query.js";
+import { task } from "../parts/task.js";
+import { changeWords } from "../words/files.js";
+import { showReply } from "../words/replies.js";
+
+/** @import { When, past } from "#api" */
+
+/** @type {(device: string, spaces: string[], since: When | null) => void} */
+export const exposure = (device, spaces, firstSince) => {
+  let since = firstSince;
+  const report = query(
+    () => ({ Exposure: { lost: { device, spaces, trust_its_clock: false }, since } }),
+    (replies) => replies.map((reply) => only(only([reply], "Past"), "Exposed").map((it) => stack(held(it), changed(device, it, report.reload)))[0] ?? showReply(reply)),
+  );
+  const when = momentField("What did it change since it went missing?", "Those changes can then be taken back.");
+  const ask = () => {
+    since = when.value();
+    report.reload();
+  };
+  dialog("What was exposed", [report.element, form(when.element, "Show its changes", ask)], "wide");
+};
+
+/** @type {(it: past.Exposed) => import("../lib/dom.js").Child} */
+const held = (it) => {
+  const bytes = it.could_hold.reduce((sum, [, bytes]) => sum + bytes, 0);
+  return [
+    h("h3", {}, `${it.device} in ${baseName(it.folder)}`),
+    p("Its disk could hold ", h("strong", {}, `${count(it.could_hold.length, "file")} (${size(bytes)})`), `. It had the names of ${count(it.within_reach, "file")}, and its keys opened them all.`),
+    bullets(it.could_hold.map(([path]) => path)),
+    it.could_hold_unnamed > 0 && p(`It could also hold ${count(it.could_hold_unnamed, "deleted file")}, of which no name is kept any more.`),
+    it.lent && folded(`From the vault it had ${count(it.lent.length, "loan")}, and could open nothing else`, bullets(it.lent.map(loanWords))),
+    !it.lent && it.has_lenders && aside("Only a lender can tell which older files it was lent."),
+    it.enrolled.map((name) => p(`It let in ${name}, which counts here too.`)),
+  ];
+};
+
+/** @type {(loan: past.Loan) => string} */
+const loanWords = ({ path, at, is_fetched }) => `${path}, ${moment(at)} (${is_fetched ? "fetched" : "perhaps fetched"})`;
+
+/** @type {(device: string, it: past.Exposed, reload: () => unknown) => import("../lib/dom.js").Child} */
+const changed = (device, { folder, since, changed }, reload) => {
+  if (since === null) return null;
+  const [hasStanding, hasDoubts] = ["Standing", "InDoubt"].map((fate) => changed.some((it) => it.fate === fate));
+  const distrust = tick(["Also those that are dated before the loss, since a thief can set its clock back ", h("code", {}, "--distrust-its-clock")]);
+  const undo = () => {
+    const lost = { device, spaces: [folder], trust_its_clock: false };
+    task("Taking its changes back", { Undo: { lost, since: { At: since }, distrust_its_clock: distrust.box.checked } }).then(reload);
+  };
+  return [
+    p(`It changed ${count(changed.length, "file")} since ${moment(since)}.`),
+    bullets(changed.map(changeWords)),
+    hasDoubts && distrust.element,
+    (hasStanding || hasDoubts) && actions(button("Take these back…", undo, { class: "danger" })),
+  ];
+};

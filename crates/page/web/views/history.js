@@ -1,0 +1,34 @@
+// A file's kept versions.
+
+import { baseName, join, moment, size } from "../lib/format.js";
+import { only } from "../lib/variants.js";
+import { badge, button, longList, row } from "../parts/blocks.js";
+import { dialog } from "../parts/dialog.js";
+import { query } from "../parts/query.js";
+import { task } from "../parts/task.js";
+import { oneText } from "../parts/texts.js";
+
+/** @type {(file: string, version: string | null) => void} */
+export const preview = (file, version) => {
+  const text = query(() => ({ Preview: { file, version } }), (replies) => only(only(replies, "Browse"), "Previewed").map((it) => oneText(it.text)));
+  dialog(baseName(file), text.element, "wide");
+};
+
+/** @type {(folder: string, path: string) => void} */
+export const history = (folder, path) => {
+  const file = join(folder, path);
+  /** @type {(it: import("#api").past.Version) => HTMLElement} */
+  const draw = (it) => {
+    if (it.path === null) return row("close", moment(it.time), `Deleted by ${it.author}`);
+    const restore = () => task("Restoring", { Restore: { path: file, version: it.id, at: null, remove_newer: false } }).then(versions.reload);
+    return row(
+      "clock",
+      [moment(it.time), it.is_current && badge("Current", "good")],
+      [it.author, it.size !== null && size(it.size), it.is_renamed && `as ${it.path}`].filter(Boolean).join(" · "),
+      it.size !== null && button("View", () => preview(file, it.id)),
+      !it.is_current && button("Restore", restore),
+    );
+  };
+  const versions = query(() => ({ History: { file, all: false } }), (replies) => longList(only(only(replies, "Past"), "Version"), draw));
+  dialog(`History of ${baseName(path)}`, versions.element);
+};

@@ -1,0 +1,89 @@
+// "My laptop was taken."
+
+import { fill, h } from "../lib/dom.js";
+import { ago, count, deviceName } from "../lib/format.js";
+import { only } from "../lib/variants.js";
+import { aside, badge, longList, section, stack } from "../parts/blocks.js";
+import { field, folded, form, input, momentField, tick } from "../parts/form.js";
+import { query } from "../parts/query.js";
+import { detailsOf, live, spaces, watch } from "../service/live.js";
+import { showRemembered } from "../words/revoke.js";
+import { revocationCard, revoke } from "./revocation.js";
+
+/** @import { people } from "#api" */
+/** @typedef {{ name: string, target: string, isMine: boolean, seen: number, spaces: number }} Candidate */
+
+const CANDIDATES_MAX = 5;
+
+/** @type {() => HTMLElement[]} */
+export const taken = () => [
+  aside("Cut it off from every space that you share with it. Files that it had already fetched stay on its disk."),
+  watch(() => only(live.status, "Remembered"), (all) => all.map(showRemembered)),
+  revocations("Under way", (stage) => stage !== "Done"),
+  h("div", { class: "card" }, lossForm()),
+  revocations("Finished", (stage) => stage === "Done"),
+];
+
+/** @type {(title: string, isWanted: (stage: import("#api").Stage) => boolean) => HTMLElement} */
+const revocations = (title, isWanted) =>
+  watch(
+    () => spaces().flatMap((folder) => (detailsOf(folder)?.revocations ?? []).filter((it) => isWanted(it.stage)).map((it) => ({ folder, it }))),
+    (all) => all.length > 0 && section(title, null, longList(all, ({ folder, it }) => revocationCard(folder, it), 5, stack())),
+  );
+
+const lossForm = () => {
+  /** @type {Candidate[]} */
+  let all = [];
+  const choices = h("div", { class: "options", role: "group", "aria-label": "Devices" });
+  /** @type {(it: Candidate) => HTMLElement} */
+  const option = (it) => {
+    const change = () => {
+      typed.value = it.target;
+    };
+    const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${ago(it.seen)}`);
+    return tick([it.name, it.isMine && badge("Yours", "good"), about], { type: "radio", name: "device", checked: typed.value === it.target, change }).element;
+  };
+  const draw = () => {
+    const found = all.filter((it) => it.name.toLowerCase().includes(typed.value.trim().toLowerCase()));
+    fill(choices, found.slice(0, CANDIDATES_MAX).map(option), found.length > CANDIDATES_MAX && aside(`Type to find any of ${count(found.length - CANDIDATES_MAX, "other")}.`));
+  };
+  // A name can also be typed while no store answers, and the service then remembers it.
+  const typed = input({ placeholder: "Choose below, or type its name", input: draw });
+  const rosters = query(
+    () => ({ Devices: { folder: null, checked: false } }),
+    (replies) => {
+      all = candidates(only(only(replies, "People"), "Roster"));
+      draw();
+      return choices;
+    },
+  );
+  const since = momentField("When did it go missing?", "Devices that it has let in since then go too. If in doubt, choose earlier.");
+  const lastAdmin = tick(["Go ahead even if it is the last admin. Only the recovery kit can then finish ", h("code", {}, "--last-admin")]);
+  const submit = async () => {
+    if (!(await revoke({ devices: [typed.value.trim()], since: since.value(), last_admin: lastAdmin.box.checked }))) return;
+    typed.value = "";
+    rosters.reload();
+  };
+  return form([field("Which device?", typed), rosters.element, since.element, folded("More", lastAdmin.element)], "Cut it off", submit, "danger");
+};
+
+/**
+ * The other devices, the user's own first. A name stands for a device in every space, even one that cannot
+ * be read now, so an id is used only where two people in a space have devices of one name.
+ * @type {(rosters: people.Roster[]) => Candidate[]}
+ */
+const candidates = (rosters) => {
+  const entries = rosters.flatMap(({ devices }) => {
+    const me = devices.find((it) => it.is_this_device)?.device.person;
+    return devices
+      .filter((it) => !it.is_this_device && !it.stage)
+      .map(({ device, has_namesake }) => {
+        const name = deviceName(device);
+        const naming = !has_namesake || !devices.some((it) => it.device.person !== device.person && deviceName(it.device) === name) ? { name, target: name } : { name: `${name} (${device.id.slice(0, 8)})`, target: device.id };
+        return { ...naming, isMine: device.person === me, seen: device.active_at ?? device.enrolled_at };
+      });
+  });
+  return [...Map.groupBy(entries, (it) => it.target).values()]
+    .map((same) => ({ ...same[0], seen: Math.max(...same.map((it) => it.seen)), spaces: same.length }))
+    .sort((a, b) => Number(b.isMine) - Number(a.isMine) || b.seen - a.seen);
+};

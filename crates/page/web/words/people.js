@@ -1,0 +1,46 @@
+// Roles, and the devices that the user should look at.
+
+import { ago, count, deviceName, roleName } from "../lib/format.js";
+import { match } from "../lib/variants.js";
+import { warning } from "../parts/blocks.js";
+
+/** @import * as api from "#api" */
+
+/** @type {import("./replies.js").Words<api.people.Reply>} */
+export const people = {
+  LinksEnded: (links) => warning(`This ends ${count(links, "link")} whose keys a demoted admin knew. Share again what is still needed.`),
+  RoleSet: ({ device, role }) => `${device} is now ${roleName(role)}.`,
+  Roster: () => null,
+  RosterUnknown: ([folder, why]) => warning(`Who is in ${folder} is not known: ${why.message}.`),
+};
+
+/**
+ * When a device was let in. A thief can choose the claimed time, so it never stands alone.
+ * @type {(device: api.people.Device) => string}
+ */
+export const enrolled = ({ enrolled_at, claimed_enrolled_at }) => {
+  const [seen, claimed] = [ago(enrolled_at), ago(Math.min(claimed_enrolled_at ?? enrolled_at, enrolled_at))];
+  return seen === claimed ? seen : `${claimed} by its own account, first seen here ${seen}`;
+};
+
+/** @type {(notice: api.people.Notice) => string} */
+export const noticeWords = ({ device, cause }) => {
+  const name = `${deviceName(device)} (${roleName(device.role)})`;
+  return match(cause, {
+    LetInBy: (sponsor) => `New device: ${sponsor} let in ${name} ${enrolled(device)}.`,
+    Recovered: () => `The recovery kit was used: it let in ${name} ${enrolled(device)}.`,
+    RevokedBefore: (witness) => `${witness} knows ${name} as revoked, and it is still in this space.`,
+    RevokedFrom: (folder) => `${name} is revoked from ${folder}, and is still in this space.`,
+    Unconfirmed: () => `${name} is from before the recovery, and you have not said that it stays.`,
+  });
+};
+
+/** @type {Record<api.people.Chore, [string, string]>} */
+export const CHORES = {
+  Signpost: ["The recovery kit may no longer work", "Print a new signpost, and keep it with the kit."],
+  OldCopies: [
+    "This disk can still open the space without the passphrase",
+    "A sync with every store up ends that, once any earlier entry of this device is revoked.",
+  ],
+  TemporaryKey: ["A store’s key is a temporary one", "Syncing stops when it expires. Have an admin replace it under Stores."],
+};

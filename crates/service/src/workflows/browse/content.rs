@@ -1,0 +1,57 @@
+//! Reading a version, and choosing between two.
+
+use anyhow::{Context as _, Result, bail};
+use cranny_api::{
+    Text,
+    browse::{Preview, Previewed, Reply, Settle},
+};
+
+use crate::{context::Context, describe, passes::progress};
+
+/// Nobody reads more than this in a window.
+const PREVIEW_BYTES_MAX: u64 = 256 << 10;
+
+pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
+    let (session, path) = cx.locate_file(&args.file).await?;
+    let space = &session.space;
+    let revision = match &args.version {
+        Some(id) => {
+            let history = session.folder.history(&path, true).await?;
+            history.into_iter().find(|it| it.version.id.to_string() == *id)
+        }
+        None => space.entry(&path)?.map(|it| space.revision(it.version)).transpose()?.flatten(),
+    };
+    let (size, revision) = revision
+        .and_then(|it| Some((it.file?.size, it)))
+        .with_context(|| format!("that version of {path} is not kept"))?;
+    let mut text = None;
+    if size <= PREVIEW_BYTES_MAX {
+        // Whoever takes the device now may find it on the screen, so it counts as exposed.
+        space.note_holding([Some(path.clone())])?;
+        let bytes = cx.retry(|| space.read(revision.version)).await?;
+        text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).map(Text);
+    }
+    cx.reply(Reply::Previewed(Previewed {
+        version: revision.version.id.to_string(),
+        size,
+        time: revision.time,
+        author: describe::name_in(&space.devices(), revision.author),
+        text,
+    }));
+    Ok(())
+}
+
+pub async fn settle(Settle { file, copy, keeps_copy }: Settle, cx: &Context) -> Result<()> {
+    let (session, path) = cx.locate_file(&file.path).await?;
+    let (other, copy_path) = cx.locate_file(&copy.path).await?;
+    if other.slot != session.slot || copy_path == path {
+        bail!("a conflict has two files of one space");
+    }
+    let sides = [(path.clone(), file.version), (copy_path, copy.version)];
+    let kept = cx.retry(|| session.folder.keep_one(sides.clone(), keeps_copy));
+    if let Some(failed) = cx.showing(|| progress(&session), kept).await?.failed.first() {
+        bail!("cannot save {}: {}", failed.path, failed.reason);
+    }
+    cx.reply(Reply::Settled(Text::of(path)));
+    Ok(())
+}

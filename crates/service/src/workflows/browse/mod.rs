@@ -1,0 +1,102 @@
+//! Lists of a space's files that a window can show, and what those files hold ([`content`]).
+
+pub mod content;
+
+use std::cmp::Reverse;
+
+use anyhow::Result;
+use cranny_api::{
+    Text,
+    browse::{Children, Deleted, Entry, File, ListDeleted, Reply, Search},
+};
+use cranny_device::Session;
+use cranny_engine::Child;
+use tokio::task::coop::consume_budget;
+
+use crate::{context::Context, describe};
+
+pub async fn children(args: Children, cx: &Context) -> Result<()> {
+    let (session, folder) = cx.locate(&args.folder).await?;
+    let after = args.after.as_ref().map(|after| &*after.0);
+    let children = session.space.children(folder.as_ref(), after, args.limit)?;
+    let selection = session.folder.selection();
+    for child in children.page {
+        cx.reply(Reply::Entry(match child {
+            Child::File(entry) => describe_entry(&session, *entry)?,
+            Child::Folder(path) => {
+                Entry { is_here: selection.contains(&path), path: Text::of(path), file: None }
+            }
+        }));
+    }
+    if let Some(after) = children.after {
+        cx.reply(Reply::More { after: Some(Text(after)) });
+    }
+    Ok(())
+}
+
+pub async fn search(args: Search, cx: &Context) -> Result<()> {
+    let (session, under) = cx.locate(&args.folder).await?;
+    let mut room = 0..args.limit;
+    for found in session.space.search(under.as_ref(), has_all(&args.words)) {
+        for entry in found?.into_iter().filter(|entry| entry.file.is_some()) {
+            if room.next().is_none() {
+                cx.reply(Reply::More { after: None });
+                return Ok(());
+            }
+            cx.reply(Reply::Entry(describe_entry(&session, entry)?));
+        }
+        // The user's next letter ends this search.
+        consume_budget().await;
+    }
+    Ok(())
+}
+
+pub async fn deleted(args: ListDeleted, cx: &Context) -> Result<()> {
+    let (session, under) = cx.locate(&args.folder).await?;
+    if session.me().is_none() {
+        cx.catch_up(&session).await?;
+    }
+    let (is_wanted, mut all) = (has_all(&args.words), Vec::new());
+    for found in session.space.deleted_files() {
+        all.extend(found?.filter(|it| {
+            is_wanted(it.path.as_str()) && under.as_ref().is_none_or(|up| it.path.is_within(up))
+        }));
+        consume_budget().await;
+    }
+    // Of the files that have had one name, `restore` brings back the last.
+    all.sort_by(|a, b| (&a.path, b.time).cmp(&(&b.path, a.time)));
+    all.dedup_by(|a, b| a.path == b.path);
+    all.sort_by_key(|it| Reverse(it.time));
+    let (roster, limit) = (session.space.devices(), args.limit.unwrap_or(usize::MAX));
+    for it in all.iter().take(limit) {
+        cx.reply(Reply::Deleted(Deleted {
+            path: Text::of(&it.path),
+            size: it.size,
+            version: it.last.id.to_string(),
+            time: it.time,
+            by: describe::name_in(&roster, it.by),
+        }));
+    }
+    if all.len() > limit {
+        cx.reply(Reply::More { after: None });
+    }
+    Ok(())
+}
+
+/// Whether a path holds each of the words, in any case.
+fn has_all(words: &str) -> impl Fn(&str) -> bool + use<> {
+    let words = Vec::from_iter(words.split_whitespace().map(str::to_lowercase));
+    move |path| {
+        let path = path.to_lowercase();
+        words.iter().all(|word| path.contains(word))
+    }
+}
+
+fn describe_entry(session: &Session, entry: cranny_engine::Entry) -> Result<Entry> {
+    let file = entry.file.map(|file| File {
+        size: file.size,
+        modified: (file.attributes.modified_ns / 1_000_000_000).try_into().unwrap_or(0),
+        is_conflict_copy: entry.conflict_of.is_some(),
+    });
+    Ok(Entry { is_here: session.folder.holds(&entry.path)?, path: Text::of(entry.path), file })
+}
