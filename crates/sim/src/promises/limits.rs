@@ -7,8 +7,8 @@ use cranny_engine::{Error, Obstacle, Space, VersionRef, Warning};
 use cranny_format::{
     DeviceId, Name,
     enrolment::Role,
-    parity::Parity,
-    pickup::{Share, read_quorum},
+    parity::{Parity, Piece},
+    pickup::{Anchor, Share, read_quorum},
 };
 
 use super::{
@@ -233,21 +233,36 @@ pub(super) fn is_short_of_shares(node: &Node) -> Option<LockOut> {
 struct HeldShare {
     home: SimStore,
     name: Name,
-    /// Whether its store has it, or a parity in its place.
+    /// Whether its store has it, or in its place a parity that opens the pickup.
     whole: bool,
 }
 
 fn shares_of(node: &Node) -> Option<Vec<HeldShare>> {
-    let anchor = node.machine().with_disk(|disk| disk.anchor.clone())?;
-    let shares = anchor.homes.iter().enumerate().map(|(index, home)| {
-        let home = node.world().store(u32::from_be_bytes(home.id.0) as usize);
-        let place = anchor.ticket.share(index, &anchor.unwrap_key);
-        let whole = home.peek(place.name).is_some_and(|sealed| {
-            let key = home.peek(anchor.ticket.parity_key().name);
-            place.open::<Share>(sealed.clone()).is_ok()
-                || key.is_some_and(|key| Parity { sealed, key }.open(&anchor.ticket, index).is_ok())
-        });
-        HeldShare { home, name: place.name, whole }
-    });
-    Some(shares.collect())
+    let Anchor { ticket, unwrap_key, homes, .. } =
+        node.machine().with_disk(|disk| disk.anchor.clone())?;
+    let home = |index: usize| node.world().store(u32::from_be_bytes(homes[index].id.0) as usize);
+    let share = |index| {
+        let place = ticket.share(index, &unwrap_key);
+        home(index).peek(place.name).filter(|it| place.open::<Share>(it.clone()).is_ok()).map(Piece)
+    };
+    let parity = |index| {
+        let sealed = home(index).peek(ticket.share_name(index))?;
+        Parity { sealed, key: home(index).peek(ticket.parity_key().name)? }
+            .open(&ticket, index)
+            .ok()
+    };
+    let quorum = read_quorum(homes.len());
+    // An admin cannot open what it sums, which may be a thief's junk.
+    let opens = |piece: Piece| {
+        let mut others =
+            (0..homes.len()).filter_map(|other| share(other).or_else(|| parity(other)));
+        others.any(|other| {
+            ticket.open_shares(&[piece.clone(), other][..quorum], &unwrap_key).len() >= quorum
+        })
+    };
+    let held = |index| {
+        let whole = share(index).is_some() || parity(index).is_some_and(opens);
+        HeldShare { home: home(index), name: ticket.share_name(index), whole }
+    };
+    Some((0..homes.len()).map(held).collect())
 }

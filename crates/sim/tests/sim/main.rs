@@ -24,6 +24,7 @@ mod hostile;
 mod leftovers;
 mod lies;
 mod links;
+mod lock_outs;
 mod members;
 mod merge;
 mod news;
