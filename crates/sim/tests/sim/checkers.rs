@@ -106,3 +106,17 @@ fn a_copy_that_stops_without_its_files_is_found() {
         until(cluster, "the original stops", || author.fate().is_some()).await;
     });
 }
+
+#[test]
+#[should_panic(expected = "Progress is broken")]
+fn a_revocation_that_spreads_to_a_second_entry_which_its_user_saw_is_found() {
+    play(setup(), async |cluster| {
+        let (admin, [traveller]) = team(cluster, [Writer]).await;
+        traveller.travel().await.unwrap();
+        let again = cluster.readmit(&admin, &traveller, Writer).await.unwrap();
+        again.opened().await.unwrap();
+        admin.revoke_all(&[traveller], Some(u64::MAX)).await.unwrap();
+        admin.space().revoke(&[again.id()], None).unwrap();
+        until(cluster, "the second entry stops", || again.fate().is_some()).await;
+    });
+}
