@@ -12,7 +12,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     Error, Power, Result, Safeguard, Space, StoreError, StoreErrorKind, Traffic, Urgency,
-    reach::{Cover, Need},
+    reach::{Cover, Need, Reach},
     state::{State, local::Cut},
     tasks::{concurrently, try_concurrently},
     trace,
@@ -243,43 +243,12 @@ impl Space {
                 false => self.reach.put_until(&cover, &homes, place.name, notice, needed).await,
             }
         };
-        let deletions = async {
-            let shares = ticket.homes.iter().enumerate().filter(|(_, home)| homes.contains(home));
-            let mut flight = FuturesUnordered::new();
-            for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
-                flight.push(async move {
-                    // A deletion is of use only on a store that can say "absent" when it is read back.
-                    let invents =
-                        self.reach.holds(store, Name::random(&mut self.rng()), Traffic::Control);
-                    let erased = self.reach.erase(store, name, Traffic::Control);
-                    let (erased, invents) = tokio::join!(biased; erased, invents);
-                    match erased.and(invents)? {
-                        true => Err(self.serves_junk(store)),
-                        false => Ok((store, name)),
-                    }
-                });
-            }
-            let mut deleted = Vec::new();
-            while deleted.len() < needed {
-                match flight.next().await.expect("enough deletions are on their way") {
-                    Ok(share) => deleted.push(share),
-                    Err(error) if deleted.len() + flight.len() < needed => return Err(error),
-                    Err(_) => {}
-                }
-            }
-            Ok(deleted)
-        };
+        let deletions = self.reach.erase_shares(ticket, &homes, needed);
         let (notice, deleted) = tokio::join!(biased; notice, deletions);
         match notice {
             Err(error) if everywhere || error.is_fatal() || deleted.is_err() => Err(error),
             notice => Ok(Removal { deleted: deleted?, has_notice: notice.is_ok() }),
         }
-    }
-
-    fn serves_junk(&self, store: StoreId) -> Error {
-        let url = self.reach.spec(store).map(|spec| spec.url).unwrap_or_default();
-        let message = "it serves objects that nobody has put".into();
-        Error::Unavailable { url, cause: StoreError { kind: StoreErrorKind::Unreachable, message } }
     }
 
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
@@ -302,5 +271,47 @@ impl Space {
 
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)
+    }
+}
+
+impl Reach {
+    /// Deletes a pickup's shares from these of its homes, and returns the first `needed` deletions.
+    #[boxed]
+    pub(crate) async fn erase_shares(
+        &self,
+        ticket: &Ticket,
+        homes: &[StoreId],
+        needed: usize,
+    ) -> Result<Vec<(StoreId, Name)>> {
+        let shares = ticket.homes.iter().enumerate().filter(|(_, home)| homes.contains(home));
+        let mut flight = FuturesUnordered::new();
+        for (store, name) in shares.map(|(index, home)| (*home, ticket.share_name(index))) {
+            flight.push(async move {
+                // A deletion is of use only on a store that can say "absent" when it is read back.
+                let invents =
+                    self.holds(store, Name::random(&mut self.runtime().rng()), Traffic::Control);
+                let erased = self.erase(store, name, Traffic::Control);
+                let (erased, invents) = tokio::join!(biased; erased, invents);
+                match erased.and(invents)? {
+                    true => Err(self.serves_junk(store)),
+                    false => Ok((store, name)),
+                }
+            });
+        }
+        let mut deleted = Vec::new();
+        while deleted.len() < needed {
+            match flight.next().await.expect("enough deletions are on their way") {
+                Ok(share) => deleted.push(share),
+                Err(error) if deleted.len() + flight.len() < needed => return Err(error),
+                Err(_) => {}
+            }
+        }
+        Ok(deleted)
+    }
+
+    fn serves_junk(&self, store: StoreId) -> Error {
+        let url = self.url(store);
+        let message = "it serves objects that nobody has put".into();
+        Error::Unavailable { url, cause: StoreError { kind: StoreErrorKind::Unreachable, message } }
     }
 }

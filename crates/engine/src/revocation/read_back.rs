@@ -12,7 +12,7 @@ use cranny_format::{Name, StoreId, epoch::StoreSpec};
 use super::leeway::Leeway;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
-    reach::Cover,
+    reach::{Cover, Reach},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -28,6 +28,9 @@ const AGE_MIN: Duration = Duration::from_millis(500);
 const AGE_MAX: Duration = Duration::from_secs(60);
 
 type Copies = Vec<(StoreId, Name)>;
+
+/// Is told of a store that has proved staler than its bound, with the new bound.
+type Raised<'a> = &'a (dyn Fn(StoreSpec) -> Result<()> + Sync);
 
 impl Space {
     /// Succeeds if these deletions took effect. The caller has waited out staleness.
@@ -45,17 +48,7 @@ impl Space {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(false);
         }
-        // A move has answers enough, over all its pieces.
-        let wanted = if traffic == Traffic::Move { 0 } else { ANSWERS_MIN };
-        // Asking again is only a precaution, so a request that fails there holds nothing up.
-        let repeats = deleted.iter().cycle().take(wanted.saturating_sub(deleted.len()));
-        let repeats = repeats.map(|copy| self.still_served(vec![*copy], traffic));
-        let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
-        let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
-        let present = repeats.into_iter().flatten().chain([present?]).flatten();
-        let present = BTreeSet::from_iter(present);
-        let was_back = !present.is_empty();
-        self.delete_again(present, traffic).await.map(|()| was_back)
+        self.reach.read_back(deleted, traffic, &|store| self.share_staleness(store)).await
     }
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
@@ -71,14 +64,46 @@ impl Space {
         }
         let looks = deleted.into_iter().map(|copy| async move {
             let _room = leeway.admit(&self.reach, 1, 0).await;
-            self.still_served(vec![copy], Traffic::Move).await
+            self.reach.still_served(vec![copy], Traffic::Move).await
         });
         let present = try_concurrently(REQUESTS_AT_ONCE, looks).await?;
         let present = BTreeSet::from_iter(present.into_iter().flatten());
         if !present.is_empty() {
             if_back.await?;
         }
-        self.delete_again(present, Traffic::Move).await
+        self.reach.delete_again(present, Traffic::Move, &|store| self.share_staleness(store)).await
+    }
+
+    /// An admin gives a store's raised bound to everyone, with a rotation.
+    fn share_staleness(&self, store: StoreSpec) -> Result<()> {
+        match self.set_store(store) {
+            // An admin reads the same deletions back before `done`, and finds the same.
+            Err(Error::Forbidden(_)) => Ok(()),
+            set => set,
+        }
+    }
+}
+
+impl Reach {
+    /// [`Space::read_back`], which needs no open space.
+    #[boxed]
+    pub(crate) async fn read_back(
+        &self,
+        deleted: Copies,
+        traffic: Traffic,
+        raised: Raised<'_>,
+    ) -> Result<bool> {
+        // A move has answers enough, over all its pieces.
+        let wanted = if traffic == Traffic::Move { 0 } else { ANSWERS_MIN };
+        // Asking again is only a precaution, so a request that fails there holds nothing up.
+        let repeats = deleted.iter().cycle().take(wanted.saturating_sub(deleted.len()));
+        let repeats = repeats.map(|copy| self.still_served(vec![*copy], traffic));
+        let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
+        let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
+        let present = repeats.into_iter().flatten().chain([present?]).flatten();
+        let present = BTreeSet::from_iter(present);
+        let was_back = !present.is_empty();
+        self.delete_again(present, traffic, raised).await.map(|()| was_back)
     }
 
     /// Finds out, store by store, whether these copies were put back or are only stale.
@@ -86,41 +111,48 @@ impl Space {
         &self,
         present: BTreeSet<(StoreId, Name)>,
         traffic: Traffic,
+        raised: Raised<'_>,
     ) -> Result<()> {
         if present.is_empty() {
             return Ok(());
         }
-        self.reach.rare("a deleted object was served again");
+        self.rare("a deleted object was served again");
         let stores: BTreeSet<_> = present.iter().map(|(store, _)| *store).collect();
-        let trials = stores.into_iter().filter_map(|store| self.reach.spec(store)).map(|spec| {
+        let trials = stores.into_iter().filter_map(|store| self.spec(store)).map(|spec| {
             let again = present.iter().filter(|(store, _)| *store == spec.id).copied().collect();
-            self.try_deleting(spec, again, traffic)
+            self.try_deleting(spec, again, traffic, raised)
         });
         try_concurrently(REQUESTS_AT_ONCE, trials).await.map(drop)
     }
 
     /// Deletes objects a second time, beside fresh names that no thief knows.
-    async fn try_deleting(&self, store: StoreSpec, again: Copies, traffic: Traffic) -> Result<()> {
-        let mut rng = self.rng();
+    async fn try_deleting(
+        &self,
+        store: StoreSpec,
+        again: Copies,
+        traffic: Traffic,
+        raised: Raised<'_>,
+    ) -> Result<()> {
+        let mut rng = self.runtime().rng();
         let canaries: Copies =
             (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng))).collect();
         let (cover, bytes) = (Cover::READ_LEASE, Bytes::from_static(&[0]));
         let puts = canaries
             .iter()
-            .map(|(store, name)| self.reach.put(&cover, *store, *name, bytes.clone(), traffic));
+            .map(|(store, name)| self.put(&cover, *store, *name, bytes.clone(), traffic));
         try_concurrently(REQUESTS_AT_ONCE, puts).await?;
         // Reading them also puts them in any cache that stands before the store.
         let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;
-        let deletions = again
-            .iter()
-            .chain(&canaries)
-            .map(|(store, name)| self.reach.delete(*store, *name, traffic));
+        let deletions =
+            again.iter().chain(&canaries).map(|(store, name)| self.delete(*store, *name, traffic));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
         let staleness = shown?.max(self.time_until_served(&store, &canaries, 0, traffic).await?);
         if staleness == store.staleness {
             return Ok(());
         }
-        self.raise_staleness(StoreSpec { staleness, ..store })?;
+        self.rare("a store's staleness bound was raised");
+        self.raise_staleness(store.id, staleness);
+        raised(StoreSpec { staleness, ..store })?;
         Err(Error::Waiting("a store is staler than its bound, which has been raised"))
     }
 
@@ -135,7 +167,7 @@ impl Space {
     ) -> Result<Duration> {
         let (changed, mut age) = (self.now(), store.staleness);
         loop {
-            self.clock().sleep_until(changed + age).await;
+            self.runtime().sleep_until(changed + age).await;
             if self.still_served(copies.clone(), traffic).await?.len() == expected {
                 return Ok(age);
             }
@@ -148,20 +180,9 @@ impl Space {
         }
     }
 
-    /// Goes by a longer bound from now on. An admin also gives it to everyone, with a rotation.
-    fn raise_staleness(&self, store: StoreSpec) -> Result<()> {
-        self.reach.rare("a store's staleness bound was raised");
-        self.reach.raise_staleness(store.id, store.staleness);
-        match self.set_store(store) {
-            // An admin reads the same deletions back before `done`, and finds the same.
-            Err(Error::Forbidden(_)) => Ok(()),
-            set => set,
-        }
-    }
-
     async fn still_served(&self, copies: Copies, traffic: Traffic) -> Result<Copies> {
         let looks = copies.into_iter().map(|(store, name)| async move {
-            Ok(self.reach.holds(store, name, traffic).await?.then_some((store, name)))
+            Ok(self.holds(store, name, traffic).await?.then_some((store, name)))
         });
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.into_iter().flatten().collect())
     }
