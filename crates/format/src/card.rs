@@ -1,0 +1,301 @@
+//! Cards: what cuts one device off in all its spaces, and opens none of them.
+//!
+//! The device tells its card of each space in a log on the card's stores. It keeps only a [`Stub`],
+//! which cannot name the records that are already there.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    DeviceId, FormatError, Hash, Name, Signable, SpaceId, StoreId,
+    code::{read_code, write_code},
+    encode,
+    enrolment::Role,
+    envelope::Place,
+    epoch::StoreSpec,
+    keys::{ContentKey, DeviceKeys, Identity, PairSecret, Secret},
+    limits::{HOMES_MAX, WAIT_MAX},
+    pickup::Ticket,
+    remark::{Keep, Kind, Remark},
+};
+
+/// What is printed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Card {
+    /// Its keys and the names of its log derive from this.
+    pub secret: Secret,
+    /// Where its log is.
+    pub stores: Vec<StoreSpec>,
+}
+
+/// What a device keeps of its card.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stub {
+    /// The card's public keys.
+    pub card: Identity,
+    /// The card's stores.
+    pub stores: Vec<StoreSpec>,
+    /// What the two have in common.
+    pub tie: Tie,
+    /// Where the next record goes.
+    pub next: Cursor,
+    /// The record before that, sealed, until the stores have acknowledged it.
+    pub unsent: Option<(Name, Bytes)>,
+    /// The hash of each space's latest acknowledged [`Sheet`].
+    pub recorded: BTreeMap<SpaceId, Hash>,
+}
+
+/// The secret that a card and its device both keep.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tie(Secret);
+
+/// A position in a card's log. It names that record and all later ones, and no earlier one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// How many records come before it.
+    pub position: u64,
+    key: Secret,
+}
+
+/// An entry of a card's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    /// The first: whose card this is.
+    Owner {
+        /// The person's name.
+        member: String,
+        /// The device's name.
+        device: String,
+    },
+    /// How things stand with one entry of the device in a space. It replaces earlier ones of that entry.
+    Sheet(Box<Sheet>),
+    /// The device has destroyed its own pickups in this space.
+    Left(SpaceId),
+    /// The device tells this card nothing more.
+    Cancelled,
+}
+
+/// What it takes to cut a device off from one space, and to tell that space's admins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sheet {
+    /// The space.
+    pub space: SpaceId,
+    /// The name of its folder.
+    pub folder: String,
+    /// The device's public keys there.
+    pub device: Identity,
+    /// The pickup that the device's disk names.
+    pub present: Ticket,
+    /// The others that it has not retired.
+    pub others: Vec<Ticket>,
+    /// How many pickups it has announced. A [`Trail`] tells of each later one.
+    pub announced: u32,
+    /// Whether `present` is the last of those.
+    pub is_latest: bool,
+    /// The space's home stores.
+    pub homes: Vec<StoreId>,
+    /// Those and the tickets' stores, less any whose credential can list or undelete.
+    pub stores: Vec<StoreSpec>,
+    /// Whom to tell. A joiner does not know yet.
+    pub audience: Option<Audience>,
+    /// Why deleting these pickups would not amount to a cut-off.
+    pub flaw: Option<Flaw>,
+}
+
+/// Who can finish a revocation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Audience {
+    /// The admins, apart from the card's own device.
+    pub admins: Vec<Identity>,
+    /// The recovery kit.
+    pub kit: Identity,
+    /// Where all members look.
+    pub alarm: Alarm,
+}
+
+/// Why a card cannot vouch for a cut-off in a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Flaw {
+    /// The space has no remarks, so its admins and the device's backups know nothing of the card.
+    OldFormat,
+    /// The stores can bring a pickup back.
+    Undelete,
+    /// Too many of a pickup's stores are left out of the sheet.
+    Withheld,
+}
+
+/// Leads from a pickup to a later one. A cancelled card finds `None` in its place.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail {
+    /// The later pickup.
+    pub ticket: Ticket,
+    /// Its stores, as in [`Sheet::stores`].
+    pub stores: Vec<StoreSpec>,
+}
+
+/// Names the one copy of a [`Plea`] that every member of a space can find. That is only a hint.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Alarm(Secret);
+
+/// A card's request to revoke its device.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Plea {
+    /// The device.
+    pub device: DeviceId,
+    /// When it went missing, in seconds from 1970.
+    pub since: Option<u64>,
+}
+
+/// A device's word that a card may have it revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    /// The card.
+    pub card: Identity,
+    /// The [`credential_hint`] of each credential that is printed on it.
+    pub credentials: Vec<[u8; 2]>,
+}
+
+/// A device's word that it has given a card up.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Withdrawn(pub Identity);
+
+impl Card {
+    /// The keys that sign its pleas.
+    pub fn keys(&self) -> DeviceKeys {
+        DeviceKeys::new(self.secret.derive("card keys", &()))
+    }
+
+    /// What it shares with its device.
+    pub fn tie(&self) -> Tie {
+        Tie(self.secret.derive("card tie", &()))
+    }
+
+    /// The start of its log.
+    pub fn log(&self) -> Cursor {
+        Cursor { position: 0, key: self.secret.derive("card log", &()) }
+    }
+
+    /// The stub of a card whose log is empty.
+    pub fn stub(&self) -> Stub {
+        let (card, stores) = (self.keys().identity(), self.stores.clone());
+        Stub { card, stores, tie: self.tie(), next: self.log(), unsent: None, recorded: [].into() }
+    }
+}
+
+impl Tie {
+    /// Present once the card has been used.
+    pub fn notice(&self) -> Place {
+        Place::derive(&self.0, "card notice", &())
+    }
+
+    /// Is put with the record at `position`, so that the device can see a loss of what it cannot name.
+    pub fn receipt(&self, position: u64) -> Place {
+        Place::derive(&self.0, "card receipt", &position)
+    }
+
+    /// How often the traveller has checked in with the words that give `key`.
+    pub fn check_ins(&self, key: &Secret) -> Place {
+        Place::derive(&self.0, "card check-ins", key)
+    }
+}
+
+impl Cursor {
+    /// Returns the place of this record, and moves on to the next.
+    pub fn advance(&mut self) -> Place {
+        let place = Place::derive(&self.key, "card record", &());
+        *self = Self { position: self.position + 1, key: self.key.derive("next card record", &()) };
+        place
+    }
+}
+
+impl Sheet {
+    /// Every pickup that it names.
+    pub fn tickets(&self) -> impl Iterator<Item = &Ticket> {
+        [&self.present].into_iter().chain(&self.others)
+    }
+
+    /// Whether it is within the format's limits. A thief can add any record.
+    pub fn is_valid(&self) -> bool {
+        (1..=HOMES_MAX).contains(&self.homes.len())
+            && self.tickets().all(Ticket::is_valid)
+            && have_bounded_waits(&self.stores)
+    }
+}
+
+impl Trail {
+    /// As [`Sheet::is_valid`].
+    pub fn is_valid(&self) -> bool {
+        self.ticket.is_valid() && have_bounded_waits(&self.stores)
+    }
+}
+
+impl Alarm {
+    /// That of a space.
+    pub fn of(space: &ContentKey) -> Self {
+        Self(space.0.derive("alarm", &()))
+    }
+
+    /// Where it is.
+    pub fn place(&self) -> Place {
+        Place::derive(&self.0, "alarm", &())
+    }
+}
+
+impl PairSecret {
+    /// Between a card and an admin or the kit: the card's [`Plea`] about one entry of its device.
+    pub fn plea(&self, device: DeviceId) -> Place {
+        Place::derive(&self.0, "plea", &device)
+    }
+
+    /// Between a card and its device: the [`Trail`] from a pickup to the one with this `number`.
+    pub fn trail(&self, from: &Ticket, number: u32) -> Place {
+        Place::derive(&self.0, "trail", &(&from.seed, number))
+    }
+}
+
+/// Tells whoever has a credential that a card probably has it too. It is too short to confirm a guess.
+pub fn credential_hint(card: &Identity, credential: &str) -> [u8; 2] {
+    let hash = Hash::of(&encode(&(card, credential)));
+    [hash.0[0], hash.0[1]]
+}
+
+fn have_bounded_waits(stores: &[StoreSpec]) -> bool {
+    stores.iter().all(|store| store.staleness <= WAIT_MAX)
+}
+
+impl Signable for Plea {
+    const KIND: &'static str = "plea";
+}
+
+impl Remark for Issued {
+    const KIND: Kind = Kind::new(110, Role::ReadOnly, Keep::Signed);
+    type Subject = ();
+
+    fn subject(&self) {}
+}
+
+impl Remark for Withdrawn {
+    const KIND: Kind = Kind::new(111, Role::ReadOnly, Keep::Signed);
+    type Subject = ();
+
+    fn subject(&self) {}
+}
+
+impl fmt::Display for Card {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&write_code("card", self))
+    }
+}
+
+impl FromStr for Card {
+    type Err = FormatError;
+
+    fn from_str(text: &str) -> Result<Self, FormatError> {
+        let card: Self = read_code("card", text)?;
+        let is_valid =
+            (1..=HOMES_MAX).contains(&card.stores.len()) && have_bounded_waits(&card.stores);
+        is_valid.then_some(card).ok_or(FormatError::Malformed)
+    }
+}
