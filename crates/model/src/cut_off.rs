@@ -8,11 +8,11 @@ use crate::count_down;
 
 /// For this many ticks after a put or a delete, a get may return the state before it. It is well
 /// above the lease, since a long lease makes the device's own wait redundant.
-const STALENESS: u8 = 4;
+pub(crate) const STALENESS: u8 = 4;
 /// The read lease, in ticks.
-const LEASE: u8 = 2;
+pub(crate) const LEASE: u8 = 2;
 /// Each pair of home stores, as a bit set.
-const QUORUMS: [u8; 3] = [0b011, 0b101, 0b110];
+pub(crate) const QUORUMS: [u8; 3] = [0b011, 0b101, 0b110];
 
 const DISK: &str = "after cut off, the disk opens no pickup";
 const CLIENT: &str = "after cut off, the client holds no lease";
@@ -65,7 +65,7 @@ pub enum Action {
 
 /// The copies of one object.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-struct Object {
+pub(crate) struct Object {
     stored: u8,
     /// For each store, how long it may still answer as it did before its latest change.
     stale_for: [u8; 3],
@@ -91,7 +91,7 @@ enum Revoker {
 }
 
 impl Object {
-    fn set(&mut self, stored: u8) {
+    pub(crate) fn set(&mut self, stored: u8) {
         for (store, stale_for) in self.stale_for.iter_mut().enumerate() {
             if (stored ^ self.stored) & 1 << store != 0 {
                 *stale_for = STALENESS;
@@ -101,12 +101,12 @@ impl Object {
     }
 
     /// The stores that may serve it.
-    fn may_show(self) -> u8 {
+    pub(crate) fn may_show(self) -> u8 {
         self.stored | self.stale()
     }
 
     /// Whether some store among `asked` must serve it.
-    fn must_show(self, asked: u8) -> bool {
+    pub(crate) fn must_show(self, asked: u8) -> bool {
         self.stored & !self.stale() & asked != 0
     }
 
@@ -114,7 +114,7 @@ impl Object {
         self.stale_for.iter().rev().fold(0, |set, ticks| set << 1 | u8::from(*ticks > 0))
     }
 
-    fn tick(&mut self) {
+    pub(crate) fn tick(&mut self) {
         self.stale_for.iter_mut().for_each(count_down);
     }
 }

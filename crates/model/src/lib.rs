@@ -1,13 +1,14 @@
 //! Exhaustive models of Cranny's cut-off, rotation and drain, and of the agreed chain.
 //!
 //! The simulator samples schedules of the real engine. These models visit every schedule of a small
-//! case, and any actor may pause for any time between two steps. [`cut_off`] and [`rotation`] count
-//! time in ticks. [`agreement`] and [`chain`] run the code of `cranny-protocol`. Each model can leave
+//! case, and any actor may pause for any time between two steps. [`cut_off`], [`card`] and [`rotation`]
+//! count time in ticks. [`agreement`] and [`chain`] run the code of `cranny-protocol`. Each model can leave
 //! out one step of the protocol, and a test shows which promise then breaks.
 //!
 //! `cargo test -p cranny-model -- --nocapture` prints how many states each check visited.
 
 pub mod agreement;
+pub mod card;
 pub mod chain;
 pub mod cut_off;
 pub mod rotation;
