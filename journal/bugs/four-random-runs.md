@@ -23,8 +23,15 @@ Allowing any entry with the same tag would have hidden a revocation that spreads
 An admin is revoking three devices when a thief deletes every pickup and record, at 25.2 s. It stays `pending`, which is true, and gives `PickupLost` as the cause. But it never stops, as another device
 does at 28.1 s, and the simulated users help only a device that has stopped. `reach/lease.rs` ends a device only after several looks that agree. Which of its conditions fails here is not traced.
 
-## `faults` 5813000336 with lenders: not fixed, no script
+## `faults` 5813000336 with lenders: a joiner never gets to the news
 
-A version is saved in epoch 6 at 77.388 s, 48 ms before a joiner opens. The joiner follows three rotations in the next 28 s, on three stores that fail 2% of requests, and reports a store as
-unreachable from 83 s on. After 31 s it still lacks the version, though another device has edited it. Nothing is lost, and the joiner shows its trouble. The guess, which is not tested, is that each failed request
-or new epoch starts its catching up again.
+A version is saved in epoch 6 at 77.388 s, 48 ms before a joiner opens. The joiner follows three rotations in the next 28 s, on three stores that fail 2% of requests, and after 31 s it
+still lacks the version. The guess was that each failed request or new epoch starts its catching up again. A list of its requests showed that the first half is right, and that the rotations only add epochs to search.
+
+The joiner had read the whole archive by 80.1 s. An admin's log also held a closing that another admin had overtaken, whose page was no longer stored, and no fact said that it was freed.
+A reader does without such a closing once it has shown that the page is gone, and reads no writer's log until then. That took about 100 gets: three stores in each of eight epochs, several times over.
+One failure among the last 48 left the page possibly there, so a try succeeded 38% of the time. Four in a row failed, at 83, 89, 97 and 108 s.
+
+A read of a control object already asked a store once more if that had been sound before. A read of a blob's piece now does too, which makes it about 98%. A store that is out is still asked once.
+
+The script fails every fifth get of content. Its first version passed without the fix, because an admin wrote the news, and admins' logs are read before the archive.

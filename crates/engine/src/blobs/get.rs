@@ -248,7 +248,14 @@ impl Space {
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
         let (store, limit) = (layout.stores[rank], limit.min(layout.piece_bytes_max()));
-        let sealed = self.reach.get(store, layout.name(), limit, traffic).await?;
+        let was_sound = self.reach.trouble(store).is_none();
+        let get = || self.reach.get(store, layout.name(), limit, traffic);
+        let sealed = match get().await {
+            // To show that a blob is gone takes every store's answer in every epoch, and a single
+            // dropped request would start that over.
+            Err(Error::Unavailable { .. }) if was_sound => get().await?,
+            answer => answer?,
+        };
         let Some(sealed) = sealed else { return Ok(None) };
         let layout = layout.clone();
         let piece = offload(&self.runtime(), move || layout.open(rank, sealed).ok()).await;

@@ -1,6 +1,8 @@
 //! Stories that random runs found.
 
+use cranny_engine::StoreErrorKind::Unreachable;
 use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Verb};
 
 use crate::script::*;
 
@@ -49,5 +51,36 @@ fn a_gap_behind_a_standing_entry_is_filled_once_another_log_shows_a_loss() {
         for path in ["early", "late", "other"] {
             sees(cluster, &sleeper, path).await;
         }
+    });
+}
+
+/// It takes dozens of requests to show that those pages are gone, and no news is read until then.
+#[test]
+fn a_joiner_gets_past_an_overtaken_closing_whose_pages_are_gone_although_some_requests_fail() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, writer, author]) = team(cluster, [Admin, Writer, Writer]).await;
+        let pages = on(cluster, Action::Watch, (&ana, Verb::Put), is_content);
+        ana.space().set_role(writer.id(), ReadOnly).unwrap();
+        caught(cluster, &pages, 1).await;
+        let closing = on(cluster, Action::Hold, (&ana, Verb::Put), named(log_of(&ana)));
+        caught(cluster, &closing, 3).await;
+        ana.machine().pause();
+        cluster.world().sleep(secs(90)).await;
+        closing.release();
+        ana.machine().resume();
+        cluster.world().sleep(secs(60)).await;
+        // A compaction during a change of keys deletes them, and says so only afterwards.
+        lose(cluster, &[pages.caught()[0].name]).await;
+
+        let joiner = cluster.begin_join(&ben, ReadOnly, false).await.unwrap();
+        let mut count = 0;
+        let dropped = on(cluster, Action::Fail(Unreachable), (&joiner, Verb::Get), move |it| {
+            count += usize::from(is_content(it));
+            is_content(it) && count % 5 == 0
+        });
+        joiner.opened().await.unwrap();
+        caught(cluster, &dropped, 1).await;
+        author.write("news", "").await.unwrap();
+        assert!(cluster.world().until(secs(30), || joiner.entry("news").is_some()).await);
     });
 }
