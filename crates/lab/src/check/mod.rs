@@ -98,8 +98,11 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
 
 fn take_census(entries: &[Entry], timeline: &Timeline, report: &Report) -> Census {
     let (mut counts, mut steps) = (Vec::new(), Vec::new());
+    let dones = report.revocations.iter().filter_map(|(.., done)| *done);
+    let end = dones.fold(timeline.seconds(timeline.stop), f64::max);
     let is_counted = |t: Micros| {
-        timeline.seconds(t - COUNTED_EVERY) >= timeline.setup.warm_up_s && t <= timeline.stop
+        timeline.seconds(t - COUNTED_EVERY) >= timeline.setup.warm_up_s
+            && timeline.seconds(t) <= end
     };
     for &Entry { t, ref fact } in entries {
         match fact {

@@ -1,5 +1,6 @@
 //! Tests on real processes, sockets and disks.
 
+mod census;
 mod machines;
 mod main_job;
 mod newsroom;

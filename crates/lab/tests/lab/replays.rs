@@ -45,6 +45,7 @@ fn an_admin_is_revoked_during_a_compaction_and_a_blob_that_stays_is_noticed() {
     assert!(held && report.pending == 0, "{report:?}");
 
     let mut entries = record::read(&[dir.path().join("record")]).unwrap();
+    crate::census::assert_is_whole(&cranny_lab::check::check(&entries).unwrap().census);
     let end = entries.iter().position(|entry| matches!(entry.fact, Fact::Ended)).unwrap();
     assert!(!entries[end..].iter().any(|entry| matches!(entry.fact, Fact::Authored { .. })));
 
