@@ -244,7 +244,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | An archive or some papers are destroyed, and one admin is off. | `done` waits until that admin runs or is revoked. | 1. [It may have them](bugs/admins-wait-for-each-other.md). |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 | A failed put of an admin's count, from before a restart, lands over a later one while another home is out or destroyed (`faults` 6101000942 at `56d3a667`). | That admin discounts a sound home, and reads no news while the other is away. | A loud stop. [The trace, and the remedy within one run](seeds-after-format-3.md#a-count-that-lands-late). |
-| A thief deletes the revoker's pickup (`both --lenders` 5813300118), or a device joins during three rotations on failing stores (`faults --lenders` 5813000336), both at `f2c801d8`. | The revoker stays `pending` and does not stop; the joiner is late. | [Partly traced](bugs/four-random-runs.md). |
 | `both` 7700055, before known epochs were merged with the other changes of format 3. | A copy runs on. | Not traced. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.

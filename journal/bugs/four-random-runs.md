@@ -18,10 +18,16 @@ A device travels, and is let back in at 78 s. An admin that has heard of neither
 the device. The checker allowed only the entry that was named. It now also allows a second entry of that very device, if the revoker did not list it when its user asked.
 Allowing any entry with the same tag would have hidden a revocation that spreads to one which the user saw and left alone.
 
-## `both` 5813300118 with lenders: not fixed, no script
+## `both` 5813300118 with lenders: the simulated users' mistake
 
-An admin is revoking three devices when a thief deletes every pickup and record, at 25.2 s. It stays `pending`, which is true, and gives `PickupLost` as the cause. But it never stops, as another device
-does at 28.1 s, and the simulated users help only a device that has stopped. `reach/lease.rs` ends a device only after several looks that agree. Which of its conditions fails here is not traced.
+An admin is revoking three devices when a thief spoils every pickup, at 25.2 s. On one of its two homes the thief leaves garbage, and on the other a sealed object of a share's size.
+Only its device can tell that from a share. So at 79 s another admin refills the first home, and makes a parity from the junk.
+
+The revoker stays `pending` and gives `PickupLost` as the cause, both of which are true. But the simulator counted any parity as a whole share. Its users therefore never gave the
+device up, and waited for it to finish. A parity now counts only if it opens the pickup. The script is in `crates/sim/tests/sim/lock_outs.rs`, and fails with the seed's words without that.
+
+The first guess was a fault in `reach/lease.rs`, since another device stopped at 28.1 s. That one was still joining. No running device stops for a lost pickup: a store may come back
+with the share, so it warns and keeps trying.
 
 ## `faults` 5813000336 with lenders: a joiner never gets to the news
 
