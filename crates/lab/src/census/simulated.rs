@@ -1,6 +1,12 @@
 //! `cranny-lab census`: one space's requests, waits and revocations, on the simulator's virtual time.
 
-use std::{cell::RefCell, collections::HashMap, process::ExitCode, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+    process::ExitCode,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Result, ensure};
 use cranny_engine::{Batch, Change, Event, Space, Stage, Target};
@@ -26,6 +32,9 @@ use crate::{
 
 /// How long a revocation is given.
 const PATIENCE: Duration = Duration::from_secs(600);
+
+/// How long a loaded space is given to change its keys.
+const KEYS_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Counts one space's requests by class and role, and times its revocations, on virtual time.
 ///
@@ -59,6 +68,12 @@ pub struct Args {
     /// The usual round trip. One request in a hundred takes up to twelve times as long.
     #[arg(long, default_value = "50ms", value_parser = parse_duration)]
     latency: Duration,
+    /// Saves that come first. The warm-up then begins at the next change of keys, or after five minutes.
+    #[arg(long, default_value_t = 0)]
+    loaded: u64,
+    /// How many of those are made in a second.
+    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..))]
+    load_rate: u64,
     /// How long the space runs before anything is counted.
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
     warm_up: Duration,
@@ -90,6 +105,8 @@ struct Run {
     /// By the number of the machine.
     meters: HashMap<usize, Meter>,
     saves: Arc<Mutex<Saves>>,
+    /// The number of the next save.
+    serial: Cell<u64>,
 }
 
 /// What has become of the saves so far.
@@ -131,12 +148,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let log = tracing_subscriber::registry().with(StepLayer(note));
         let _logging = tracing::subscriber::set_default(log);
         let run = Run::start(args, world.clone()).await;
+        run.load().await;
         let start = world.now() + run.args.warm_up;
         let mut counts = Vec::new();
         let revocations = tokio::select! {
             biased;
             revocations = run.revoke_all(start) => revocations,
-            () = run.keep_saving(start) => unreachable!(),
+            () = run.keep_saving(run.args.rate, start) => unreachable!(),
             () = run.keep_counting(start, &mut counts) => unreachable!(),
         };
         world.sleep(Duration::from_micros(SEEN_WITHIN as u64) * 2).await;
@@ -165,7 +183,7 @@ impl Run {
         join_all(absent.map(|no| ask_to_join(&world, &founder, no, Role::Writer))).await;
         let meters = devices.iter().map(|(process, _)| (process.machine().id(), Meter::new()));
         let (meters, devices) = (meters.collect(), RefCell::new(devices));
-        let run = Self { args, world, devices, meters, saves: Arc::default() };
+        let run = Self { args, world, devices, meters, saves: Arc::default(), serial: 0.into() };
         (0..run.args.devices).for_each(|device| run.note_sightings(device));
         run
     }
@@ -188,15 +206,35 @@ impl Run {
         });
     }
 
-    async fn keep_saving(&self, start: Duration) {
-        let (Args { devices, admins, rate, bytes, .. }, world) = (self.args.clone(), &self.world);
+    async fn load(&self) {
+        let (Args { loaded, load_rate, rate, .. }, world) = (self.args.clone(), &self.world);
+        if loaded == 0 {
+            return;
+        }
+        let time = Duration::from_secs_f64(loaded as f64 / load_rate as f64);
+        let _ = tokio::time::timeout(time, self.keep_saving(load_rate as f64, Duration::MAX)).await;
+        let epoch = || self.device(0).1.status().epoch;
+        let first = epoch();
+        tokio::select! {
+            biased;
+            _ = world.until(KEYS_PATIENCE, || epoch() != first) => {}
+            () = self.keep_saving(rate, Duration::MAX) => unreachable!(),
+        }
+    }
+
+    /// Saves at random times, and times the saves from `start` on.
+    async fn keep_saving(&self, rate: f64, start: Duration) {
+        let (Args { devices, admins, bytes, .. }, world) = (self.args.clone(), &self.world);
         if rate == 0.0 {
             return std::future::pending().await;
         }
         let writers = zipf(self.args.writers.unwrap_or(devices.div_ceil(4)) as u32, WRITERS_SKEW);
-        let mut rng = world.fork_rng();
-        for serial in 0_u64.. {
-            world.sleep(Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate)).await;
+        let (mut rng, mut due) = (world.fork_rng(), world.now());
+        loop {
+            // Timers count whole milliseconds, which must not lower a high rate.
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / rate);
+            world.sleep(due.saturating_sub(world.now())).await;
+            let serial = self.serial.replace(self.serial.get() + 1);
             let (author, asked) = ((admins + writers.sample(&mut rng)) % devices, micros(world));
             let path = DocPath::new(&format!("note-{serial}")).expect("the path is plain");
             let (process, space) = self.device(author);

@@ -79,6 +79,8 @@ pub enum Name {
     StormTwenty,
     /// The storm, with forty devices revoked at once.
     StormForty,
+    /// Many small saves come in haste, and then a writer is revoked under the storm's load.
+    Aged,
 }
 
 /// Sizes that replace a built-in trace's own.
@@ -203,6 +205,7 @@ impl Name {
             Self::StormAdmin => (storm::SHAPE, 14, storm::admin_killed),
             Self::StormMidway => (storm::SHAPE, 14, storm::admin_killed_midway),
             Self::StormTwenty => (storm::SHAPE, 64, storm::twenty_revocations),
+            Self::Aged => (storm::AGED, 14, storm::after_many_saves),
             Self::StormForty => (storm::SHAPE, 84, storm::forty_at_once),
         };
         let shape = scale.apply(shape);

@@ -144,6 +144,16 @@ impl Builder {
         }
     }
 
+    /// Makes the last `seconds` of the trace take `factor` times as long.
+    pub fn slow_down(&mut self, seconds: f64, factor: f64) {
+        let from = (self.shape.seconds - seconds).max(0.0);
+        let stretched = |t: f64| t + (t - from).max(0.0) * (factor - 1.0);
+        self.shape.seconds = stretched(self.shape.seconds);
+        for Event { t, op } in std::mem::take(&mut self.events) {
+            self.at(stretched(t), op);
+        }
+    }
+
     /// Finishes the trace.
     pub fn finish(mut self) -> Result<Trace> {
         self.at(self.shape.seconds, Op::Wait);

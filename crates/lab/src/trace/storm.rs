@@ -84,3 +84,23 @@ pub(super) fn forty_at_once(b: &mut Builder) {
         b.at(t, Op::Revoke { by: 0, device: b.writer(index * 2) });
     }
 }
+
+/// Forty devices make 100,000 saves, ten times as fast as the storm does.
+pub(super) const AGED: Shape = Shape {
+    devices: 40,
+    stores: 12,
+    desk_devices: 2,
+    documents: 400,
+    megabytes: 4,
+    writers: 37,
+    rate: 500.0,
+    seconds: 200.0,
+    ..SHAPE
+};
+
+/// The last three minutes have the storm's rate, and a writer is revoked after two of them.
+pub(super) fn after_many_saves(b: &mut Builder) {
+    let factor = (b.shape.rate / SHAPE.rate).max(1.0);
+    b.slow_down(180.0 / factor, factor);
+    b.steal_and_revoke((b.shape.seconds - 60.0).max(0.0), 1, b.writer(7));
+}
