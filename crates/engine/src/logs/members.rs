@@ -24,9 +24,6 @@ use crate::{
 /// For how long a device saves on the members' answers. A `done` that rests on its asking waits as long.
 pub(crate) const MEMBERS_ANSWER_LASTS: Duration = Duration::from_secs(60);
 
-/// The same while requests are scarce. Asking more often there makes saves and news miss their promise.
-const STRAINED_ANSWER_LASTS: Duration = Duration::from_secs(300);
-
 /// Any member can put a grant, so each leads this device only so far.
 const GRANTS_MAX: usize = 512;
 const MEMBERS_AT_ONCE: usize = 32;
@@ -35,9 +32,7 @@ impl Space {
     /// Whether a save must wait for [`Self::ask_members`].
     pub(super) fn owes_asking(&self) -> bool {
         let asked_at = *self.lookout.members_asked_at.lock();
-        let is_strained = self.reach.are_homes_short() || self.leases.is_look_slow();
-        let lasts = if is_strained { STRAINED_ANSWER_LASTS } else { MEMBERS_ANSWER_LASTS };
-        asked_at.is_none_or(|at| self.now() >= at + lasts)
+        asked_at.is_none_or(|at| self.now() >= at + MEMBERS_ANSWER_LASTS)
     }
 
     /// Has a running writer ask as it starts, in case requests are scarce by its first save.

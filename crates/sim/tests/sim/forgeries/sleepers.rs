@@ -1,5 +1,7 @@
 //! A stolen admin hides the way to the new keys from a device that knows no other admin.
 
+use std::time::Duration;
+
 use cranny_engine::{Error, Obstacle, Stage, Warning, WitnessId};
 use cranny_format::{Name, enrolment::Role};
 use cranny_sim::{Cluster, Node};
@@ -98,12 +100,17 @@ fn another_admin_that_a_sleeper_knows_ends_the_wait_by_changing_the_keys() {
 }
 
 /// The thief keeps the old epoch looking alive, so the device is never told and may never sleep.
-#[test]
-fn a_device_finds_a_revoker_that_it_knew_as_a_member_before_it_saves() {
+fn find_revoker_by_asking(latency: Duration) {
     theft(async |cluster| {
+        let save = async |node: &Node, path| {
+            let (stores, usual) = (cluster.world().stores(), cluster.store(0).profile().latency);
+            stores.iter().for_each(|store| store.tune(|it| it.latency = latency));
+            node.write(path, "a new source").await.unwrap();
+            stores.iter().for_each(|store| store.tune(|it| it.latency = usual));
+        };
         let (founder, [deputy]) = team(cluster, [Role::Writer]).await;
         let kept = cluster.join(&founder, Role::Writer).await;
-        kept.write("before", "").await.unwrap();
+        save(&kept, "before").await;
         let marker = epoch_key(&kept).marker().name;
         let (sign_of_life, grants) = (cluster.store(0).peek(marker), grants(&founder, &kept));
         kept.machine().set_online(false);
@@ -118,10 +125,20 @@ fn a_device_finds_a_revoker_that_it_knew_as_a_member_before_it_saves() {
         cluster.world().sleep(STALENESS).await;
         kept.machine().set_online(true);
         cluster.world().sleep(secs(1)).await;
-        kept.write("after", "a new source").await.unwrap();
+        save(&kept, "after").await;
         assert_eq!(epoch(&kept), epoch(&deputy));
         sees(cluster, &deputy, "after").await;
     });
+}
+
+#[test]
+fn a_device_finds_a_revoker_that_it_knew_as_a_member_before_it_saves() {
+    find_revoker_by_asking(Duration::from_millis(20));
+}
+
+#[test]
+fn a_device_on_a_slow_link_finds_that_revoker_too() {
+    find_revoker_by_asking(Duration::from_millis(1200));
 }
 
 #[test]
