@@ -40,3 +40,7 @@ a backup from before the move holds the same content. The request is part of the
 
 - A deletion that timed out, was repeated and read back, and lands once more after a later restore.
 - A second restore of a sole store while the first is being swept. That sweep keeps nothing on the disk.
+
+No client can prevent the first: a delete has no condition and cannot be recalled, so the bytes would have to be kept for ever. The second could be narrowed by reading and
+keeping every blob that a sweep deletes, which would make each sweep a download of the backup. That is not built. In both, what is deleted came from the backup,
+which still has it, and `check` names the files.

@@ -51,6 +51,9 @@ Most failures of the third came in the first 20 s of the ration, when every writ
 [earlier attempts'](bugs/sleeper-misses-a-promoted-revoker.md) failures were no chance. The price of the last row is a stated limit of four minutes. Waiting those out
 before every such `done` would remove it. So would naming these sleepers too, which holds `done` for devices that are safe.
 
+That limit was a false `done` by choice, and it also covered any link on which a look takes a second. So the five minutes are gone, and the early asking stays.
+The slow flag could not have told the revoker to wait longer, since the thief can erase it. `a_device_on_a_slow_link_finds_that_revoker_too` has the story.
+
 ## Erased saves
 
 | where the writer's count lies | puts | against a stolen admin | left after `done` |

@@ -20,6 +20,10 @@ target refused, even if there was nothing left to do. Dropping such a space from
 only cut off there. So the entry is *followed*: its stage counts, and nothing is recorded. It is still refused if the new
 `--since` would take along a device that is in.
 
+**The same with the stores out.** The catalogue's key is in the pickup, since a cut-off could not otherwise close a stolen disk. So a command that starts
+offline can read neither names nor revocations, where a running program can. Making `run` refuse `ls` as well would be equal and help nobody. A list of finished revocations
+in the clear would tell a thief who was lost, and could repeat a `done` that a restore has withdrawn. So `revoke` says `pending`, and why it cannot tell.
+
 **Cancel a key that is in use** (`rotation-says-to-cancel-a-key-in-use`). The advice names each other store of this device
 that has the same credential on the same server, in `store credential` and in `revoke`. `store remove` likewise names the spaces
 that still use the server. Changing those spaces unasked was rejected: the new key may not open their paths, and this device

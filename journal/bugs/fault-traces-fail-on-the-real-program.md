@@ -27,7 +27,7 @@ replay now waits for the compaction, and its repacks are audited with everything
 **Test.** `an_admin_is_revoked_during_a_compaction_and_a_blob_that_stays_is_noticed`. Its trace raised the first alarm in ten runs of ten, and
 the second in six.
 
-## Seen once each, and not traced
+## Seen once each
 
 At 75129a1, one run of `faults` had an object that was put again just after its deletion. At f2c801d8, one of 30 runs of
 `trace storm-admin --devices 200 --stores 12 --seconds 150` reported one false `done`. Neither record was kept.
@@ -43,5 +43,14 @@ A second reading also found that `check --repair` put blobs back under the new l
 
 **`storm-admin`,** as above, on 42 new seeds at a276bf73, seven at a time on 32 cores. None had a false `done`, a lost write or a fetch after its revocation.
 But 23 had late sightings, and 30495888 was also stuck. The lines that were kept all name the folder of device 0, at worst 76 s late (919687610).
-The replays shared one limit on watchers, which two ran into, and seven of them waited long for their host's processors. Whether the product is at fault is not
-known: those two seeds have yet to be replayed alone, and on f2c801d8.
+The replays shared one limit on watchers, which two ran into, and seven of them waited long for their host's processors.
+Two at a time, neither of those seeds had a late sighting. But 919687610 had one false `done`, and this time the record was kept.
+
+## The thief dropped an answer
+
+The object was a share of another device's pickup, which a stolen admin can name and cannot open. The checker allows that, if the cracker's haul says what it was.
+The next revocation had deleted it 0.4 s before the thief asked. That get was slow and stale, and was served. After 250 ms the thief's client hedged it, and took the
+second answer, which was 404. So the store's log had an object that no haul explained, and the checker rightly assumes the worst of those.
+
+It needs a slow, stale answer within S of a deletion while a thief is at work, which fits one run in thirty. The unrecorded run at f2c801d8 had the same trace and count, but that it
+had this cause is a guess. Excusing every name of a pickup would have ended the alarm too. Instead the thief no longer hedges, so it sees all that it is served.
