@@ -8,7 +8,7 @@ pub struct Args {
     /// The space, or a folder in it
     folder: PathBuf,
     /// List instead the deleted files that `cranny restore` can bring back, latest first
-    #[arg(long, hide = true)]
+    #[arg(long)]
     deleted: bool,
 }
 

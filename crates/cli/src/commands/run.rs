@@ -11,7 +11,7 @@ pub struct Args {
     #[arg(long)]
     pub show_names: bool,
     /// Go on even while this device has no name, or is revoked from every space
-    #[arg(long, hide = true)]
+    #[arg(long)]
     stay: bool,
 }
 

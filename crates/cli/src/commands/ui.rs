@@ -37,7 +37,6 @@ const POLL: Duration = Duration::from_millis(20);
 /// `cranny run` serves it, to you alone and on this computer alone, and is started if need be. The page
 /// can also set a new device up. With --json, this only prints the address.
 #[derive(clap::Args)]
-#[command(hide = true)]
 pub struct Args {
     /// Stop serving the page, and end its address. Syncing goes on
     #[arg(long)]

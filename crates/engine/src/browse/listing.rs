@@ -75,3 +75,60 @@ pub(crate) fn changed_documents(
         Ok((count == 2).then_some(doc))
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        collections::BTreeMap,
+        ops::Bound,
+        sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    };
+
+    use cranny_format::{DeviceId, VersionId, encode};
+
+    use super::*;
+    use crate::{Batch, DiskError, Row, VersionRef, state::catalogue::PathRow};
+
+    /// A database that counts the rows that it hands out.
+    struct Counting(BTreeMap<Vec<u8>, Vec<u8>>, AtomicUsize);
+
+    impl Db for Counting {
+        fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+            Ok(self.0.get(key).cloned())
+        }
+
+        fn scan(
+            &self,
+            start: Bound<&[u8]>,
+            end: &[u8],
+            limit: usize,
+        ) -> Result<Vec<Row>, DiskError> {
+            let rows = self.0.range::<[u8], _>((start, Bound::Excluded(end))).take(limit);
+            let rows = Vec::from_iter(rows.map(|(key, value)| (key.clone(), value.clone())));
+            self.1.fetch_add(rows.len(), Relaxed);
+            Ok(rows)
+        }
+
+        fn write(&self, _: Batch, _: bool) -> Result<(), DiskError> {
+            Err(DiskError::closed())
+        }
+    }
+
+    #[test]
+    fn a_page_costs_the_same_however_much_lies_deeper_or_before_it() {
+        let rows_read = |each: usize| {
+            let version = VersionRef { doc: DocId([0; _]), id: VersionId([0; _]) };
+            let row = encode(&PathRow { file: None, author: DeviceId([0; _]), generation: 0 });
+            let paths = (0..3 * each).map(|at| DocPath::new(&format!("{}/{:05}", at % 3, at / 3)));
+            let rows =
+                paths.map(|path| (Table::Path.key((&path.unwrap(), version)).0, row.clone()));
+            let counting = Arc::new(Counting(rows.collect(), 0.into()));
+            let db: Arc<dyn Db> = counting.clone();
+            assert_eq!(children(&db, None, None, 10).unwrap().page.len(), 3);
+            let (folder, middle) = (DocPath::new("1").unwrap(), format!("{:05}\0", each / 2));
+            assert_eq!(children(&db, Some(&folder), Some(&middle), 10).unwrap().page.len(), 10);
+            counting.1.load(Relaxed)
+        };
+        assert_eq!(rows_read(100), rows_read(10_000));
+    }
+}

@@ -4,6 +4,7 @@ mod ages;
 mod backups;
 mod basics;
 mod brakes;
+mod browsing;
 mod choices;
 mod contests;
 mod databases;

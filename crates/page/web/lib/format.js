@@ -5,7 +5,11 @@
 const UNSEEN = /[\p{Cc}\u00ad\u061c\u200b\u200e\u200f\u2028-\u202e\u2060-\u206f\ufeff]/gu;
 
 /** @type {Array<[number, string]>} */
-const UNITS = [[86400, "day"], [3600, "hour"], [60, "minute"]];
+const UNITS = [
+  [86400, "day"],
+  [3600, "hour"],
+  [60, "minute"],
+];
 
 const MOMENT = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 
@@ -29,7 +33,8 @@ export const sentence = (clause) =>
   `${clause.replace(/\.$/, "").replace(/^(?!\S*[/.])./, (first) => first.toUpperCase())}.`;
 
 /** @type {(number: number, noun: string, plural?: string) => string} */
-export const count = (number, noun, plural = `${noun}s`) => `${number.toLocaleString()} ${number === 1 ? noun : plural}`;
+export const count = (number, noun, plural = `${noun}s`) =>
+  `${number.toLocaleString()} ${number === 1 ? noun : plural}`;
 
 /** @type {(bytes: number) => string} */
 export const size = (bytes) => {

@@ -51,7 +51,13 @@ export const list = (...rows) => h("ul", { class: "rows" }, ...rows);
 
 /** @type {(picture: Icon, title: Child, detail: Child, ...tools: Child[]) => HTMLElement} */
 export const row = (picture, title, detail, ...tools) =>
-  h("li", {}, icon(picture), h("div", { class: "what" }, h("div", {}, title), detail && aside(detail)), actions(...tools));
+  h(
+    "li",
+    {},
+    icon(picture),
+    h("div", { class: "what" }, h("div", {}, title), detail && aside(detail)),
+    actions(...tools),
+  );
 
 /**
  * A list of any length, of which only as much is drawn as the user asks for.

@@ -24,7 +24,10 @@ export const codeToKeep = (code, name, ...about) =>
     h("h3", {}, `Your ${name}`),
     ...about,
     h("div", { class: "paper" }, picture(code), h("pre", { class: "code" }, inGroups(code))),
-    actions(button("Print", () => print()), copyButton(code)),
+    actions(
+      button("Print", () => print()),
+      copyButton(code),
+    ),
     tick(`I have printed the ${name} or written it down`, { required: true }).element,
   );
 
@@ -34,7 +37,10 @@ const inGroups = (code) => code.replace(/[^-]*$/, (body) => body.replace(/.{1,5}
 /** @type {(code: string) => HTMLElement} */
 const copyButton = (code) => {
   const copy = button("Copy", async () => {
-    copy.textContent = await navigator.clipboard.writeText(code).then(() => "Copied", () => "Select it, and press Ctrl+C");
+    copy.textContent = await navigator.clipboard.writeText(code).then(
+      () => "Copied",
+      () => "Select it, and press Ctrl+C",
+    );
   });
   return copy;
 };

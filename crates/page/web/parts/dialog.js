@@ -14,10 +14,16 @@ const TOAST_MS = 5000;
 export const dialog = (title, content, width = "narrow") => {
   const heading = h("h2", {}, title);
   const dismiss = () => element.dispatchEvent(new Event("cancel", { cancelable: true })) && element.close();
+  /** @type {HTMLDialogElement} */
   const element = h(
     "dialog",
     { class: width, "aria-label": safe(title), close: () => element.remove() },
-    h("div", { class: "heading" }, heading, button(icon("close"), dismiss, { class: "quiet", "aria-label": "Dismiss" })),
+    h(
+      "div",
+      { class: "heading" },
+      heading,
+      button(icon("close"), dismiss, { class: "quiet", "aria-label": "Dismiss" }),
+    ),
     stack(content),
   );
   document.body.append(element);
@@ -31,7 +37,10 @@ export const dialog = (title, content, width = "narrow") => {
  * @type {(title: string, fields: Child, label: string, submit: () => Promise<boolean>, manner?: "danger") => void}
  */
 export const formDialog = (title, fields, label, submit, manner) => {
-  const element = dialog(title, form(fields, label, async () => (await submit()) && element.close(), manner));
+  const element = dialog(
+    title,
+    form(fields, label, async () => (await submit()) && element.close(), manner),
+  );
 };
 
 /** @type {(text: string) => void} */
@@ -47,6 +56,10 @@ export const toast = (text) => {
  */
 export const closeDialogs = () => {
   document.getElementById("toasts")?.replaceChildren();
-  for (const it of document.querySelectorAll("dialog")) if (!it.querySelector(".shown-once")) it.close();
+  for (const it of document.querySelectorAll("dialog")) {
+    if (it.querySelector(".shown-once")) continue;
+    it.close();
+    it.remove();
+  }
   return !document.querySelector("dialog[open]");
 };

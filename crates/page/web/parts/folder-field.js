@@ -45,10 +45,24 @@ const choose = (onChoice) => {
   const listing = query(
     () => ({ Subfolders: { folder } }),
     (replies) => {
-      const shown = only(only(replies, "Desktop"), "Subfolders").flat().filter((it) => !baseName(`${it}`).startsWith(".") && typeof it === "string");
-      return [aside(folder), longList(shown, (it) => row("folder", button(baseName(it), () => enter(it), { class: "name" }), null))];
+      const shown = only(only(replies, "Desktop"), "Subfolders")
+        .flat()
+        .filter((it) => !baseName(`${it}`).startsWith(".") && typeof it === "string");
+      return [
+        aside(folder),
+        longList(shown, (it) =>
+          row(
+            "folder",
+            button(baseName(it), () => enter(it), { class: "name" }),
+            null,
+          ),
+        ),
+      ];
     },
   );
-  const tools = actions(button("Up", () => enter(parent(folder))), button("Choose this folder", take, { class: "primary" }));
+  const tools = actions(
+    button("Up", () => enter(parent(folder))),
+    button("Choose this folder", take, { class: "primary" }),
+  );
   const element = dialog("Choose a folder", [listing.element, tools]);
 };

@@ -15,12 +15,23 @@ export const codeInput = (placeholder) => h("textarea", { required: true, autoco
 
 /** @type {(label: string, onInput: () => unknown) => HTMLInputElement} */
 export const searchBox = (label, onInput) =>
-  input({ type: "search", required: false, placeholder: label, "aria-label": label, "aria-keyshortcuts": "/", input: () => onInput() });
+  input({
+    type: "search",
+    required: false,
+    placeholder: label,
+    "aria-label": label,
+    "aria-keyshortcuts": "/",
+    input: () => onInput(),
+  });
 
 /** @type {<K extends string>(options: Record<K, string>, chosen: NoInfer<K>) => HTMLSelectElement & { value: K }} */
 export const select = (options, chosen) =>
   /** @type {never} */ (
-    h("select", {}, Object.entries(options).map(([value, label]) => h("option", { value, selected: value === chosen }, `${label}`)))
+    h(
+      "select",
+      {},
+      Object.entries(options).map(([value, label]) => h("option", { value, selected: value === chosen }, `${label}`)),
+    )
   );
 
 /** @type {(label: string, control: HTMLElement, hint?: Child, beside?: Child) => HTMLElement} */
@@ -58,7 +69,15 @@ export const form = (fields, label, submit, manner = "primary") => {
 /** @type {(label: string, hint: string) => { element: HTMLElement, value: () => When }} */
 export const momentField = (label, hint) => {
   const choice = select(
-    { "": "Choose…", now: "Just now", h1: "An hour ago", h6: "6 hours ago", h24: "A day ago", h168: "A week ago", at: "At a certain time" },
+    {
+      "": "Choose…",
+      now: "Just now",
+      h1: "An hour ago",
+      h6: "6 hours ago",
+      h24: "A day ago",
+      h168: "A week ago",
+      at: "At a certain time",
+    },
     "",
   );
   const exact = input({ type: "datetime-local", "aria-label": "Date and time", hidden: true, disabled: true });

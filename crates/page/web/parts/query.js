@@ -9,6 +9,8 @@ import { actions, button, spinner } from "./blocks.js";
 /** @import { Reply, Request } from "#api" */
 /** @import { Child } from "../lib/dom.js" */
 
+const OUTDATED_MS = 200;
+
 /**
  * @typedef {object} Query
  * @property {HTMLElement} element
@@ -25,10 +27,18 @@ export const query = (request, draw) => {
     latest = new AbortController();
     const [{ signal }, asked] = [latest, request()];
     element.ariaBusy = "true";
+    // The answer to another question does not stay for long.
+    const clear = () => {
+      if (signal.aborted || drawn.startsWith(`[${JSON.stringify(asked)},`)) return;
+      drawn = "";
+      fill(element, spinner());
+    };
+    const timer = setTimeout(clear, OUTDATED_MS);
     const { replies, failure } = await call(asked, {
       signal,
       onProgress: (progress) => drawn || fill(element, spinner(progressWords(progress))),
     });
+    clearTimeout(timer);
     if (signal.aborted) return;
     element.ariaBusy = "false";
     const answer = JSON.stringify([asked, replies, failure]);

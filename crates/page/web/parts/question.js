@@ -27,9 +27,12 @@ export const putQuestion = (question, place) =>
     const content = match(question, {
       Confirm: (what) => {
         const { text, yes, no = "Cancel", isGrave } = confirmation(what);
-        const agree = button(yes, () => answer("Yes"), { class: isGrave ? "danger" : "primary", disabled: true });
-        setTimeout(() => agree.removeAttribute("disabled"), UNARMED_MS);
-        return [...text.map((it) => (typeof it === "string" ? p(it) : it)), actions(button(no, () => answer("No")), agree)];
+        const choices = [
+          button(no, () => answer("No"), { disabled: true }),
+          button(yes, () => answer("Yes"), { class: isGrave ? "danger" : "primary", disabled: true }),
+        ];
+        for (const choice of choices) setTimeout(() => choice.removeAttribute("disabled"), UNARMED_MS);
+        return [...text.map((it) => (typeof it === "string" ? p(it) : it)), actions(choices)];
       },
       Secret: (which) => {
         const secret = input({ type: "password" });

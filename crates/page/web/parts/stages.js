@@ -12,7 +12,8 @@ export const STAGES = {
   CutOff: {
     name: "Cut off",
     tone: "warn",
-    means: "It can fetch nothing more, and nor can a copy of its disk. Someone who took its keys while it was running still could, until this is done.",
+    means:
+      "It can fetch nothing more, and nor can a copy of its disk. Someone who took its keys while it was running still could, until this is done.",
   },
   Done: {
     name: "Done",
@@ -32,5 +33,10 @@ export const stages = (stage) => {
       name,
     ),
   );
-  return h("div", { class: `stack ${STAGES[stage].tone}` }, h("ol", { class: "stages" }, steps), h("p", {}, STAGES[stage].means));
+  return h(
+    "div",
+    { class: `stack ${STAGES[stage].tone}` },
+    h("ol", { class: "stages" }, steps),
+    h("p", {}, STAGES[stage].means),
+  );
 };

@@ -23,9 +23,15 @@ const KINDS = {
  * @type {Record<string, Array<[string, string, "text" | "password"]>>}
  */
 const VARIABLES = {
-  s3: [["AWS_ACCESS_KEY_ID", "Access key ID", "text"], ["AWS_SECRET_ACCESS_KEY", "Secret key", "password"]],
+  s3: [
+    ["AWS_ACCESS_KEY_ID", "Access key ID", "text"],
+    ["AWS_SECRET_ACCESS_KEY", "Secret key", "password"],
+  ],
   http: [["CRANNY_STORE_TOKEN", "Token", "password"]],
-  webdav: [["CRANNY_WEBDAV_USER", "User", "text"], ["CRANNY_WEBDAV_PASSWORD", "Password", "password"]],
+  webdav: [
+    ["CRANNY_WEBDAV_USER", "User", "text"],
+    ["CRANNY_WEBDAV_PASSWORD", "Password", "password"],
+  ],
 };
 
 /** @type {(url: string) => Credential} */
@@ -70,10 +76,16 @@ const ADDRESSES = {
     const endpoint = input({ type: "url", placeholder: "https://s3.example.org", required: false });
     const region = input({ placeholder: "us-east-1", required: false });
     const value = () => {
-      const options = Object.entries({ endpoint, region }).flatMap(([name, { value }]) => (value ? `${name}=${value.trim()}` : []));
+      const options = Object.entries({ endpoint, region }).flatMap(([name, { value }]) =>
+        value ? `${name}=${value.trim()}` : [],
+      );
       return `s3://${bucket.value.trim().replace("s3://", "")}${options.length > 0 ? "?" : ""}${options.join("&")}`;
     };
-    const fields = [field("Bucket", bucket), field("Endpoint", endpoint, "Leave it empty for Amazon."), field("Region", region)];
+    const fields = [
+      field("Bucket", bucket),
+      field("Endpoint", endpoint, "Leave it empty for Amazon."),
+      field("Region", region),
+    ];
     return { element: stack(fields), value };
   },
   http: () => typedAddress("https://store.example.org"),

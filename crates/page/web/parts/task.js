@@ -1,12 +1,12 @@
 // A request that the user has made, from its first question to its end.
 
 import { fill, h } from "../lib/dom.js";
-import { call } from "../service/call.js";
+import { BROKEN_OFF, call } from "../service/call.js";
 import { refresh } from "../service/live.js";
 import { showFailure } from "../words/failure.js";
 import { progressWords } from "../words/progress.js";
 import { showReply } from "../words/replies.js";
-import { actions, bullets, button, p, spinner, stack } from "./blocks.js";
+import { actions, bullets, button, p, spinner } from "./blocks.js";
 import { dialog, toast } from "./dialog.js";
 import { putQuestion } from "./question.js";
 
@@ -48,7 +48,8 @@ export const task = async (title, request, { env, file, head, takes } = {}) => {
   });
   await refresh();
   if (failure?.cure === "Unneeded") sheet.element?.close();
-  await sheet.end(failure && showFailure(failure));
+  // A lock replaces the program, and so breaks its own call off.
+  await sheet.end(request === "Lock" && failure === BROKEN_OFF ? null : failure && showFailure(failure));
   return !failure;
 };
 
@@ -70,7 +71,7 @@ class Sheet {
    */
   constructor(title, head) {
     this.title = title;
-    this.content = stack(head, this.log, this.question, this.state, actions(this.leave));
+    this.content = [head, this.log, this.question, this.state, actions(this.leave)];
     this.timer = setTimeout(() => this.open(), head ? 0 : QUIET_MS);
     isStarting = true;
   }
@@ -80,7 +81,10 @@ class Sheet {
     isStarting = false;
     this.element = dialog(this.title, this.content);
     this.element.addEventListener("cancel", (event) => this.mayClose() || event.preventDefault());
-    this.element.addEventListener("keydown", (event) => event.key !== "Escape" || this.mayClose() || event.preventDefault());
+    this.element.addEventListener(
+      "keydown",
+      (event) => event.key !== "Escape" || this.mayClose() || event.preventDefault(),
+    );
     this.element.addEventListener("close", () => this.dismissed.abort());
   }
 

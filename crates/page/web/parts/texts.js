@@ -31,6 +31,10 @@ export const twoTexts = (left, right) =>
       const both = (lines) => [h("pre", {}, asText(lines)), h("pre", {}, asText(lines))];
       const hidden = left.length - 2 * CONTEXT;
       if (hidden < 2) return both(left);
-      return [...both(left.slice(0, CONTEXT)), aside(`${count(hidden, "line")} are the same`), ...both(left.slice(-CONTEXT))];
+      return [
+        ...both(left.slice(0, CONTEXT)),
+        aside(`${count(hidden, "line")} are the same`),
+        ...both(left.slice(-CONTEXT)),
+      ];
     }),
   );

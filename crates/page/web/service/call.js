@@ -39,7 +39,8 @@ export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {
         Started: () => {},
         Reply: (reply) => (onReply ? onReply(reply) : replies.push(reply)),
         Progress: (progress) => onProgress?.(progress),
-        Ask: async (question) => line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") }),
+        Ask: async (question) =>
+          line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") }),
         End: (outcome) => end("Err" in outcome ? outcome.Err : null),
       });
     });

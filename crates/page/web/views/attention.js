@@ -24,13 +24,30 @@ export const attention = (folder) =>
       const details = detailsOf(folder);
       return details && { ...details, transfer: null, moving: null, stores: [] };
     },
-    (it) => it && [group("Needs you", questions(folder, it)), group("Waiting", waits(it))],
+    (it) =>
+      it && [group("Needs you", questions(folder, it)), group("Waiting", waits(it)), group("Warnings", warnings(it))],
   );
+
+/**
+ * How many things need the user in a space.
+ * @type {(folder: string) => number}
+ */
+export const needs = (folder) => {
+  const details = detailsOf(folder);
+  return details ? questions(folder, details).filter(Boolean).length : 0;
+};
 
 /** @type {(title: string, rows: Array<HTMLElement | false>) => HTMLElement | false} */
 const group = (title, rows) => {
   const present = rows.filter((it) => it !== false);
-  return present.length > 0 && section(title, null, longList(present, (it) => it, ROWS_AT_ONCE));
+  return (
+    present.length > 0 &&
+    section(
+      title,
+      null,
+      longList(present, (it) => it, ROWS_AT_ONCE),
+    )
+  );
 };
 
 /** @type {(folder: string, it: status.Details) => Array<HTMLElement | false>} */
@@ -40,34 +57,81 @@ const questions = (folder, it) => {
     ...it.revocations
       .filter(({ stage }) => stage !== "Done")
       .map(({ device, stage, waiting_for }) =>
-        row("alert", `Revoking ${device}: ${STAGES[stage].name.toLowerCase()}`, waiting_for && prose(`Waiting for ${waiting_for}.`), button("Follow", () => go("taken"))),
+        row(
+          "alert",
+          `Revoking ${device}: ${STAGES[stage].name.toLowerCase()}`,
+          waiting_for && prose(`Waiting for ${waiting_for}.`),
+          button("Follow", () => go("taken")),
+        ),
       ),
-    held > 0 && row("alert", `${count(held, "change is", "changes are")} held back`, "They may be an accident, so nobody else gets them until you say.", button("Review…", () => reviewHeld(folder))),
+    held > 0 &&
+      row(
+        "alert",
+        `${count(held, "change is", "changes are")} held back`,
+        "They may be an accident, so nobody else gets them until you say.",
+        button("Review…", () => reviewHeld(folder)),
+      ),
     it.notices.devices.length > 0 &&
-      row("shield", `${count(it.notices.devices.length, "device")} to look at`, noticeWords(it.notices.devices[0]), button("Review…", () => reviewDevices(folder, it))),
+      row(
+        "shield",
+        `${count(it.notices.devices.length, "device")} to look at`,
+        noticeWords(it.notices.devices[0]),
+        button("Review…", () => reviewDevices(folder, it)),
+      ),
     ...it.notices.chores.map((chore) =>
-      row("key", ...CHORES[chore], chore === "Signpost" && button("Print a signpost…", () => task("Signpost", { Signpost: { folder } }))),
+      row(
+        "key",
+        ...CHORES[chore],
+        chore === "Signpost" && button("Print a signpost…", () => task("Signpost", { Signpost: { folder } })),
+      ),
     ),
-    it.vault.needs_kit && row("alert", "No lender is left", "Older files open again once an admin’s device becomes one, with the recovery kit."),
-    ...[...new Set([...it.space_warnings, ...it.folder_warnings])].map((text) => row("alert", prose(sentence(text)), null)),
+    it.vault.needs_kit &&
+      row(
+        "alert",
+        "No lender is left",
+        "Older files open again once an admin’s device becomes one, with the recovery kit.",
+      ),
     it.unread_bytes > 0 &&
-      row("info", `${size(it.unread_bytes)} of files look unchanged, and were not read`, "This disk can hide an edit that keeps a file’s size and time.", button("Read them all", () => task("Reading every file", { SyncOnce: { folder, verify: true } }))),
+      row(
+        "info",
+        `${size(it.unread_bytes)} of files look unchanged, and were not read`,
+        "This disk can hide an edit that keeps a file’s size and time.",
+        button("Read them all", () => task("Reading every file", { SyncOnce: { folder, verify: true } })),
+      ),
     ...it.conflicts.map(({ path, other, author, reason }) =>
       other
-        ? row("alert", `Two versions of ${other}`, `${author ?? "Someone"} changed it at the same time as another. Both were kept.`, button("Compare…", () => compare(folder, other, path)))
-        : row("alert", path, sentence(reason.text), button("History…", () => history(folder, path))),
+        ? row(
+            "alert",
+            `Two versions of ${other}`,
+            `${author ?? "Someone"} changed it at the same time as another. Both were kept.`,
+            button("Compare…", () => compare(folder, other, path)),
+          )
+        : row(
+            "alert",
+            path,
+            sentence(reason.text),
+            button("History…", () => history(folder, path)),
+          ),
     ),
     ...it.skipped.map(([path, why]) => row("alert", `Not synced: ${path}`, prose(sentence(why.text)))),
   ];
 };
 
 /** @type {(it: status.Details) => HTMLElement[]} */
+const warnings = (it) =>
+  [...new Set([...it.space_warnings, ...it.folder_warnings])].map((text) => row("alert", prose(sentence(text)), null));
+
+/** @type {(it: status.Details) => HTMLElement[]} */
 const waits = (it) => {
   const reasons = new Map(it.waiting);
   return [
-    ...it.joining.map((name) => row("laptop", `${name} is joining`, "An admin’s device lets it in when it is next online.")),
+    ...it.joining.map((name) =>
+      row("laptop", `${name} is joining`, "An admin’s device lets it in when it is next online."),
+    ),
     ...it.waiting.map(([path, why]) => row("clock", path, prose(sentence(why.text)))),
-    ...it.queued_paths.filter((path) => !reasons.has(path)).map((path) => row("clock", path, "Only on this device so far.")),
+    ...it.queued_paths
+      .filter((path) => !reasons.has(path))
+      .map((path) => row("clock", path, "Only on this device so far.")),
   ];
 };
 
@@ -80,7 +144,10 @@ const reviewDevices = (folder, { notices }) => {
   };
   const element = dialog("Do these belong here?", [
     // The user's word covers every notice that there is by then, so each must be in sight.
-    watch(() => detailsOf(folder)?.notices ?? notices, (it) => longList(it.devices, (notice) => row("laptop", noticeWords(notice), null))),
+    watch(
+      () => detailsOf(folder)?.notices ?? notices,
+      (it) => longList(it.devices, (notice) => row("laptop", noticeWords(notice), null)),
+    ),
     actions(button("Revoke one…", revoke), button("They all belong", accept, { class: "primary" })),
   ]);
 };

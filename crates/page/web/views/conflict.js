@@ -22,12 +22,19 @@ export const compare = async (folder, original, duplicate) => {
   const sides = outcomes.flatMap(({ replies }) => only(only(replies, "Browse"), "Previewed"));
   const [file, copy] = sides.map(({ version }, index) => ({ path: paths[index], version }));
   /** @type {(keeps_copy: boolean) => Promise<unknown>} */
-  const keep = async (keeps_copy) => (await task("Settling the conflict", { Settle: { file, copy, keeps_copy } })) && element.close();
+  const keep = async (keeps_copy) =>
+    (await task("Settling the conflict", { Settle: { file, copy, keeps_copy } })) && element.close();
   const heads = sides.map((it, index) =>
     h(
       "div",
       { class: "heading" },
-      h("div", {}, h("h3", {}, it.author), aside(`${moment(it.time)} · ${size(it.size)}`), aside(baseName(paths[index]))),
+      h(
+        "div",
+        {},
+        h("h3", {}, it.author),
+        aside(`${moment(it.time)} · ${size(it.size)}`),
+        aside(baseName(paths[index])),
+      ),
       button("Keep this one", () => keep(index === 1), { class: "primary" }),
     ),
   );
@@ -36,7 +43,9 @@ export const compare = async (folder, original, duplicate) => {
     body,
     h("div", { class: "sides" }, heads),
     left === null || right === null ? oneText(null) : twoTexts(left, right),
-    aside("History keeps the one that goes. To combine them, edit the file and delete its copy. To keep both, rename the copy."),
+    aside(
+      "History keeps the one that goes. To combine them, edit the file and delete its copy. To keep both, rename the copy.",
+    ),
     actions(button("Open folder", () => task("Opening the folder", { Reveal: { folder: parent(paths[1]) } }))),
   );
 };

@@ -17,7 +17,8 @@ export const deleted = (folder) => {
   /** @type {(it: import("#api").browse.Deleted) => HTMLElement} */
   const draw = (it) => {
     const path = join(folder, it.path);
-    const restore = () => task("Restoring", { Restore: { path, version: it.version, at: null, remove_newer: false } }).then(listing.reload);
+    const restore = () =>
+      task("Restoring", { Restore: { path, version: it.version, at: null, remove_newer: false } }).then(listing.reload);
     return row(
       "file",
       button(it.path, () => preview(path, it.version), { class: "name" }),
@@ -29,9 +30,16 @@ export const deleted = (folder) => {
     () => ({ ListDeleted: { folder, words: search.value, limit: LIMIT } }),
     (replies) => {
       const all = only(only(replies, "Browse"), "Deleted");
-      if (all.length === 0) return empty("file", "No deleted files", "Whatever anyone deletes shows here, until its history ends.");
-      return [longList(all, draw), only(only(replies, "Browse"), "More").length > 0 && aside("These are the latest. Search to find earlier ones.")];
+      if (all.length === 0)
+        return empty("file", "No deleted files", "Whatever anyone deletes shows here, until its history ends.");
+      return [
+        longList(all, draw),
+        only(only(replies, "Browse"), "More").length > 0 && aside("These are the latest. Search to find earlier ones."),
+      ];
     },
   );
-  return stack(h("div", { class: "heading" }, aside("Restoring a file brings it back for everyone."), search), listing.element);
+  return stack(
+    h("div", { class: "heading" }, aside("Restoring a file brings it back for everyone."), search),
+    listing.element,
+  );
 };

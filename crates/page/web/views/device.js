@@ -21,7 +21,18 @@ export const device = () => [
       (all) => all.map((it) => note("plain", p(showReply({ Status: it })))),
     ),
   ),
-  section("Your other devices", null, list(row("laptop", "Pair a new device", "It gets your spaces, and either can cut the other off.", button("Pair…", pair)))),
+  section(
+    "Your other devices",
+    null,
+    list(
+      row(
+        "laptop",
+        "Pair a new device",
+        "It gets your spaces, and either can cut the other off.",
+        button("Pair…", pair),
+      ),
+    ),
+  ),
 ];
 
 /** @type {(hasPassphrase: boolean) => HTMLElement} */
@@ -30,15 +41,34 @@ const protection = (hasPassphrase) => {
   const change = (label, remove) => button(label, () => task("Passphrase", { Passphrase: { remove, revoked: false } }));
   return list(
     hasPassphrase
-      ? row("key", "It has a passphrase", "Its disk opens no space without that. Fetched files are not covered.", change("Change…", false), change("Remove…", true))
-      : row("key", "It has no passphrase", "Whoever has its disk can open your spaces, until you revoke it.", change("Set a passphrase…", false)),
-    row("lock", "Lock it", "Every key leaves memory, and nothing syncs until you unlock it.", button("Lock now", () => task("Locking", "Lock"))),
+      ? row(
+          "key",
+          "It has a passphrase",
+          "Its disk opens no space without that. Fetched files are not covered.",
+          change("Change…", false),
+          change("Remove…", true),
+        )
+      : row(
+          "key",
+          "It has no passphrase",
+          "Whoever has its disk can open your spaces, until you revoke it.",
+          change("Set a passphrase…", false),
+        ),
+    row(
+      "lock",
+      "Lock it",
+      "Every key leaves memory, and nothing syncs until you unlock it.",
+      button("Lock now", () => task("Locking", "Lock")),
+    ),
   );
 };
 
 const pair = () => {
   const role = select({ "": "As this one, but no admin", ...ROLES }, "");
-  formDialog("Pair a new device", field("Its role", role, "Keep admin rights off a device that travels."), "Show the code", () =>
-    task("Pairing", { Pair: { code: null, into: null, names_only: false, role: role.value || null } }),
+  formDialog(
+    "Pair a new device",
+    field("Its role", role, "Keep admin rights off a device that travels."),
+    "Show the code",
+    () => task("Pairing", { Pair: { code: null, into: null, names_only: false, role: role.value || null } }),
   );
 };

@@ -18,7 +18,12 @@ export const exposure = (device, spaces, firstSince) => {
   let since = firstSince;
   const report = query(
     () => ({ Exposure: { lost: { device, spaces, trust_its_clock: false }, since } }),
-    (replies) => replies.map((reply) => only(only([reply], "Past"), "Exposed").map((it) => stack(held(it), changed(device, it, report.reload)))[0] ?? showReply(reply)),
+    (replies) =>
+      replies.map(
+        (reply) =>
+          only(only([reply], "Past"), "Exposed").map((it) => stack(held(it), changed(device, it, report.reload)))[0] ??
+          showReply(reply),
+      ),
   );
   const when = momentField("What did it change since it went missing?", "Those changes can then be taken back.");
   const ask = () => {
@@ -33,26 +38,41 @@ const held = (it) => {
   const bytes = it.could_hold.reduce((sum, [, bytes]) => sum + bytes, 0);
   return [
     h("h3", {}, `${it.device} in ${baseName(it.folder)}`),
-    p("Its disk could hold ", h("strong", {}, `${count(it.could_hold.length, "file")} (${size(bytes)})`), `. It had the names of ${count(it.within_reach, "file")}, and its keys opened them all.`),
+    p(
+      "Its disk could hold ",
+      h("strong", {}, `${count(it.could_hold.length, "file")} (${size(bytes)})`),
+      `. It had the names of ${count(it.within_reach, "file")}, and its keys opened them all.`,
+    ),
     bullets(it.could_hold.map(([path]) => path)),
-    it.could_hold_unnamed > 0 && p(`It could also hold ${count(it.could_hold_unnamed, "deleted file")}, of which no name is kept any more.`),
-    it.lent && folded(`From the vault it had ${count(it.lent.length, "loan")}, and could open nothing else`, bullets(it.lent.map(loanWords))),
+    it.could_hold_unnamed > 0 &&
+      p(`It could also hold ${count(it.could_hold_unnamed, "deleted file")}, of which no name is kept any more.`),
+    it.lent &&
+      folded(
+        `From the vault it had ${count(it.lent.length, "loan")}, and could open nothing else`,
+        bullets(it.lent.map(loanWords)),
+      ),
     !it.lent && it.has_lenders && aside("Only a lender can tell which older files it was lent."),
     it.enrolled.map((name) => p(`It let in ${name}, which counts here too.`)),
   ];
 };
 
 /** @type {(loan: past.Loan) => string} */
-const loanWords = ({ path, at, is_fetched }) => `${path}, ${moment(at)} (${is_fetched ? "fetched" : "perhaps fetched"})`;
+const loanWords = ({ path, at, is_fetched }) =>
+  `${path}, ${moment(at)} (${is_fetched ? "fetched" : "perhaps fetched"})`;
 
 /** @type {(device: string, it: past.Exposed, reload: () => unknown) => import("../lib/dom.js").Child} */
 const changed = (device, { folder, since, changed }, reload) => {
   if (since === null) return null;
   const [hasStanding, hasDoubts] = ["Standing", "InDoubt"].map((fate) => changed.some((it) => it.fate === fate));
-  const distrust = tick(["Also those that are dated before the loss, since a thief can set its clock back ", h("code", {}, "--distrust-its-clock")]);
+  const distrust = tick([
+    "Also those that are dated before the loss, since a thief can set its clock back ",
+    h("code", {}, "--distrust-its-clock"),
+  ]);
   const undo = () => {
     const lost = { device, spaces: [folder], trust_its_clock: false };
-    task("Taking its changes back", { Undo: { lost, since: { At: since }, distrust_its_clock: distrust.box.checked } }).then(reload);
+    task("Taking its changes back", {
+      Undo: { lost, since: { At: since }, distrust_its_clock: distrust.box.checked },
+    }).then(reload);
   };
   return [
     p(`It changed ${count(changed.length, "file")} since ${moment(since)}.`),

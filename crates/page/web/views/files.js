@@ -36,15 +36,35 @@ export const files = (folder) => {
   const draw = (replies) => {
     const [entries, [more]] = [only(replies, "Entry"), only(replies, "More")];
     entries.sort((a, b) => Number(!b.file) - Number(!a.file) || collator.compare(a.path, b.path));
-    const rows = entries.length > 0 && list(entries.map((it) => entryRow(folder, it, words() ? it.path : baseName(it.path), listing.reload)));
-    if (words()) return [rows || empty("file", "Nothing found", "No file’s path has all of those words."), more && aside(`These are the first ${FINDS_MAX}. Add a word to narrow them down.`)];
+    const rows =
+      entries.length > 0 &&
+      list(entries.map((it) => entryRow(folder, it, words() ? it.path : baseName(it.path), listing.reload)));
+    if (words())
+      return [
+        rows || empty("file", "Nothing found", "No file’s path has all of those words."),
+        more && aside(`These are the first ${FINDS_MAX}. Add a word to narrow them down.`),
+      ];
     return [
       rows || empty("folder", "Nothing here yet", "Put files in the folder, and they show here once they are saved."),
-      actions(starts.length > 1 && button("Previous page", turn(() => starts.pop())), more && button("Next page", turn(() => starts.push(more.after)))),
+      actions(
+        starts.length > 1 &&
+          button(
+            "Previous page",
+            turn(() => starts.pop()),
+          ),
+        more &&
+          button(
+            "Next page",
+            turn(() => starts.push(more.after)),
+          ),
+      ),
     ];
   };
   const listing = query(
-    () => (words() ? { Search: { folder: here, words: words(), limit: FINDS_MAX } } : { Children: { folder: here, after: starts.at(-1) ?? null, limit: PAGE_ROWS } }),
+    () =>
+      words()
+        ? { Search: { folder: here, words: words(), limit: FINDS_MAX } }
+        : { Children: { folder: here, after: starts.at(-1) ?? null, limit: PAGE_ROWS } },
     (replies) => draw(only(replies, "Browse")),
   );
   whileShown(listing.element, () => words() || listing.freshen());
@@ -56,7 +76,14 @@ const trail = (folder) => {
   const { space, path } = route();
   const parts = path ? path.split("/") : [];
   const steps = [baseName(folder), ...parts].map((name, depth) =>
-    h("a", { href: href("files", space, parts.slice(0, depth).join("/")), "aria-current": depth === parts.length && "location" }, name),
+    h(
+      "a",
+      {
+        href: href("files", space, parts.slice(0, depth).join("/")),
+        "aria-current": depth === parts.length && "location",
+      },
+      name,
+    ),
   );
   return h("nav", { class: "trail", "aria-label": "Folders above" }, steps);
 };
@@ -71,11 +98,20 @@ const entryRow = (folder, { path, file, is_here }, name, reload) => {
   const evict = is_here && change("Free up", "Removing the copy from this device", { Evict: { path: full } });
   if (!file) {
     const link = h("a", { class: "name", href: href("files", route().space, path) }, name);
-    return row("folder", [link, !is_here && badge("Not kept here")], null, evict || change("Keep here", "Fetching", { Follow: { path: full } }));
+    return row(
+      "folder",
+      [link, !is_here && badge("Not kept here")],
+      null,
+      evict || change("Keep here", "Fetching", { Follow: { path: full } }),
+    );
   }
   return row(
     "file",
-    [button(name, () => preview(full, null), { class: "name" }), file.is_conflict_copy && badge("Conflict", "warn"), !is_here && badge("Not fetched")],
+    [
+      button(name, () => preview(full, null), { class: "name" }),
+      file.is_conflict_copy && badge("Conflict", "warn"),
+      !is_here && badge("Not fetched"),
+    ],
     `${size(file.size)} · ${moment(file.modified)}`,
     tool("History", () => history(folder, path)),
     tool("Share", () => share(folder, path)),

@@ -9,16 +9,28 @@ import { showFailure } from "../words/failure.js";
 
 /** @type {(title: string, ...children: import("../lib/dom.js").Child[]) => HTMLElement} */
 const gate = (title, ...children) => {
-  const element = h("main", { class: "gate" }, stack(h("img", { src: "icon.svg", alt: "" }), h("h1", {}, title), ...children));
+  const element = h(
+    "main",
+    { class: "gate" },
+    stack(h("img", { src: "icon.svg", alt: "" }), h("h1", {}, title), ...children),
+  );
   queueMicrotask(() => element.querySelector("input")?.focus());
   return element;
 };
 
 /** @type {() => HTMLElement} */
-export const connecting = () => gate("Cranny", watch(() => live.failure, (failure) => (failure ? showFailure(failure) : spinner("Connecting"))));
+export const connecting = () =>
+  gate(
+    "Cranny",
+    watch(
+      () => live.failure,
+      (failure) => (failure ? showFailure(failure) : spinner("Connecting")),
+    ),
+  );
 
 /** @type {() => HTMLElement} */
-export const refused = () => gate("This address does not open Cranny", aside(prose("Open Cranny from your applications, or run `cranny ui`.")));
+export const refused = () =>
+  gate("This address does not open Cranny", aside(prose("Open Cranny from your applications, or run `cranny ui`.")));
 
 /** @type {() => HTMLElement} */
 export const stopped = () =>
@@ -36,7 +48,10 @@ export const setUp = () => {
     "Welcome to Cranny",
     aside("It keeps encrypted folders in step, and cuts off a lost device in seconds."),
     form(
-      [field("Your name", member, "Colleagues see it beside your changes."), field("This device’s name", device, "You will pick it from a list if it is ever lost.")],
+      [
+        field("Your name", member, "Colleagues see it beside your changes."),
+        field("This device’s name", device, "You will pick it from a list if it is ever lost."),
+      ],
       "Continue",
       () => task("Setting up", { Init: { device: device.value, member: member.value } }),
     ),
@@ -53,6 +68,12 @@ export const locked = () => {
   return gate(
     "Cranny is locked",
     aside("Its keys are out of memory, and nothing syncs."),
-    form(live.about?.has_passphrase ? field("Passphrase", secret) : aside("Anyone at this device can unlock it, until you set a passphrase."), "Unlock", unlock),
+    form(
+      live.about?.has_passphrase
+        ? field("Passphrase", secret)
+        : aside("Anyone at this device can unlock it, until you set a passphrase."),
+      "Unlock",
+      unlock,
+    ),
   );
 };

@@ -10,7 +10,10 @@ import { oneText } from "../parts/texts.js";
 
 /** @type {(file: string, version: string | null) => void} */
 export const preview = (file, version) => {
-  const text = query(() => ({ Preview: { file, version } }), (replies) => only(only(replies, "Browse"), "Previewed").map((it) => oneText(it.text)));
+  const text = query(
+    () => ({ Preview: { file, version } }),
+    (replies) => only(only(replies, "Browse"), "Previewed").map((it) => oneText(it.text)),
+  );
   dialog(baseName(file), text.element, "wide");
 };
 
@@ -20,7 +23,10 @@ export const history = (folder, path) => {
   /** @type {(it: import("#api").past.Version) => HTMLElement} */
   const draw = (it) => {
     if (it.path === null) return row("close", moment(it.time), `Deleted by ${it.author}`);
-    const restore = () => task("Restoring", { Restore: { path: file, version: it.id, at: null, remove_newer: false } }).then(versions.reload);
+    const restore = () =>
+      task("Restoring", { Restore: { path: file, version: it.id, at: null, remove_newer: false } }).then(
+        versions.reload,
+      );
     return row(
       "clock",
       [moment(it.time), it.is_current && badge("Current", "good")],
@@ -29,6 +35,9 @@ export const history = (folder, path) => {
       !it.is_current && button("Restore", restore),
     );
   };
-  const versions = query(() => ({ History: { file, all: false } }), (replies) => longList(only(only(replies, "Past"), "Version"), draw));
+  const versions = query(
+    () => ({ History: { file, all: false } }),
+    (replies) => longList(only(only(replies, "Past"), "Version"), draw),
+  );
   dialog(`History of ${baseName(path)}`, versions.element);
 };

@@ -34,23 +34,43 @@ const EVENTS = {
 /** @type {(folder: string) => HTMLElement[]} */
 export const overview = (folder) => [
   watch(
-    () => [verdict(reportOf(folder)), reportOf(folder)?.trouble, detailsOf(folder)?.transfer, detailsOf(folder)?.moving],
+    () => [
+      verdict(reportOf(folder)),
+      reportOf(folder)?.trouble,
+      detailsOf(folder)?.transfer,
+      detailsOf(folder)?.moving,
+    ],
     () => banner(folder, reportOf(folder)),
   ),
   watch(
-    () => ({ failure: live.failure, all: live.status.filter((it) => it === "NotRunning" || only([it], "Remembered").length > 0) }),
+    () => ({
+      failure: live.failure,
+      all: live.status.filter((it) => it === "NotRunning" || only([it], "Remembered").length > 0),
+    }),
     ({ failure, all }) => [failure && showFailure(failure), all.map((it) => showReply({ Status: it }))],
   ),
   attention(folder),
-  watch(() => figures(detailsOf(folder)), (all) => all.map(tile), h("div", { class: "tiles" })),
   watch(
-    () => live.happenings.filter((it) => it.folder === folder).slice(0, RECENT_MAX).map((it) => ({ ...it, when: ago(it.time) })),
+    () => figures(detailsOf(folder)),
+    (all) => all.map(tile),
+    h("div", { class: "tiles" }),
+  ),
+  watch(
+    () =>
+      live.happenings
+        .filter((it) => it.folder === folder)
+        .slice(0, RECENT_MAX)
+        .map((it) => ({ ...it, when: ago(it.time) })),
     (all) =>
       section(
         "Recent activity",
         null,
         all.length > 0
-          ? list(all.map(({ event, path, when }) => row(EVENTS[event][1], path, null, aside(`${EVENTS[event][0]} ${when}`))))
+          ? list(
+              all.map(({ event, path, when }) =>
+                row(EVENTS[event][1], path, null, aside(`${EVENTS[event][0]} ${when}`)),
+              ),
+            )
           : aside("Files show here as they are saved and fetched."),
       ),
   ),
@@ -66,7 +86,7 @@ const banner = (folder, report) => {
     stack(
       h("div", { role: "status" }, h("h2", {}, it.name), p(it.text)),
       trouble && aside(prose(`${sentence(trouble.message)} ${nextStep(trouble)}`)),
-      open?.transfer && transfer(open.transfer),
+      !trouble && open?.transfer && transfer(open.transfer),
       open?.moving && aside(sentence(movingWords(open.moving))),
     ),
     report && remedy(folder, report),
@@ -75,7 +95,9 @@ const banner = (folder, report) => {
 
 /** @type {(activity: Activity) => HTMLElement[]} */
 const transfer = (activity) => [
-  ...only([activity], "Transferring").map((it) => h("progress", { value: it.bytes_done, max: it.bytes_total || 1, "aria-label": "Transfer" })),
+  ...only([activity], "Transferring").map((it) =>
+    h("progress", { value: it.bytes_done, max: it.bytes_total || 1, "aria-label": "Transfer" }),
+  ),
   aside(activityWords(activity)),
 ];
 
@@ -93,11 +115,16 @@ const figures = (it) => {
   if (!it) return [];
   const failing = it.stores.filter((store) => store.trouble).length;
   return [
-    ["files", count(it.files, "file"), it.fetching > 0 ? `here, ${it.fetching.toLocaleString()} to fetch` : "on this device"],
+    [
+      "files",
+      count(it.files, "file"),
+      it.fetching > 0 ? `here, ${it.fetching.toLocaleString()} to fetch` : "on this device",
+    ],
     ["people", count(it.devices, "device"), `This one: ${ROLES[it.role]}`],
     ["stores", count(it.stores.length, "store"), failing > 0 ? `${failing} failing` : "none failing"],
   ];
 };
 
 /** @type {(figure: string[]) => HTMLElement} */
-const tile = ([view, figure, text]) => h("a", { href: href(view, route().space) }, h("strong", {}, figure), h("span", { class: "muted" }, text));
+const tile = ([view, figure, text]) =>
+  h("a", { href: href(view, route().space) }, h("strong", {}, figure), h("span", { class: "muted" }, text));

@@ -22,7 +22,11 @@ export const people = (folder) => {
   /** @type {api.people.Listed[]} */
   let devices = [];
   const persons = stack();
-  const draw = () => fill(persons, longList(byPerson(devices, search.value), (own) => person(folder, own, roster.reload), 30, stack()));
+  const draw = () =>
+    fill(
+      persons,
+      longList(byPerson(devices, search.value), (own) => person(folder, own, roster.reload), 30, stack()),
+    );
   const search = searchBox("Find a person or device", draw);
   const roster = query(
     () => ({ Devices: { folder, checked: false } }),
@@ -40,7 +44,12 @@ export const people = (folder) => {
         are_only_own && aside("These are only this device’s, until the space is upgraded."),
       ]),
   );
-  const membership = () => JSON.stringify([detailsOf(folder)?.devices, detailsOf(folder)?.role, detailsOf(folder)?.revocations.map((it) => it.stage)]);
+  const membership = () =>
+    JSON.stringify([
+      detailsOf(folder)?.devices,
+      detailsOf(folder)?.role,
+      detailsOf(folder)?.revocations.map((it) => it.stage),
+    ]);
   let [known, knownAt] = [membership(), Date.now()];
   whileShown(roster.element, () => {
     // A large roster is a megabyte, so it is not fetched with every status.
@@ -50,7 +59,11 @@ export const people = (folder) => {
     invites.freshen();
   });
   return [
-    section("Members", [search, button("Invite…", () => invite(folder, invites.reload), { class: "primary" })], roster.element),
+    section(
+      "Members",
+      [search, button("Invite…", () => invite(folder, invites.reload), { class: "primary" })],
+      roster.element,
+    ),
     section("Unused invites", null, invites.element),
   ];
 };
@@ -63,17 +76,26 @@ const byPerson = (devices, typed) => {
   const found = devices.filter((it) => deviceName(it.device).toLowerCase().includes(typed.trim().toLowerCase()));
   /** @type {(own: api.people.Listed[]) => number} */
   const rank = (own) => (own.some((it) => it.is_this_device) ? -1 : Number(own.every((it) => it.stage === "Done")));
-  return [...Map.groupBy(found, (it) => it.device.person).values()].sort((a, b) => rank(a) - rank(b) || a[0].device.member.localeCompare(b[0].device.member));
+  return [...Map.groupBy(found, (it) => it.device.person).values()].sort(
+    (a, b) => rank(a) - rank(b) || a[0].device.member.localeCompare(b[0].device.member),
+  );
 };
 
 /** @type {(folder: string, own: api.people.Listed[], reload: () => unknown) => HTMLElement} */
 const person = (folder, own, reload) => {
   const { member, person: id } = own[0].device;
-  const about = own[0].has_namesake ? `Person ${id.slice(0, 4)}. Another has this name too.` : count(own.length, "device");
+  const about = own[0].has_namesake
+    ? `Person ${id.slice(0, 4)}. Another has this name too.`
+    : count(own.length, "device");
   return h(
     "div",
     { class: "person" },
-    h("div", { class: "who" }, h("span", { class: "avatar", "aria-hidden": "true" }, [...member][0]), h("div", {}, h("h3", {}, member), aside(about))),
+    h(
+      "div",
+      { class: "who" },
+      h("span", { class: "avatar", "aria-hidden": "true" }, [...member][0]),
+      h("div", {}, h("h3", {}, member), aside(about)),
+    ),
     longList(own, (it) => deviceRow(folder, it, reload), 10),
   );
 };
@@ -81,9 +103,12 @@ const person = (folder, own, reload) => {
 /** @type {(folder: string, listed: api.people.Listed, reload: () => unknown) => HTMLElement} */
 const deviceRow = (folder, { device, stage, is_this_device }, reload) => {
   const seen = device.active_at ? `last seen ${ago(device.active_at)}` : `joined ${enrolled(device)}`;
-  const state = stage && (stage === "Done" ? badge("Revoked") : badge(`Revoking: ${STAGES[stage].name.toLowerCase()}`, STAGES[stage].tone));
+  const state =
+    stage &&
+    (stage === "Done" ? badge("Revoked") : badge(`Revoking: ${STAGES[stage].name.toLowerCase()}`, STAGES[stage].tone));
   /** @type {(label: string, click: () => unknown) => HTMLElement} */
-  const tool = (label, click) => button(`${label}…`, click, { class: "quiet", "aria-label": `${label}: ${safe(deviceName(device))}` });
+  const tool = (label, click) =>
+    button(`${label}…`, click, { class: "quiet", "aria-label": `${label}: ${safe(deviceName(device))}` });
   return row(
     "laptop",
     [device.device, is_this_device && badge("This device", "good"), state],
@@ -97,7 +122,9 @@ const deviceRow = (folder, { device, stage, is_this_device }, reload) => {
 const changeRole = (folder, device, reload) => {
   const [role, all] = [select(ROLES, device.role), tick(`For all of ${device.member}’s devices`)];
   formDialog(`Role of ${deviceName(device)}`, [field("Role", role, ROLES_HINT), all.element], "Change the role", () =>
-    task("Changing the role", { SetRole: { folder, who: device.id, role: role.value, member: all.box.checked } }).finally(reload),
+    task("Changing the role", {
+      SetRole: { folder, who: device.id, role: role.value, member: all.box.checked },
+    }).finally(reload),
   );
 };
 
@@ -105,8 +132,19 @@ const changeRole = (folder, device, reload) => {
 const invite = (folder, reload) => {
   const [role, hours] = [select(ROLES, "Writer"), select({ h1: "An hour", h24: "A day", h168: "A week" }, "h24")];
   const mine = tick("It is for another device of my own");
-  formDialog("Invite", [field("Role", role, ROLES_HINT), field("Valid for", hours), mine.element], "Make the invite", () =>
-    task("Your invite", { Invite: { folder, role: role.value, mine: mine.box.checked, valid_for: duration(3600 * Number(hours.value.slice(1))) } }).finally(reload),
+  formDialog(
+    "Invite",
+    [field("Role", role, ROLES_HINT), field("Valid for", hours), mine.element],
+    "Make the invite",
+    () =>
+      task("Your invite", {
+        Invite: {
+          folder,
+          role: role.value,
+          mine: mine.box.checked,
+          valid_for: duration(3600 * Number(hours.value.slice(1))),
+        },
+      }).finally(reload),
   );
 };
 

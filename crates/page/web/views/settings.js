@@ -17,33 +17,93 @@ export const settings = (folder) => [
     "Recovery kit",
     null,
     list(
-      row("key", "Test your copy", "Type it in, to see that it would restore this space.", button("Test…", () => withKit("Test the recovery kit", "Test it", { CheckKit: { kit_file: "-" } }))),
-      row("file", "Signpost", "It keeps the kit working after the stores have changed.", run("Print…", "Signpost", { Signpost: { folder } })),
+      row(
+        "key",
+        "Test your copy",
+        "Type it in, to see that it would restore this space.",
+        button("Test…", () => withKit("Test the recovery kit", "Test it", { CheckKit: { kit_file: "-" } })),
+      ),
+      row(
+        "file",
+        "Signpost",
+        "It keeps the kit working after the stores have changed.",
+        run("Print…", "Signpost", { Signpost: { folder } }),
+      ),
     ),
   ),
   section(
     "Upkeep",
     null,
     list(
-      row("check", "Check every copy", "It reads all that the stores hold, and mends what it can.", run("Check", "Checking", { Check: { folder, repair: true } })),
-      row("store", "Free old versions", "Those that are past the history period.", run("Free", "Freeing old versions", { Compact: { folder } })),
-      row("clock", "Go back in time", "Every file becomes what it was then, for everyone.", button("Go back…", () => rewind(folder))),
+      row(
+        "check",
+        "Check every copy",
+        "It reads all that the stores hold, and mends what it can.",
+        run("Check", "Checking", { Check: { folder, repair: true } }),
+      ),
+      row(
+        "store",
+        "Free old versions",
+        "Those that are past the history period.",
+        run("Free", "Freeing old versions", { Compact: { folder } }),
+      ),
+      row(
+        "clock",
+        "Go back in time",
+        "Every file becomes what it was then, for everyone.",
+        button("Go back…", () => rewind(folder)),
+      ),
     ),
-    watch(() => detailsOf(folder)?.held_garbage ?? [], (held) => held.length > 0 && bullets(held.map(heldWords))),
+    watch(
+      () => detailsOf(folder)?.held_garbage ?? [],
+      (held) => held.length > 0 && bullets(held.map(heldWords)),
+    ),
     watch(
       () => detailsOf(folder)?.can_be_upgraded,
-      (can) => can && list(row("up", "Upgrade the space", "Do this once every device has this version of Cranny.", run("Upgrade…", "Upgrading", { Upgrade: { folder } }))),
+      (can) =>
+        can &&
+        list(
+          row(
+            "up",
+            "Upgrade the space",
+            "Do this once every device has this version of Cranny.",
+            run("Upgrade…", "Upgrading", { Upgrade: { folder } }),
+          ),
+        ),
     ),
-    watch(() => detailsOf(folder)?.vault, (vault) => vault && list(lending(folder, vault))),
+    watch(
+      () => detailsOf(folder)?.vault,
+      (vault) => vault && list(lending(folder, vault)),
+    ),
   ),
   section(
     "On this device",
     null,
     list(
-      row("down", "Keep every file here", "Later ones too.", run("Fetch all", "Fetching", { Follow: { path: folder } })),
-      row("up", "Keep only names here", "Saved files leave this disk, and stay in the space.", run("Free up", "Removing the copies", { Evict: { path: folder } })),
-      row("folder", "The folder has moved, or was replaced", null, button("Find it…", () => attach(folder))),
-      row("close", "Stop syncing", "The files stay, as an ordinary folder.", run("Stop…", "Stop syncing", { Forget: { folder, force: false } })),
+      row(
+        "down",
+        "Keep every file here",
+        "Later ones too.",
+        run("Fetch all", "Fetching", { Follow: { path: folder } }),
+      ),
+      row(
+        "up",
+        "Keep only names here",
+        "Saved files leave this disk, and stay in the space.",
+        run("Free up", "Removing the copies", { Evict: { path: folder } }),
+      ),
+      row(
+        "folder",
+        "The folder has moved, or was replaced",
+        null,
+        button("Find it…", () => attach(folder)),
+      ),
+      row(
+        "close",
+        "Stop syncing",
+        "The files stay, as an ordinary folder.",
+        run("Stop…", "Stop syncing", { Forget: { folder, force: false } }),
+      ),
     ),
   ),
 ];
@@ -54,7 +114,9 @@ const run = (label, title, request) => button(label, () => task(title, request))
 /** @type {(title: string, label: string, request: Request) => void} */
 const withKit = (title, label, request) => {
   const kit = codeInput("cranny-kit-…");
-  formDialog(title, field("Recovery kit", kit, "Add any signposts after it."), label, () => task(title, request, { file: kit.value }));
+  formDialog(title, field("Recovery kit", kit, "Add any signposts after it."), label, () =>
+    task(title, request, { file: kit.value }),
+  );
 };
 
 /** @type {(folder: string, vault: upkeep.Vault) => HTMLElement} */
@@ -65,7 +127,11 @@ const lending = (folder, { after, lenders, vaulted_bytes, common_bytes }) =>
     `Each revocation moves ${size(common_bytes)}. A lender keeps that small, and must stay online.`,
     after
       ? run("Stop lending", "Giving up lending", { LenderOff: { folder } })
-      : button("Lend…", () => withKit("Make this device a lender", "Continue", { LenderOn: { folder, kit_file: "-", after: duration(3600) } })),
+      : button("Lend…", () =>
+          withKit("Make this device a lender", "Continue", {
+            LenderOn: { folder, kit_file: "-", after: duration(3600) },
+          }),
+        ),
   );
 
 /** @type {(folder: string) => void} */
@@ -73,7 +139,11 @@ const rewind = (folder) => {
   const when = momentField("Back to when?", "Files that were added since then stay.");
   formDialog(
     "Go back in time",
-    [p("This changes the space for everyone."), when.element, aside("History keeps today’s versions, so this can itself be undone.")],
+    [
+      p("This changes the space for everyone."),
+      when.element,
+      aside("History keeps today’s versions, so this can itself be undone."),
+    ],
     "Go back",
     () => task("Going back", { Restore: { path: folder, version: null, at: when.value(), remove_newer: false } }),
     "danger",
@@ -83,5 +153,7 @@ const rewind = (folder) => {
 /** @type {(from: string) => void} */
 const attach = (from) => {
   const folder = folderField("Folder", "Where the space’s files are now.", from);
-  formDialog("Find the folder", folder.element, "Sync this folder", () => task("Finding the folder", { Attach: { folder: folder.value(), from: folder.value() === from ? null : from } }));
+  formDialog("Find the folder", folder.element, "Sync this folder", () =>
+    task("Finding the folder", { Attach: { folder: folder.value(), from: folder.value() === from ? null : from } }),
+  );
 };

@@ -13,7 +13,13 @@ import { whileShown } from "../service/live.js";
 /** @import * as api from "#api" */
 
 /** @type {Record<api.stores.Job, string>} */
-const JOBS = { Home: "Holds keys and files", Content: "Holds files", Draining: "Being emptied", Removed: "Removed", Destroyed: "Destroyed" };
+const JOBS = {
+  Home: "Holds keys and files",
+  Content: "Holds files",
+  Draining: "Being emptied",
+  Removed: "Removed",
+  Destroyed: "Destroyed",
+};
 
 /** @type {(folder: string) => HTMLElement[]} */
 export const stores = (folder) => {
@@ -32,13 +38,17 @@ export const logIn = (url) => withCredential("A key for this device", url, { Log
 /** @type {(title: string, url: string, request: api.Request) => void} */
 const withCredential = (title, url, request) => {
   const credential = credentialFields(url);
-  formDialog(title, [p(url), credential.element], "Use this key", () => task(title, request, { env: credential.env() }));
+  formDialog(title, [p(url), credential.element], "Use this key", () =>
+    task(title, request, { env: credential.env() }),
+  );
 };
 
 /** @type {(folder: string) => void} */
 const add = (folder) => {
   const store = storeFields();
-  formDialog("Add a store", store.element, "Add it", () => task("Adding the store", { AddStore: { folder, url: store.url(), staleness: null } }, { env: store.env() }));
+  formDialog("Add a store", store.element, "Add it", () =>
+    task("Adding the store", { AddStore: { folder, url: store.url(), staleness: null } }, { env: store.env() }),
+  );
 };
 
 /** @type {(folder: string, it: api.stores.Listed) => HTMLElement} */
@@ -63,15 +73,37 @@ const manage = (place, hasOwnKey) => {
   const { url } = place;
   /** @type {(label: string, request: api.Request) => HTMLElement} */
   const run = (label, request) => button(label, () => task(url, request));
-  const replace = () => withCredential("A new key for everyone", url, { ReplaceCredential: { ...place, per_device: false } });
+  const replace = () =>
+    withCredential("A new key for everyone", url, { ReplaceCredential: { ...place, per_device: false } });
   dialog(
     url,
     list(
       row("key", "Replace the shared key", "Every device gets the new one.", button("Replace…", replace)),
-      row("key", "A key for this device alone", null, button("Enter…", () => logIn(url)), hasOwnKey && run("Forget", { Login: { url, forget: true } })),
-      row("shield", "A revoked device’s own key is cancelled", "Its revocation waits for your word.", button("Say so…", () => cancelled(place))),
-      row("clock", "It has gone back to a backup", "Cranny sweeps and refills it.", run("Mend it", { StoreRestored: place })),
-      row("close", "Stop using it", "Everything moves to the other stores first.", run("Remove…", { RemoveStore: place })),
+      row(
+        "key",
+        "A key for this device alone",
+        null,
+        button("Enter…", () => logIn(url)),
+        hasOwnKey && run("Forget", { Login: { url, forget: true } }),
+      ),
+      row(
+        "shield",
+        "A revoked device’s own key is cancelled",
+        "Its revocation waits for your word.",
+        button("Say so…", () => cancelled(place)),
+      ),
+      row(
+        "clock",
+        "It has gone back to a backup",
+        "Cranny sweeps and refills it.",
+        run("Mend it", { StoreRestored: place }),
+      ),
+      row(
+        "close",
+        "Stop using it",
+        "Everything moves to the other stores first.",
+        run("Remove…", { RemoveStore: place }),
+      ),
       row("alert", "It is gone for good", "Nothing waits for it any more.", run("Say so…", { StoreDestroyed: place })),
     ),
   );
@@ -81,5 +113,7 @@ const manage = (place, hasOwnKey) => {
 const cancelled = (place) => {
   const device = input({ placeholder: "ana/laptop" });
   const hint = "Say this only once you have cancelled its access at the provider.";
-  formDialog("Its access is cancelled", field("The revoked device", device, hint), "It is cancelled", () => task("Noting that", { AccessCancelled: { ...place, devices: [device.value] } }));
+  formDialog("Its access is cancelled", field("The revoked device", device, hint), "It is cancelled", () =>
+    task("Noting that", { AccessCancelled: { ...place, devices: [device.value] } }),
+  );
 };

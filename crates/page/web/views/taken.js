@@ -10,25 +10,43 @@ import { detailsOf, live, spaces, watch } from "../service/live.js";
 import { showRemembered } from "../words/revoke.js";
 import { revocationCard, revoke } from "./revocation.js";
 
-/** @import { people } from "#api" */
+/** @import { people, status } from "#api" */
 /** @typedef {{ name: string, target: string, isMine: boolean, seen: number, spaces: number }} Candidate */
 
 const CANDIDATES_MAX = 5;
 
 /** @type {() => HTMLElement[]} */
-export const taken = () => [
-  aside("Cut it off from every space that you share with it. Files that it had already fetched stay on its disk."),
-  watch(() => only(live.status, "Remembered"), (all) => all.map(showRemembered)),
-  revocations("Under way", (stage) => stage !== "Done"),
-  h("div", { class: "card" }, lossForm()),
-  revocations("Finished", (stage) => stage === "Done"),
-];
+export const taken = () => {
+  /** @type {Set<string>} A revocation that the user has seen unfinished stays at the top when it is done. */
+  const followed = new Set();
+  /** @type {(it: status.Revocation) => boolean} */
+  const isFollowed = ({ id, stage }) => (stage === "Done" ? followed : followed.add(id)).has(id);
+  return [
+    aside("Cut it off from every space that you share with it. What it has fetched stays on its disk."),
+    watch(
+      () => only(live.status, "Remembered"),
+      (all) => all.map(showRemembered),
+    ),
+    revocations("Now", isFollowed),
+    h("div", { class: "card" }, lossForm()),
+    revocations("Finished", (it) => !isFollowed(it)),
+  ];
+};
 
-/** @type {(title: string, isWanted: (stage: import("#api").Stage) => boolean) => HTMLElement} */
+/** @type {(title: string, isWanted: (it: status.Revocation) => boolean) => HTMLElement} */
 const revocations = (title, isWanted) =>
   watch(
-    () => spaces().flatMap((folder) => (detailsOf(folder)?.revocations ?? []).filter((it) => isWanted(it.stage)).map((it) => ({ folder, it }))),
-    (all) => all.length > 0 && section(title, null, longList(all, ({ folder, it }) => revocationCard(folder, it), 5, stack())),
+    () =>
+      spaces().flatMap((folder) =>
+        (detailsOf(folder)?.revocations ?? []).filter(isWanted).map((it) => ({ folder, it })),
+      ),
+    (all) =>
+      all.length > 0 &&
+      section(
+        title,
+        null,
+        longList(all, ({ folder, it }) => revocationCard(folder, it), 5, stack()),
+      ),
   );
 
 const lossForm = () => {
@@ -41,11 +59,20 @@ const lossForm = () => {
       typed.value = it.target;
     };
     const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${ago(it.seen)}`);
-    return tick([it.name, it.isMine && badge("Yours", "good"), about], { type: "radio", name: "device", checked: typed.value === it.target, change }).element;
+    return tick([it.name, it.isMine && badge("Yours", "good"), about], {
+      type: "radio",
+      name: "device",
+      checked: typed.value === it.target,
+      change,
+    }).element;
   };
   const draw = () => {
     const found = all.filter((it) => it.name.toLowerCase().includes(typed.value.trim().toLowerCase()));
-    fill(choices, found.slice(0, CANDIDATES_MAX).map(option), found.length > CANDIDATES_MAX && aside(`Type to find any of ${count(found.length - CANDIDATES_MAX, "other")}.`));
+    fill(
+      choices,
+      found.slice(0, CANDIDATES_MAX).map(option),
+      found.length > CANDIDATES_MAX && aside(`Type to find any of ${count(found.length - CANDIDATES_MAX, "other")}.`),
+    );
   };
   // A name can also be typed while no store answers, and the service then remembers it.
   const typed = input({ placeholder: "Choose below, or type its name", input: draw });
@@ -57,14 +84,26 @@ const lossForm = () => {
       return choices;
     },
   );
-  const since = momentField("When did it go missing?", "Devices that it has let in since then go too. If in doubt, choose earlier.");
-  const lastAdmin = tick(["Go ahead even if it is the last admin. Only the recovery kit can then finish ", h("code", {}, "--last-admin")]);
+  const since = momentField(
+    "When did it go missing?",
+    "Devices that it has let in since then go too. If in doubt, choose earlier.",
+  );
+  const lastAdmin = tick([
+    "Go ahead even if it is the last admin. Only the recovery kit can then finish ",
+    h("code", {}, "--last-admin"),
+  ]);
   const submit = async () => {
-    if (!(await revoke({ devices: [typed.value.trim()], since: since.value(), last_admin: lastAdmin.box.checked }))) return;
+    if (!(await revoke({ devices: [typed.value.trim()], since: since.value(), last_admin: lastAdmin.box.checked })))
+      return;
     typed.value = "";
     rosters.reload();
   };
-  return form([field("Which device?", typed), rosters.element, since.element, folded("More", lastAdmin.element)], "Cut it off", submit, "danger");
+  return form(
+    [field("Which device?", typed), rosters.element, since.element, folded("More", lastAdmin.element)],
+    "Cut it off",
+    submit,
+    "danger",
+  );
 };
 
 /**
@@ -79,7 +118,10 @@ const candidates = (rosters) => {
       .filter((it) => !it.is_this_device && !it.stage)
       .map(({ device, has_namesake }) => {
         const name = deviceName(device);
-        const naming = !has_namesake || !devices.some((it) => it.device.person !== device.person && deviceName(it.device) === name) ? { name, target: name } : { name: `${name} (${device.id.slice(0, 8)})`, target: device.id };
+        const naming =
+          !has_namesake || !devices.some((it) => it.device.person !== device.person && deviceName(it.device) === name)
+            ? { name, target: name }
+            : { name: `${name} (${device.id.slice(0, 8)})`, target: device.id };
         return { ...naming, isMine: device.person === me, seen: device.active_at ?? device.enrolled_at };
       });
   });

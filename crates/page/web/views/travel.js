@@ -16,8 +16,12 @@ const override = (label, option) => tick([`${label} `, h("code", {}, option)]);
 
 /** @type {() => import("../lib/dom.js").Child} */
 export const travel = () => {
-  if (spaces().length === 0) return empty("suitcase", "No space is on this device", "To get yours back, choose “Add a space”.");
-  const chosen = spaces().map((folder) => ({ folder, ...tick([baseName(folder), h("small", { class: "muted" }, shortPath(folder))], { checked: true }) }));
+  if (spaces().length === 0)
+    return empty("suitcase", "No space is on this device", "To get yours back, choose “Add a space”.");
+  const chosen = spaces().map((folder) => ({
+    folder,
+    ...tick([baseName(folder), h("small", { class: "muted" }, shortPath(folder))], { checked: true }),
+  }));
   const overrides = [
     override("No store can be reached. I will revoke this device from another", "--offline"),
     override("Also delete the files that were never synced", "--delete-unsynced"),
@@ -34,13 +38,24 @@ export const travel = () => {
     // This page's memory has names too.
     if (hasLeft) location.reload();
   };
-  const change = () => chosen[0].box.setCustomValidity(chosen.some((it) => it.box.checked) ? "" : "Choose at least one space.");
+  const change = () =>
+    chosen[0].box.setCustomValidity(chosen.some((it) => it.box.checked) ? "" : "Choose at least one space.");
   const fields = [
-    h("div", { class: "options", role: "group", "aria-label": "Spaces to remove", change }, chosen.map((it) => it.element)),
-    folded("If Cranny refuses", warning("Each of these gives up a safeguard."), overrides.map((it) => it.element)),
+    h(
+      "div",
+      { class: "options", role: "group", "aria-label": "Spaces to remove", change },
+      chosen.map((it) => it.element),
+    ),
+    folded(
+      "If Cranny refuses",
+      warning("Each of these gives up a safeguard."),
+      overrides.map((it) => it.element),
+    ),
   ];
   return [
-    aside("Before a border, remove spaces from this device: their files, their names and their keys. Cranny first checks that everything is stored, and that you can get back in."),
+    aside(
+      "Before a border, remove spaces from this device: their files, their names and their keys. Cranny first checks that everything is stored, and that you can get back in.",
+    ),
     h("div", { class: "card" }, form(fields, "Remove from this device…", submit, "danger")),
   ];
 };

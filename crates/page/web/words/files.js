@@ -29,11 +29,14 @@ export const changeWords = (change) => `${deed(change)}, ${moment(change.claimed
 /** @type {Words<api.files.Reply>} */
 export const files = {
   BroughtBack: (it) => `Brought back ${count(it.files, "file")}.`,
-  Confirmed: ({ deleted, overwritten }) => `Deleted ${count(deleted, "file")}${overwritten ? ` and overwrote ${overwritten}` : ""} everywhere.`,
+  Confirmed: ({ deleted, overwritten }) =>
+    `Deleted ${count(deleted, "file")}${overwritten ? ` and overwrote ${overwritten}` : ""} everywhere.`,
   Document: () => null,
   Evicted: ({ removed, kept }) => {
     const done = `Removed ${count(removed, "file")} from this device.`;
-    return kept.length > 0 ? note("warn", p(`${done} These stay, since they are not saved or cannot be removed:`), bullets(kept)) : done;
+    return kept.length > 0
+      ? note("warn", p(`${done} These stay, since they are not saved or cannot be removed:`), bullets(kept))
+      : done;
   },
   Fetched: ({ path }) => `Fetched ${path}.`,
   Following: ({ typed }) => `${typed} is now kept on this device.`,
@@ -46,12 +49,17 @@ export const files = {
 /** @type {Words<api.past.Reply>} */
 export const past = {
   Exposed: () => null,
-  ExposureEnds: () => aside("A device states what it fetches before it does. Whoever used it before its revocation was done could have fetched more."),
+  ExposureEnds: () =>
+    aside(
+      "A device states what it fetches before it does. Whoever used it before its revocation was done could have fetched more.",
+    ),
   Ignored: (path) => warning(`The ignore rules leave ${path} out, so it changes only on other devices.`),
   InDoubt: (change) => `In doubt: ${changeWords(change)}`,
   LeftAlone: (change) => warning(`Left alone: ${changeWords(change)}`),
   LostEarlier: ({ device, lost, missed }) =>
-    warning(`${device} was revoked as lost since ${moment(lost)}. The later time that you chose leaves out ${count(missed, "change")} that it made.`),
+    warning(
+      `${device} was revoked as lost since ${moment(lost)}. The later time that you chose leaves out ${count(missed, "change")} that it made.`,
+    ),
   NotCovered: (folder) => warning(`${folder} could not be read, and is not covered.`),
   NotRestored: ([path, why]) => warning(`Could not restore ${path}: ${why.text}.`),
   NotUndone: (folder) => warning(`Nothing was taken back in ${folder}.`),
@@ -65,7 +73,10 @@ export const past = {
 
 /** @type {Words<api.links.Reply>} */
 export const links = {
-  EarlierReleaseFollows: () => warning("An earlier release goes on showing its own edits through the links that it made, until an admin upgrades the space."),
+  EarlierReleaseFollows: () =>
+    warning(
+      "An earlier release goes on showing its own edits through the links that it made, until an admin upgrades the space.",
+    ),
   Ended: (path) => `No link opens ${path} now.`,
   Ending: () => "The link may still open until this has finished.",
   NoLink: ({ path }) => `${path} has no link.`,
@@ -73,10 +84,14 @@ export const links = {
   OthersStay: () => "Another link to this file stays as it is.",
   Shared: ({ link, path, follows, credentials_for }) =>
     stack(
-      p(`Anyone with this link can read ${follows ? `whatever is saved as ${path}, now and later` : `${path} as it is now`}.`),
+      p(
+        `Anyone with this link can read ${follows ? `whatever is saved as ${path}, now and later` : `${path} as it is now`}.`,
+      ),
       codeToSend(link),
       credentials_for.length > 0 &&
-        warning(`The link holds this space’s own key for ${credentials_for.join(", ")}. That opens no other file, but its holder can fill that store, even after the link has ended.`),
+        warning(
+          `The link holds this space’s own key for ${credentials_for.join(", ")}. That opens no other file, but its holder can fill that store, even after the link has ended.`,
+        ),
       aside(prose("They open it with `cranny open LINK FILE`. You can end it under Links.")),
     ),
   Updated: ({ sharer }) => `${sharer} made this link earlier, and all who hold it now get this version.`,

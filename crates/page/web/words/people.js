@@ -8,7 +8,8 @@ import { warning } from "../parts/blocks.js";
 
 /** @type {import("./replies.js").Words<api.people.Reply>} */
 export const people = {
-  LinksEnded: (links) => warning(`This ends ${count(links, "link")} whose keys a demoted admin knew. Share again what is still needed.`),
+  LinksEnded: (links) =>
+    warning(`This ends ${count(links, "link")} whose keys a demoted admin knew. Share again what is still needed.`),
   RoleSet: ({ device, role }) => `${device} is now ${roleName(role)}.`,
   Roster: () => null,
   RosterUnknown: ([folder, why]) => warning(`Who is in ${folder} is not known: ${why.message}.`),
@@ -42,5 +43,8 @@ export const CHORES = {
     "This disk can still open the space without the passphrase",
     "A sync with every store up ends that, once any earlier entry of this device is revoked.",
   ],
-  TemporaryKey: ["A store’s key is a temporary one", "Syncing stops when it expires. Have an admin replace it under Stores."],
+  TemporaryKey: [
+    "A store’s key is a temporary one",
+    "Syncing stops when it expires. Have an admin replace it under Stores.",
+  ],
 };

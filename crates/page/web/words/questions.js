@@ -26,49 +26,102 @@ const grave = (yes, ...text) => ({ text, yes, isGrave: true });
 export const confirmation = (what) =>
   match(what, {
     AdminStays: (it) => ({
-      ...plain("It stays", `Does ${deviceName(it)} (${it.id.slice(0, 8)}, last seen ${ago(it.active_at ?? it.enrolled_at)}) stay? Revoke it if it is lost, or was ever revoked.`),
+      ...plain(
+        "It stays",
+        `Does ${deviceName(it)} (${it.id.slice(0, 8)}, last seen ${ago(it.active_at ?? it.enrolled_at)}) stay? Revoke it if it is lost, or was ever revoked.`,
+      ),
       no: "Revoke it",
     }),
     Adopt: (folder) => plain("Share all of it", `${folder} is not empty. Share all of it with everyone in the space?`),
-    DeleteUnsynced: ({ folder, left }) => ({ ...grave("Delete them", `These are left in ${folder}, and may be nowhere else:`, bullets(left)), no: "Keep them" }),
+    DeleteUnsynced: ({ folder, left }) => ({
+      ...grave("Delete them", `These are left in ${folder}, and may be nowhere else:`, bullets(left)),
+      no: "Keep them",
+    }),
     EmptyVault: ({ bytes }) => plain("Move it", `This is the last lender. Move ${size(bytes)} out of the vault?`),
     FetchAll: () => ({
-      ...plain("Download everything", "Download every file to this computer? On a borrowed one, do not: names are enough to revoke a device."),
+      ...plain(
+        "Download everything",
+        "Download every file to this computer? On a borrowed one, do not: names are enough to revoke a device.",
+      ),
       no: "Names only",
     }),
     FirstUseOfKit: ({ unheard }) => ({
-      ...plain("It is the first time", `${unheard} does not answer, and may be the only store that remembers an earlier recovery. Is this the first time that this kit is used?`),
+      ...plain(
+        "It is the first time",
+        `${unheard} does not answer, and may be the only store that remembers an earlier recovery. Is this the first time that this kit is used?`,
+      ),
       no: "Wait for that store",
     }),
     Forget: ({ folder, is_unchecked }) =>
-      grave("Stop syncing", `Stop syncing ${folder}? Its files stay.`, is_unchecked ? warning("Nothing has checked that anything but the recovery kit can let it back in.") : "Coming back takes a new invite."),
+      grave(
+        "Stop syncing",
+        `Stop syncing ${folder}? Its files stay.`,
+        is_unchecked
+          ? warning("Nothing has checked that anything but the recovery kit can let it back in.")
+          : "Coming back takes a new invite.",
+      ),
     GiveBack: ({ device, role, folders }) => ({
-      ...plain("Give it my spaces", `Spaces can also go from here to ${device}, as ${roleName(role)}:`, bullets([...folders, "every space that this device creates or joins later"]), `Is ${device} your own device, and should it get them?`),
+      ...plain(
+        "Give it my spaces",
+        `Spaces can also go from here to ${device}, as ${roleName(role)}:`,
+        bullets([...folders, "every space that this device creates or joins later"]),
+        `Is ${device} your own device, and should it get them?`,
+      ),
       no: "Keep them here",
     }),
     Lend: () =>
-      grave("Make it a lender", "Other devices will then open older files that they do not hold only while a lender runs, and revocations will need one to finish. If every lender and the recovery kit are lost, so are those files."),
+      grave(
+        "Make it a lender",
+        "Other devices will then open older files that they do not hold only while a lender runs, and revocations will need one to finish. If every lender and the recovery kit are lost, so are those files.",
+      ),
     Pair: ({ device, offers }) =>
       plain(
         "It is mine, and the words match",
         `${device} will get these spaces, and every later one:`,
-        bullets(offers.map((it) => `${it.folder} (${it.kept ? `it is in already, and stays ${roleName(it.kept)}` : roleName(it.role)})`)),
+        bullets(
+          offers.map(
+            (it) =>
+              `${it.folder} (${it.kept ? `it is in already, and stays ${roleName(it.kept)}` : roleName(it.role)})`,
+          ),
+        ),
         `Is ${device} your own device, and does it show exactly these words?`,
       ),
     RecoverWithout: ({ url, refuses }) =>
-      grave("It is gone for good", refuses ? `${url} refuses this device. It may only need another key.` : `${url} does not answer.`, "To go on without it cannot be undone. Is everything on it gone for good?"),
+      grave(
+        "It is gone for good",
+        refuses ? `${url} refuses this device. It may only need another key.` : `${url} does not answer.`,
+        "To go on without it cannot be undone. Is everything on it gone for good?",
+      ),
     RemoveStore: (url) => grave("Move everything off it", `This space can never use ${url} again.`),
-    ReplaceDevice: ({ damage }) => grave("Replace it", sentence(damage), "If you replace it, your files stay, and you join each space again."),
+    ReplaceDevice: ({ damage }) =>
+      grave("Replace it", sentence(damage), "If you replace it, your files stay, and you join each space again."),
     Revoke: (going) => grave("Revoke for good", showGoing(going)),
     SameWords: () => plain("The words match", "Does the new device show the same six words?"),
-    StoreDestroyed: (url) => grave("It is gone for good", `This cannot be undone. Is everything on ${url} gone for good?`),
+    StoreDestroyed: (url) =>
+      grave("It is gone for good", `This cannot be undone. Is everything on ${url} gone for good?`),
     StoreWiped: (url) =>
-      grave("It was wiped", `With that key, ${url} shows nothing of the space. If the space lies in another user’s folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?`),
+      grave(
+        "It was wiped",
+        `With that key, ${url} shows nothing of the space. If the space lies in another user’s folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?`,
+      ),
     StrongLogin: () =>
-      grave("Use it all the same", "This key can list or undelete, so revoking this device will wait until you have cancelled the key."),
+      grave(
+        "Use it all the same",
+        "This key can list or undelete, so revoking this device will wait until you have cancelled the key.",
+      ),
     Travel: ({ folders, is_unchecked }) =>
-      grave("Remove them", "This removes from this device, and from no other:", bullets(folders), is_unchecked && warning("Nothing has checked that the stores still hold the files, or that you can get back in.")),
-    Undo: ({ changes, device, folder }) => grave("Take them back", `Take back ${count(changes, "change")} that ${device} made in ${folder}?`),
+      grave(
+        "Remove them",
+        "This removes from this device, and from no other:",
+        bullets(folders),
+        is_unchecked &&
+          warning("Nothing has checked that the stores still hold the files, or that you can get back in."),
+      ),
+    Undo: ({ changes, device, folder }) =>
+      grave("Take them back", `Take back ${count(changes, "change")} that ${device} made in ${folder}?`),
     Upgrade: ({ folder, others }) =>
-      grave("Upgrade for good", `${folder} has ${count(others, "other device")}. Any with an older Cranny will stop syncing, and cannot revoke, until it gets this version.`),
+      grave(
+        "Upgrade for good",
+        `${folder} has ${count(others, "other device")}. Any with an older Cranny will stop syncing, and cannot revoke, until it gets this version.`,
+      ),
   });

@@ -11,14 +11,18 @@ import { CHORES, enrolled } from "./people.js";
 /** @type {import("./replies.js").Words<api.revoke.Reply>} */
 export const revoke = {
   AlsoGoing: (leaver) => `This also revokes ${leaverWords(leaver)}.`,
-  EntryStays: ([folder, it]) => warning(`${deviceName(it)} has another entry, which stays in ${folder}: ${it.id.slice(0, 8)}.`),
+  EntryStays: ([folder, it]) =>
+    warning(`${deviceName(it)} has another entry, which stays in ${folder}: ${it.id.slice(0, 8)}.`),
   Going: (going) => showGoing(going),
   HeldUp: ({ folder, why }) => warning(`Held up in ${folder}: ${why}.`),
   Moved: ({ who }) => `${who} can no longer fetch again, or delete, what it had.`,
   NoSuchWitness: (name) => warning(`No device or invite is called ${name}.`),
   Reached: ({ who, stage }) => `${who}: ${STAGES[stage].name.toLowerCase()}. ${STAGES[stage].means}`,
   Refused: (it) => showRemembered(it),
-  SavesStop: (folder) => warning(`Nobody can save in ${folder} until an admin’s device is online to change the keys. Their changes wait, and none is lost.`),
+  SavesStop: (folder) =>
+    warning(
+      `Nobody can save in ${folder} until an admin’s device is online to change the keys. Their changes wait, and none is lost.`,
+    ),
   SignpostOwed: (folder) => warning(`${folder}: ${CHORES.Signpost.join(". ")}`),
   SpaceReached: ([folder, stage]) => `${folder}: ${STAGES[stage].name.toLowerCase()}.`,
   Step: (step) => showStep(step),
@@ -36,7 +40,11 @@ export const MATTERS = {
 
 /** @type {(it: api.revoke.Remembered) => HTMLElement} */
 export const showRemembered = ({ who, refusal }) =>
-  warning(refusal ? `${who} was not revoked: ${refusal}.` : `Revoking ${who}: pending. It goes on when the stores can be reached.`);
+  warning(
+    refusal
+      ? `${who} was not revoked: ${refusal}.`
+      : `Revoking ${who}: pending. It goes on when the stores can be reached.`,
+  );
 
 /** @type {(going: api.revoke.Going) => HTMLElement} */
 export const showGoing = ({ leavers, unread, takes_unknown }) =>
@@ -52,7 +60,9 @@ export const showGoing = ({ leavers, unread, takes_unknown }) =>
 
 /** @type {(leaver: api.revoke.Leaver) => string} */
 const leaverWords = ({ device, folder, let_in_by }) => {
-  const why = let_in_by ? `let in by ${let_in_by} ${enrolled(device)}` : `last seen ${ago(device.active_at ?? device.enrolled_at)}`;
+  const why = let_in_by
+    ? `let in by ${let_in_by} ${enrolled(device)}`
+    : `last seen ${ago(device.active_at ?? device.enrolled_at)}`;
   return `${deviceName(device)} (${roleName(device.role)}, ${why}) in ${baseName(folder)}`;
 };
 
@@ -69,7 +79,8 @@ export const showStep = (step) =>
       match(step, {
         Credential: credentialWords,
         LoginUntold: (folder) => `Until ${folder} has synced, revoking this device there does not wait for this key.`,
-        RemovedStore: ({ url }) => `Revocations still delete old keys from ${url}, and wait for it. Once it is wiped or gone for good, an admin must say so under Stores.`,
+        RemovedStore: ({ url }) =>
+          `Revocations still delete old keys from ${url}, and wait for it. Once it is wiped or gone for good, an admin must say so under Stores.`,
       }),
     ),
   );

@@ -21,7 +21,12 @@ export const status = {
   LinkOutgrown: (path) => warning(`The link to ${path} keeps its last version. Share it again to show the new one.`),
   MaySwap: () => "Keys in memory may be swapped to this computer’s disk. Encrypt its swap.",
   NoSpaces: () => null,
-  Notices: ([folder, it]) => note("warn", p(folder), bullets([...it.devices.map(noticeWords), ...it.chores.map((chore) => CHORES[chore].join(". "))])),
+  Notices: ([folder, it]) =>
+    note(
+      "warn",
+      p(folder),
+      bullets([...it.devices.map(noticeWords), ...it.chores.map((chore) => CHORES[chore].join(". "))]),
+    ),
   NotRunning: () => warning("Cranny is not syncing, so nothing is saved or fetched."),
   Offered: (folder) => `${folder} is new, from a paired device. It arrives after that one’s next sync.`,
   Remembered: showRemembered,
@@ -31,19 +36,23 @@ export const status = {
 };
 
 /** @type {(it: api.upkeep.HeldGarbage) => string} */
-export const heldWords = ({ device, bytes }) => `${size(bytes)} of old versions cannot be freed until ${device} syncs or is revoked.`;
+export const heldWords = ({ device, bytes }) =>
+  `${size(bytes)} of old versions cannot be freed until ${device} syncs or is revoked.`;
 
 /** @type {Words<api.upkeep.Reply>} */
 export const upkeep = {
   Checked: (it) =>
     stack(
-      p(`Checked ${count(it.objects, "object")}: ${count(it.bad_copies, "bad copy", "bad copies")}, ${it.repaired} repaired.`),
+      p(
+        `Checked ${count(it.objects, "object")}: ${count(it.bad_copies, "bad copy", "bad copies")}, ${it.repaired} repaired.`,
+      ),
       it.unchecked > 0 && warning(`${count(it.unchecked, "copy", "copies")} could not be checked.`),
       it.in_vault > 0 && p(`Only a lender can check ${count(it.in_vault, "more object")}.`),
       it.records_lost > 0 && warning(`The stores have lost ${count(it.records_lost, "record")}.`),
       it.lapsed > 0 && p(`The content of ${count(it.lapsed, "version")} past the history period is gone.`),
       it.damaged.length > 0 && note("bad", p("These have no good copy:"), bullets(it.damaged)),
-      it.other_issuers.length > 0 && p(`The keys that ${it.other_issuers.join(", ")} handed out can be checked only there.`),
+      it.other_issuers.length > 0 &&
+        p(`The keys that ${it.other_issuers.join(", ")} handed out can be checked only there.`),
     ),
   Compacted: (it) =>
     stack(
@@ -52,7 +61,9 @@ export const upkeep = {
       bullets(it.held.map(heldWords)),
     ),
   Format: ({ folder, format, is_new }) => `${folder} has stored format ${format}${is_new ? " now" : " already"}.`,
-  Lending: ({ after }) => (after ? `This device vaults what is older than ${span(after.secs)}.` : "This device does not lend."),
-  Limit: ({ bytes_per_second: rate }) => (rate ? `Old data moves at up to ${size(rate)} a second.` : "Old data moves as fast as it can."),
+  Lending: ({ after }) =>
+    after ? `This device vaults what is older than ${span(after.secs)}.` : "This device does not lend.",
+  Limit: ({ bytes_per_second: rate }) =>
+    rate ? `Old data moves at up to ${size(rate)} a second.` : "Old data moves as fast as it can.",
   SavedAgain: (path) => `Saved again from this device: ${path}`,
 };

@@ -10,26 +10,39 @@ export const stores = {
   Added: (url) => `${url} is part of the space.`,
   AlsoFailed: showFailure,
   Cancelled: ({ url, device }) => `Noted: ${device} has lost its access to ${url}.`,
-  CredentialReplaced: ({ url, next }) => warning(prose(`Devices stop using the old key for ${url} as they sync. Then ${cancellationWords(next)}.`)),
+  CredentialReplaced: ({ url, next }) =>
+    warning(prose(`Devices stop using the old key for ${url} as they sync. Then ${cancellationWords(next)}.`)),
   CredentialUnchanged: (url) => `${url} has that key already.`,
   Destroyed: (url) => `${url} counts as destroyed, and nothing waits for it.`,
   HoldsKeys: (place) =>
-    stack(warning("It held the devices’ keys. Keep it running until every device has synced once."), showStep({ RemovedStore: place })),
+    stack(
+      warning("It held the devices’ keys. Keep it running until every device has synced once."),
+      showStep({ RemovedStore: place }),
+    ),
   KnownAs: (url) => warning(`A space knows this store as ${url}. Enter the key there too.`),
   LastStore: (url) => warning(`${url} will hold the only copy of every file. Back it up before you go on.`),
   Listed: () => null,
   LoggedIn: ({ is_own }) => (is_own ? "This device now uses its own key." : "This device has the shared key again."),
   LoginForgotten: () => "This device uses the shared key.",
   Lost: (paths) => note("bad", p("No store has some or all versions of these:"), bullets(paths)),
-  NeedsAttention: ({ summary }) => note("warn", summary.map((line) => p(prose(line)))),
+  NeedsAttention: ({ summary }) =>
+    note(
+      "warn",
+      summary.map((line) => p(prose(line))),
+    ),
   OthersUntold: showFailure,
   Removed: (url) => `${url} holds none of the space’s documents now.`,
   Restored: (url) => `${url} is swept, and has all that belongs on it.`,
   RevocationWaits: ({ device, what }) => warning(`The revocation of ${device} waits for ${what}.`),
   SettingsChanged: () => "The space now uses these settings.",
-  SlowsSpace: ({ staleness }) => `Its answers may be the oldest, so every sync and cut-off now waits ${span(staleness.secs)}.`,
+  SlowsSpace: ({ staleness }) =>
+    `Its answers may be the oldest, so every sync and cut-off now waits ${span(staleness.secs)}.`,
   Step: showStep,
   StillUsed: ({ folder, url }) => warning(`${folder} still uses ${url}.`),
-  Tried: ({ summary }) => note("plain", summary.map((line) => p(prose(line)))),
+  Tried: ({ summary }) =>
+    note(
+      "plain",
+      summary.map((line) => p(prose(line))),
+    ),
   Vacated: () => "Nothing needs it any more, so it can be switched off. Unused invites still name it: make new ones.",
 };

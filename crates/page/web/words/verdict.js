@@ -16,13 +16,23 @@ export const verdict = (report) => {
   const all = {
     "in-sync": { name, text: `${saved}.`, tone: "good", icon: "check" },
     fetching: { name, text: `${saved}, and others’ is on its way.`, tone: "good", icon: "down" },
-    unchecked: { name: "Not checked", text: "This space is large, so Cranny looks through all of it only when you ask.", tone: "plain", icon: "info" },
+    unchecked: {
+      name: "Not checked",
+      text: "This space is large, so Cranny looks through all of it only when you ask.",
+      tone: "plain",
+      icon: "info",
+    },
     queued: { name: "Not saved yet", text: work, tone: report.trouble ? "warn" : "busy", icon: "up" },
     "needs-attention": { name: "Needs attention", text: "Everything else is saved.", tone: "warn", icon: "alert" },
     joining: { name: "Joining", text: "This device has not been let in yet.", tone: "busy", icon: "clock" },
     offline: { name: "Not up to date", text: work, tone: "warn", icon: "alert" },
     stopped: { name: "Stopped", text: work, tone: "bad", icon: "alert" },
-    revoked: { name: "Revoked", text: "This device is out of the space. Its files no longer sync.", tone: "bad", icon: "lock" },
+    revoked: {
+      name: "Revoked",
+      text: "This device is out of the space. Its files no longer sync.",
+      tone: "bad",
+      icon: "lock",
+    },
   };
   return all[report.state];
 };
@@ -30,5 +40,7 @@ export const verdict = (report) => {
 /** @type {(queued: number | null) => string} */
 const unsaved = (queued) => {
   if (queued === null) return "Changes here may not be saved.";
-  return queued ? `${count(queued, "change is", "changes are")} only on this device.` : "No change is waiting to be saved.";
+  return queued
+    ? `${count(queued, "change is", "changes are")} only on this device.`
+    : "No change is waiting to be saved.";
 };

@@ -1,0 +1,121 @@
+// The page shows what the command would, through outages, locks and restarts.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import test from "node:test";
+import { open } from "./browser.js";
+import { newsroom, until } from "./programs.js";
+
+test("work is unsaved while the store is out, and a mass deletion waits for an answer", async (t) => {
+  const photos = Object.fromEntries(Array.from({ length: 60 }, (_, index) => [`photos/${index}`, `${index}`]));
+  const { ana, store } = await newsroom(t, { ...photos, "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  /** @type {(state: string) => Promise<void>} */
+  const bothSay = async (state) => {
+    await tab.isIn(state);
+    assert.equal((await ana.json("status"))[0].state, state);
+  };
+  await bothSay("in-sync");
+  store.setFaults("--down");
+  await bothSay("offline");
+  ana.write({ "leads.txt": "two\n" });
+  await bothSay("queued");
+  await tab.sees("1 change is only on this device");
+  await tab.inspect("queued");
+  await tab.press("Stores");
+  await tab.sees("Failing");
+  await tab.inspect("stores");
+  await tab.press("Overview");
+  store.setFaults();
+  await bothSay("in-sync");
+  await tab.sees("Saved just now");
+  await tab.inspect("safe");
+
+  fs.renameSync(`${ana.space}/photos`, `${ana.dir}/trash`);
+  await bothSay("needs-attention");
+  await tab.press("Review…");
+  await tab.sees("60 deleted files");
+  await tab.inspect("held");
+  await tab.press("Bring them back");
+  await tab.finish("Brought back 60 files");
+  assert.equal(ana.read("photos/59"), "59");
+});
+
+test("a lock or a stop clears the page, which then carries on", async (t) => {
+  const { ana } = await newsroom(t, { "source.txt": "her name\n" });
+  const tab = await open(t, await ana.url());
+  const passphrase = "correct horse battery staple anchor";
+  await tab.press("This device");
+  await tab.press("Set a passphrase…");
+  for (const label of ["New passphrase (five or more random words)", "The same again"]) {
+    await tab.enter({ [label]: passphrase });
+    await tab.page.keyboard.press("Enter");
+  }
+  await tab.finish("The passphrase is set");
+  await tab.press("Newsroom Safe");
+  await tab.press("Files");
+
+  /** @type {(secret: string) => Promise<void>} */
+  const unlock = async (secret) => {
+    await tab.enter({ Passphrase: secret });
+    await tab.press("Unlock");
+  };
+  /** @type {Array<[() => Promise<unknown>, string]>} */
+  const interruptions = [
+    [() => ana.json("lock"), "Cranny is locked"],
+    [() => ana.kill(), "Cranny is not running"],
+  ];
+  for (const [interrupt, words] of interruptions) {
+    await tab.press("source.txt");
+    await tab.sees("her name");
+    const reloaded = tab.page.waitForEvent("load");
+    await interrupt();
+    if (words.includes("locked")) await reloaded;
+    await tab.sees(words);
+    assert.doesNotMatch(await tab.page.content(), /source|her name|Newsroom|Safe/);
+    await ana.url();
+    await reloaded;
+    await unlock("wrong");
+    await tab.sees("If it is forgotten");
+    await tab.press("Close");
+    await tab.inspect("locked");
+    await unlock(passphrase);
+  }
+  await tab.sees("source.txt");
+});
+
+test("a program that has frozen is not called safe", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  await tab.isIn("in-sync");
+  const [program] = ana.running();
+  process.kill(program, "SIGSTOP");
+  await tab.sees("Cranny has not answered");
+  assert.doesNotMatch(await tab.page.content(), /Safe/);
+  process.kill(program, "SIGCONT");
+  await tab.isIn("in-sync");
+});
+
+test("an invite is made with the keyboard alone, in a narrow window", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  /** @type {(name: string) => Promise<void>} */
+  const choose = async (name) => {
+    await until(`${name} has the keyboard`, async () => {
+      await tab.page.keyboard.press("Tab");
+      return (
+        name ===
+        (await tab.page.evaluate(() => document.activeElement?.ariaLabel ?? document.activeElement?.textContent))
+      );
+    });
+    await tab.page.keyboard.press("Enter");
+  };
+  await tab.page.setViewportSize({ width: 360, height: 640 });
+  for (const name of ["Menu", "Travel", "Menu", "NewsroomSafe", "People", "Invite…", "Make the invite", "Done"])
+    await choose(name);
+  assert.equal((await ana.json("invite", ana.space, "--list")).length, 1);
+  await tab.sees(tab.page.locator(":focus", { hasText: /^Invite…$/ }));
+  await choose("Cancel");
+  await tab.finish("has ended");
+  assert.deepEqual(await ana.json("invite", ana.space, "--list"), []);
+});
