@@ -54,3 +54,5 @@ second answer, which was 404. So the store's log had an object that no haul expl
 
 It needs a slow, stale answer within S of a deletion while a thief is at work, which fits one run in thirty. The unrecorded run at f2c801d8 had the same trace and count, but that it
 had this cause is a guess. Excusing every name of a pickup would have ended the alarm too. Instead the thief no longer hedges, so it sees all that it is served.
+
+Eighteen more seeds (270108001 to 270108018) at 8286cd2d, three at a time beside builds, kept every promise. That makes 60, and points to the shared limit on watchers for the late ones.
