@@ -102,6 +102,7 @@ macro_rules! replies {
 
 replies! {
     Browse => browse,
+    Cards => cards,
     Desktop => desktop,
     Device => device,
     Events => events,

@@ -48,6 +48,12 @@ pub enum Event {
     SleepUnguarded {
         why: String,
     },
+    /// A held card is in use, since no check-in came. These many of its spaces are in each state.
+    CardUsed {
+        device: Text,
+        cut_off: usize,
+        pending: usize,
+    },
     /// `space` tells this device's spaces apart, and says nothing about them.
     InSpace {
         space: String,

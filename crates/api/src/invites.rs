@@ -13,6 +13,9 @@ pub struct Invite {
     /// By default a writer, or this device's role for one of the user's own.
     pub role: Option<Role>,
     pub mine: bool,
+    /// The existing member whose device the joiner becomes, by name or by the id of a device.
+    #[serde(default)]
+    pub member: Option<String>,
     pub valid_for: Duration,
 }
 

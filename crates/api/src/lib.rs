@@ -12,6 +12,7 @@
 #![allow(missing_docs)]
 
 pub mod browse;
+pub mod cards;
 pub mod desktop;
 pub mod device;
 pub mod events;

@@ -30,7 +30,7 @@ pub enum Answer {
     Failed(String),
 }
 
-/// Which passphrase of this device is wanted.
+/// Which secret is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Secret {
     ToUnlock,
@@ -38,6 +38,7 @@ pub enum Secret {
     Present,
     New,
     NewAgain,
+    CheckInWords,
 }
 
 /// What needs a yes.
@@ -83,6 +84,12 @@ pub enum Confirmation {
     Travel { folders: Vec<LocalPath>, is_unchecked: bool },
     /// Delete what is left in a folder, and may be nowhere else?
     DeleteUnsynced { folder: LocalPath, left: Vec<Text> },
+    /// Use the held cards of these devices? That cannot be undone.
+    UseCards(Vec<Text>),
+    /// Make a card for the spaces that stay on this device?
+    MakeCard,
+    /// Go on, although the cards that were just named must then be made again?
+    OutdateCards,
     /// Stop syncing? If that is unchecked, only the recovery kit may lead back.
     Forget { folder: LocalPath, is_unchecked: bool },
 }

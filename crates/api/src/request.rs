@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    browse, desktop, device, events, files, invites, links, pairing, past, people, revoke, spaces,
-    status, stores, travel, upkeep,
+    browse, cards, desktop, device, events, files, invites, links, pairing, past, people, revoke,
+    spaces, status, stores, travel, upkeep,
 };
 
 /// Everything that a client can ask for.
@@ -28,6 +28,16 @@ pub enum Request {
     Reveal(desktop::LocalFolder),
     Subfolders(desktop::LocalFolder),
     Ui(desktop::Ui),
+    CancelCard,
+    CheckCard(cards::CheckCard),
+    /// Tells the holder of this device's card that all is well.
+    CheckIn,
+    DropCards(cards::DropCards),
+    HoldCard(cards::HoldCard),
+    /// Lists those that this device holds.
+    ListCards,
+    NewCard(cards::NewCard),
+    UseCard(cards::UseCard),
     Init(device::Init),
     Passphrase(device::Passphrase),
     Events(events::Events),
@@ -109,6 +119,10 @@ impl Request {
             }
             Children(_) | ListDeleted(_) | Search(_) | Settle(_) | Reveal(_) => Manner::Once,
             Preview(_) | Subfolders(_) => Manner::Resumable,
+            CancelCard | CheckIn | DropCards(_) | HoldCard(_) | ListCards | NewCard(_) => {
+                Manner::Once
+            }
+            CheckCard(_) | UseCard(_) => Manner::Keyless,
             Lock | Unlock | About | Ui(_) => Manner::Keyless,
             Run | Stay => Manner::Daemon,
         }
@@ -116,7 +130,7 @@ impl Request {
 
     /// Whether every moment that it waits is a thief's gain.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Lock | Self::Revoke(_) | Self::Unshare(_))
+        matches!(self, Self::Lock | Self::Revoke(_) | Self::Unshare(_) | Self::UseCard(_))
     }
 }
 

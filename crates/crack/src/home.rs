@@ -3,7 +3,8 @@
 use std::{fs, io, path::Path, sync::Arc};
 
 use cranny_device::{Home, SlotDisk};
-use cranny_engine::{Connector, Disk};
+use cranny_engine::{Connector, Disk, WalletDisk};
+use cranny_format::card::Stub;
 use tempfile::TempDir;
 
 use crate::{GoOn, Loot, Reach, Report, walk::crack_while};
@@ -12,6 +13,8 @@ use crate::{GoOn, Loot, Reach, Report, walk::crack_while};
 pub struct StolenHome {
     /// What the copy holds of each space in the clear, with that space's database.
     spaces: Vec<(Loot, SlotDisk)>,
+    /// What it holds of the device's card.
+    pub stub: Option<Stub>,
     _copy: TempDir,
 }
 
@@ -26,7 +29,11 @@ impl StolenHome {
         let spaces = slots.into_values().filter_map(|slot| {
             Some((Loot::new(slot.anchor()?.clone()), SlotDisk::new(home.clone(), slot)))
         });
-        Ok(Self { spaces: spaces.collect(), _copy: copy })
+        Ok(Self {
+            spaces: spaces.collect(),
+            stub: home.stubs().map_err(io::Error::other)?.live,
+            _copy: copy,
+        })
     }
 
     /// Cracks every space on the disk or in `loot`, which holds live keys taken earlier, if any.

@@ -9,6 +9,7 @@
 //! live keys, which `done` must defeat. A [`Borrower`] adds all that a space's lenders will give those.
 
 mod borrow;
+mod card;
 mod content;
 mod database;
 #[cfg(feature = "home")]
@@ -22,6 +23,7 @@ mod vandal;
 mod walk;
 
 pub use borrow::{Borrower, Takings};
+pub use card::{loot_of_card, spoil_card};
 #[cfg(feature = "home")]
 pub use home::StolenHome;
 pub use loot::Loot;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, path::Path, sync::Arc};
 
-use cranny_engine::{Connector, Env, Runtime, Space};
+use cranny_engine::{Connector, Env, Outside, Runtime, Space, Wallet};
 use cranny_folder::Folder;
 use cranny_format::{DeviceTag, enrolment::Profile, epoch::StoreState};
 use futures::future::join_all;
@@ -37,6 +37,11 @@ impl Options {
     pub fn new(runtime: Arc<dyn Runtime>, connector: Arc<dyn Connector>) -> Self {
         Self { runtime, connector, watch: true, on_open: None }
     }
+
+    /// What a card needs of them.
+    pub fn outside(&self) -> Outside {
+        Outside { runtime: self.runtime.clone(), connector: self.connector.clone() }
+    }
 }
 
 /// A home directory and the spaces open in it. Clones refer to the same device.
@@ -46,6 +51,7 @@ pub struct Device(Arc<Shared>);
 struct Shared {
     home: Arc<Home>,
     options: Options,
+    wallet: Wallet,
     berths: Mutex<BTreeMap<SlotId, Arc<Berth>>>,
     /// Rung when a slot comes or goes, and on lock and unlock.
     changed: Notify,
@@ -80,8 +86,18 @@ impl Device {
     /// Takes hold of a home directory. Fails with [`Error::Busy`] if another process has it.
     pub fn open(home: &Path, options: Options) -> Result<Self> {
         let home = Arc::new(Home::open(home)?);
+        let wallet = Wallet::new(options.outside(), home.clone());
         let (berths, changed, ties_turn, naming, on_trial) = Default::default();
-        Ok(Self(Arc::new(Shared { home, options, berths, changed, ties_turn, naming, on_trial })))
+        Ok(Self(Arc::new(Shared {
+            home,
+            options,
+            wallet,
+            berths,
+            changed,
+            ties_turn,
+            naming,
+            on_trial,
+        })))
     }
 
     /// Names the device and its owner.
@@ -97,6 +113,11 @@ impl Device {
     /// What the device was handed.
     pub fn options(&self) -> &Options {
         &self.0.options
+    }
+
+    /// Its own cards.
+    pub fn wallet(&self) -> &Wallet {
+        &self.0.wallet
     }
 
     /// What the device calls itself.
@@ -275,6 +296,8 @@ impl Device {
         env.own_credentials = self.own_credentials().unwrap_or_default();
         env.other_spaces = Some(Arc::new(Neighbours::new(self, slot.id)));
         env.whereabouts = self.home().whereabouts();
+        env.wallet = Some(self.wallet().clone());
+        env.folder_name = slot.folder().file_name().unwrap_or_default().to_string_lossy().into();
         (env, disk)
     }
 

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use unicode_normalization::UnicodeNormalization;
 use zeroize::{ZeroizeOnDrop, Zeroizing};
 
-use crate::{Error, Leftover, Request, Result, journey::Absent, runtime::system_rng};
+use crate::{Error, Leftover, Request, Result, cards::Cards, journey::Absent, runtime::system_rng};
 
 /// Argon2id's cost, from RFC 9106's second recommended setting: 64 MiB, three passes, four lanes.
 const ARGON2_COST: (u32, u32, u32) = (64 << 10, 3, 4);
@@ -49,9 +49,12 @@ pub struct DeviceFile {
     /// The same.
     #[serde(skip)]
     pub(crate) loose_ends: Box<LooseEnds>,
-    /// Stored last, and only if there are any.
+    /// The same.
     #[serde(skip)]
     pub(crate) testimonies: BTreeMap<SlotId, Vec<SealedTestimony>>,
+    /// Stored last, and only if there are any.
+    #[serde(skip)]
+    pub(crate) cards: Box<Cards>,
 }
 
 /// What a device must not forget when it clears itself.
@@ -113,6 +116,10 @@ impl DeviceFile {
     /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
         let body = match self.leftovers.is_empty() {
+            _ if *self.cards != Cards::default() => {
+                let Self { memos, leftovers, loose_ends, testimonies, cards, .. } = self;
+                Body::of(&(self, memos, leftovers, loose_ends, testimonies, cards), key)
+            }
             _ if !self.testimonies.is_empty() => {
                 let Self { memos, leftovers, loose_ends, testimonies, .. } = self;
                 Body::of(&(self, memos, leftovers, loose_ends, testimonies), key)
@@ -232,6 +239,9 @@ impl Body {
     }
 
     fn open(&self, key: Option<&PassphraseKey>) -> Result<DeviceFile, FormatError> {
+        if let Ok((file, memos, leftovers, loose_ends, testimonies, cards)) = self.record(key) {
+            return Ok(DeviceFile { memos, leftovers, loose_ends, testimonies, cards, ..file });
+        }
         if let Ok((file, memos, leftovers, loose_ends, testimonies)) = self.record(key) {
             return Ok(DeviceFile { memos, leftovers, loose_ends, testimonies, ..file });
         }
@@ -331,7 +341,7 @@ impl Stored {
 /// The key that a passphrase gives.
 pub(crate) struct PassphraseKey {
     salt: [u8; 16],
-    secret: Secret,
+    pub secret: Secret,
 }
 
 impl PassphraseKey {
@@ -369,6 +379,7 @@ mod tests {
             leftovers: Vec::new(),
             loose_ends: Box::default(),
             testimonies: BTreeMap::new(),
+            cards: Box::default(),
         }
     }
 

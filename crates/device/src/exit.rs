@@ -31,6 +31,9 @@ impl Device {
             let destroyed = self.in_turn(id, destroying).await;
             disk.close();
             earlier = destroyed?;
+            if matches!(earlier, EarlierPickups::Destroyed | EarlierPickups::Unrecorded) {
+                self.tell_card_of_leaving(anchor.space).await?;
+            }
             self.decline_offers(id, anchor.space).await?;
             self.withdraw_offers(anchor.space).await?;
         }
@@ -58,6 +61,10 @@ impl Device {
 
     async fn clear_away(&self, id: SlotId) -> Result<()> {
         self.forget(id).await?;
+        if self.slots()?.is_empty() {
+            // A stub names stores, and holds their credentials.
+            self.replace_card(None).await?;
+        }
         self.home().update(|file| {
             file.requests.retain_mut(|it| !(it.slots.remove(&id) && it.slots.is_empty()));
             // A credential says where the space was kept, and opens its stores.

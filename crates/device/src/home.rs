@@ -99,6 +99,7 @@ impl Home {
                 leftovers: Vec::new(),
                 loose_ends: Default::default(),
                 testimonies: Default::default(),
+                cards: Default::default(),
             };
             self.write(&file, None)?;
             *contents = Contents::Open(file.into(), None);
@@ -135,6 +136,7 @@ impl Home {
         changed.loose_ends.errands.retain(|slot, _| changed.slots.contains_key(slot));
         let is_anchored = |slot| changed.slots.get(&slot).is_some_and(|it| it.anchor().is_some());
         changed.testimonies.retain(|slot, _| is_anchored(*slot));
+        changed.cards.retain_spaces(|id| changed.slots.values().any(|it| it.space() == Some(id)));
         changed.drop_reused_leftovers();
         if changed != *file {
             self.write(&changed, key.as_ref())?;

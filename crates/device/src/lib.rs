@@ -6,6 +6,7 @@
 #[macro_use]
 extern crate cranny_boxed;
 
+mod cards;
 mod database;
 mod device;
 mod device_file;
@@ -35,6 +36,7 @@ mod target;
 mod trace;
 mod witnesses;
 
+pub use cards::{HeldCard, Vigil};
 pub use database::Database;
 pub use device::{Device, OnOpen, Options};
 pub use device_file::{DeviceFile, Slot, SlotId, SlotState};
@@ -48,5 +50,5 @@ pub use run::Event;
 pub use runtime::SystemRuntime;
 pub use session::Session;
 pub use slot_disk::SlotDisk;
-pub use target::{Name, Target, namesakes};
+pub use target::{ID_DIGITS_MIN, Name, Target, namesakes};
 pub use trace::{start_log, start_log_with};

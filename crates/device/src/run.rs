@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
+use cranny_engine::CardOutcome;
 use cranny_folder::Watch;
 use futures::{FutureExt, StreamExt, future::RemoteHandle, stream::FuturesUnordered};
 
-use crate::{Device, Error, Notice, Session, Slot, SlotId};
+use crate::{Device, Error, HeldCard, Notice, Session, Slot, SlotId};
 
 /// The first and the longest wait before opening a space again. A laptop that finds a network
 /// should be syncing well within the 30 s that a write may take to arrive.
@@ -28,9 +29,11 @@ pub enum Event<'a> {
     Noticed(&'a Session, &'a Notice),
     /// A space could not open, or has stopped. Unless it is revoked, it will be tried again.
     Stopped(&'a Slot, &'a Error),
+    /// A traveller has not checked in, and this is what her card has done so far.
+    CardUsed(&'a HeldCard, &'a [CardOutcome]),
 }
 
-type Observer = Arc<dyn Fn(Event<'_>) + Send + Sync>;
+pub(crate) type Observer = Arc<dyn Fn(Event<'_>) + Send + Sync>;
 
 impl Device {
     /// Syncs every space, later ones too, through outages and locks. It returns only if the device
@@ -40,6 +43,7 @@ impl Device {
         let mut running = BTreeSet::new();
         let mut tasks = FuturesUnordered::new();
         let _ties = self.spawn(self.clone().keep_ties());
+        let _vigils = self.spawn(self.clone().keep_vigils(observe.clone()));
         loop {
             let mut changed = pin!(self.changed().notified());
             changed.as_mut().enable();
@@ -159,7 +163,7 @@ impl Device {
     }
 
     /// Runs `task` on its own, until the handle is dropped.
-    fn spawn<T: Send + 'static>(
+    pub(crate) fn spawn<T: Send + 'static>(
         &self,
         task: impl Future<Output = T> + Send + 'static,
     ) -> RemoteHandle<T> {

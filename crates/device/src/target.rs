@@ -13,7 +13,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::{Error, Result};
 
 /// Fewer leading digits of an id would too easily match the wrong device.
-const ID_DIGITS_MIN: usize = 6;
+pub const ID_DIGITS_MIN: usize = 6;
 
 /// Whom to revoke, or whose role to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -24,6 +24,10 @@ pub struct Env {
     pub whereabouts: Hash,
     /// The device's other spaces, if it can have any.
     pub other_spaces: Option<Arc<dyn crate::OtherSpaces>>,
+    /// The device's cards, if it can have any.
+    pub wallet: Option<crate::Wallet>,
+    /// What those call this space.
+    pub folder_name: String,
     /// As a lender, the most that it lets one member have on loan without a receipt.
     pub loan_bytes: u64,
     /// A safeguard to leave out, so that a test can show that a checker notices.
@@ -45,6 +49,8 @@ impl Env {
             own_credentials: BTreeMap::new(),
             whereabouts: Hash::default(),
             other_spaces: None,
+            wallet: None,
+            folder_name: String::new(),
             loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
             #[cfg(feature = "sabotage")]
             sabotage: None,

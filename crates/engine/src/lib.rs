@@ -15,6 +15,7 @@
 //! | `news` | deciding which logs to read, and when |
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
 //! | `entry` | creating, joining, recovering and leaving a space |
+//! | `cards` | keeping a device's card up to date, and using one |
 //! | `admin` | deciding the records of the chain with other admins, and publishing them |
 //! | `revocation` | cut off, drain, move |
 //! | `restores` | deciding that a store has gone back to a backup, and what follows |
@@ -34,6 +35,7 @@ mod admin;
 mod api;
 mod blobs;
 mod browse;
+mod cards;
 mod content;
 mod credentials;
 pub mod databases;
@@ -70,6 +72,10 @@ mod waits;
 mod warning;
 
 pub use api::*;
+pub use cards::{
+    CardGap, CardHealth, CardLog, CardOutcome, CardUse, CheckIn, CheckIns, Doubt, Outside, Stubs,
+    Told, Wallet, WalletDisk, suits_cards,
+};
 pub use cranny_env::*;
 pub use cranny_protocol::{
     revocation::{Blocker, Remedy, Stage},

@@ -164,6 +164,10 @@ pub enum Table {
     Misgivings,
     /// Document, version: nothing, for one that was lost with a closing.
     Unarchived,
+    /// No key: what other devices' cards have asked for, and when each cancellation was first read.
+    Pleas = 0x5a,
+    /// Id of a key that was drawn for an invite: the existing member whom that invite names.
+    NamedMember = 0x5b,
     /// Document, version: nothing, for one that is kept although a later one is dropped.
     Outlived = 0x5c,
     /// Blob: one that a read has found in no store, and the documents that need it.

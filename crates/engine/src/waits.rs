@@ -12,6 +12,8 @@ use crate::Space;
 pub(crate) enum Wait {
     /// Some devices are marked absent.
     Absent,
+    /// The alarm has been read.
+    Alarm,
     Credentials,
     Decide,
     Drain,
@@ -23,6 +25,8 @@ pub(crate) enum Wait {
     /// The last revoked device with no grant has been cut off.
     LastSaves,
     Pickup,
+    /// Every card's plea has been read.
+    Pleas,
     /// The keys are due to change.
     Rotation,
     StartJob,

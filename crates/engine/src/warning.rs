@@ -58,6 +58,11 @@ pub enum Warning {
         "this device shows changes by {0} that others refuse, because it had lost the right to write; it may be stolen, so ask an admin to revoke it, and all devices will agree again"
     )]
     Disputed(String),
+    /// The device with this name is not revoked, although its card has been used.
+    #[error(
+        "the card of {0} has been used, so a thief may read what is saved here; an admin's device must sync, or with none left someone must run `cranny recover`"
+    )]
+    CardUsed(String),
     /// Some manifests have long been missing.
     #[error(
         "some changes cannot be shown, because earlier records are gone from the stores; make a device that shows them an admin with `cranny role`, and run `cranny check --repair` there"

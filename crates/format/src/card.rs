@@ -113,6 +113,8 @@ pub struct Audience {
     pub kit: Identity,
     /// Where all members look.
     pub alarm: Alarm,
+    /// Whether they have been told of the card.
+    pub knows_card: bool,
 }
 
 /// Why a card cannot vouch for a cut-off in a space.
@@ -124,6 +126,8 @@ pub enum Flaw {
     Undelete,
     /// Too many of a pickup's stores are left out of the sheet.
     Withheld,
+    /// The admins would not heed the card, or the device's backups would not know of it.
+    Unannounced,
 }
 
 /// Leads from a pickup to a later one. A cancelled card finds `None` in its place.
@@ -155,11 +159,17 @@ pub struct Issued {
     pub card: Identity,
     /// The [`credential_hint`] of each credential that is printed on it.
     pub credentials: Vec<[u8; 2]>,
+    /// The admins at that time, none of whom a later thief has let in.
+    pub admins: Vec<DeviceId>,
 }
 
 /// A device's word that it has given a card up.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withdrawn(pub Identity);
+
+/// An admin's word that its user has said who goes along with a device whose card was used.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered(pub DeviceId);
 
 impl Card {
     /// The keys that sign its pleas.
@@ -281,6 +291,15 @@ impl Remark for Withdrawn {
     type Subject = ();
 
     fn subject(&self) {}
+}
+
+impl Remark for Answered {
+    const KIND: Kind = Kind::new(112, Role::Admin, Keep::Signed);
+    type Subject = DeviceId;
+
+    fn subject(&self) -> DeviceId {
+        self.0
+    }
 }
 
 impl fmt::Display for Card {

@@ -11,10 +11,11 @@ use std::{
 
 use anyhow::{Context, Result};
 use cranny_crack::{
-    Borrower, Damage, Kind, Loot, Reach, Report, StolenHome, Takings, Vandalism, vandalise,
+    Borrower, Damage, Kind, Loot, Reach, Report, StolenHome, Takings, Vandalism, crack,
+    loot_of_card, spoil_card, vandalise,
 };
 use cranny_device::SystemRuntime;
-use cranny_format::{decode, encode};
+use cranny_format::{card::Card, decode, encode};
 use cranny_store::Connector;
 use serde_json::{Value, json};
 
@@ -25,7 +26,11 @@ use serde_json::{Value, json};
 #[derive(clap::Args)]
 pub struct Args {
     /// A device's home directory. It is copied first, and never changed
-    home: PathBuf,
+    #[arg(required_unless_present = "card")]
+    home: Option<PathBuf>,
+    /// Start from this card alone, and from no disk
+    #[arg(long, exclusive = true)]
+    card: Option<Card>,
     /// The device file's passphrase, if it has one
     #[arg(long)]
     passphrase: Option<String>,
@@ -55,11 +60,16 @@ pub struct Args {
 
 /// Cracks the home and prints the report.
 pub fn run(args: Args) -> Result<ExitCode> {
-    let home = StolenHome::copy(&args.home, args.passphrase.as_deref())
-        .with_context(|| format!("cannot read the home {}", args.home.display()))?;
+    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    if let Some(card) = &args.card {
+        println!("{}", summary(&runtime.block_on(crack_card(card)), &[], &[]));
+        return Ok(ExitCode::SUCCESS);
+    }
+    let path = args.home.unwrap_or_default();
+    let home = StolenHome::copy(&path, args.passphrase.as_deref())
+        .with_context(|| format!("cannot read the home {}", path.display()))?;
     let mut loot = args.keys.as_deref().map(load_keys).transpose()?.unwrap_or_default();
     let reach = if args.keys_only { Reach::Keys } else { Reach::Everything };
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
     let (reports, loans, damage) = runtime.block_on(async {
         let connector = Connector::new();
         let reports = home.crack(&mut loot, &connector, reach).await;
@@ -73,6 +83,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         for loot in loot.iter().filter(|_| args.vandal) {
             damage.push(vandalise(loot, &connector, plan).await);
         }
+        if let Some(stub) = home.stub.as_ref().filter(|_| args.vandal) {
+            spoil_card(stub, &loot, &connector).await;
+        }
         (reports, loans, damage)
     });
     if let Some(path) = &args.save_keys {
@@ -80,6 +93,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     println!("{}", summary(&reports, &loans, &damage));
     Ok(ExitCode::SUCCESS)
+}
+
+async fn crack_card(card: &Card) -> Vec<Report> {
+    let (connector, mut reports) = (Connector::new(), Vec::new());
+    for mut loot in loot_of_card(card, &connector).await {
+        reports.push(crack(&mut loot, &connector, None, Reach::Everything).await);
+    }
+    reports
 }
 
 async fn borrow(loot: &mut Loot, connector: &Connector, time: Duration, seed: u64) -> Takings {

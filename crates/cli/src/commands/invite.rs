@@ -25,6 +25,10 @@ pub struct Args {
     /// The new device is your own. It gets this device's role unless you give another
     #[arg(long)]
     mine: bool,
+    /// The new device is this existing member's, as after a journey. Give their name, or the id of one
+    /// of their devices. Only an admin may
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["mine", "list", "cancel"])]
+    member: Option<String>,
     /// How long the code can be used
     #[arg(long, value_name = "T", value_parser = when::duration, default_value = "1d")]
     valid_for: Duration,
@@ -43,9 +47,13 @@ impl Args {
         match self.cancel {
             Some(id) => Request::CancelInvite(CancelInvite { folder, id }),
             None if self.list => Request::ListInvites(ListInvites { folder }),
-            None => {
-                Request::Invite(Invite { folder, role, mine: self.mine, valid_for: self.valid_for })
-            }
+            None => Request::Invite(Invite {
+                folder,
+                role,
+                mine: self.mine,
+                member: self.member,
+                valid_for: self.valid_for,
+            }),
         }
     }
 }

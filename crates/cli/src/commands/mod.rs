@@ -60,7 +60,9 @@ macro_rules! commands {
 }
 
 mod attach;
+mod card;
 mod check;
+mod check_in;
 mod compact;
 mod completions;
 mod create;
@@ -125,6 +127,8 @@ commands! {
         Unshare => unshare;
         Devices => devices;
         Revoke => revoke;
+        Card => card;
+        CheckIn => check_in;
         Exposure => exposure;
         Undo => undo;
         Role => role;

@@ -23,6 +23,13 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Event::SleepUnguarded { why } => {
             out.say(json!({"event": "sleep-unguarded", "why": why}), sleep_unguarded(&why))
         }
+        Event::CardUsed { device, cut_off, pending } => out.say(
+            json!({"event": "card-used", "device": device, "cut_off": cut_off, "pending": pending}),
+            format!(
+                "{device} did not check in. Its card has cut it off from {}, with {pending} pending.",
+                words::count(cut_off, "space")
+            ),
+        ),
         Event::InSpace { space, folder, event } => {
             let shows_names = out.names_all || crate::terminal::columns().is_some();
             let (event, path, why) = parts(*event, shows_names);

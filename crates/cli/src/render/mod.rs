@@ -3,6 +3,7 @@
 //! Each area of [`cranny_api`] has a file of the same name here.
 
 mod browse;
+mod cards;
 mod desktop;
 mod details;
 mod device;
@@ -40,6 +41,7 @@ impl Printer {
     pub fn reply(&mut self, reply: Reply) {
         match reply {
             Reply::Browse(reply) => browse::show(reply, self),
+            Reply::Cards(reply) => cards::show(reply, self),
             Reply::Desktop(reply) => desktop::show(reply, self),
             Reply::Device(reply) => device::show(reply, self),
             Reply::Events(reply) => events::show(reply, self),

@@ -61,6 +61,7 @@ fn secret(which: Secret) -> &'static str {
         Secret::ToUnlock => "Passphrase for this device: ",
         Secret::Present => "Present passphrase: ",
         Secret::New => "New passphrase (five or more random words): ",
+        Secret::CheckInWords => "Your five check-in words: ",
         Secret::NewAgain => "The same again: ",
     }
 }
@@ -157,6 +158,16 @@ pub fn confirmation(what: Confirmation) -> String {
             "These are left in {folder}, and may be nowhere else:\n{}Delete them?",
             listed(&left)
         ),
+        Confirmation::UseCards(devices) => {
+            format!(
+                "This revokes in every space, and cannot be undone:\n{}Go ahead?",
+                listed(&devices)
+            )
+        }
+        Confirmation::MakeCard => String::from(
+            "Some spaces stay on this device. Print a card that cuts it off if it is taken?",
+        ),
+        Confirmation::OutdateCards => "Go ahead?".into(),
         Confirmation::Forget { folder, is_unchecked } => {
             let way_back = match is_unchecked {
                 true => {

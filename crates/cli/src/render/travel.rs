@@ -17,8 +17,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Reply::Travelled => out.explain(
             "Deleted files can often be read back from a disk that is not encrypted.\n\
              To come back, run `cranny pair` on another of your devices, or ask an admin for \
-             an invite. With an invite you count as a new person, so have that admin revoke \
-             your old entry.",
+             `cranny invite FOLDER --member NAME`. Then revoke your old entry.",
         ),
         Reply::Forgotten(folder) => out.say(json!({"forgot": folder.to_string_lossy()}), format!("{folder} is an ordinary folder now.")),
         Reply::Overridden(failure) => out.warn(failure.in_full()),

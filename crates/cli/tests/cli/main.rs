@@ -1,6 +1,7 @@
 //! The `cranny` program as real processes, against stores on loopback.
 
 mod api;
+mod cards;
 mod demo;
 mod everyday;
 mod harness;

@@ -30,7 +30,7 @@ use crate::{Device, Error, Result, Session, Slot};
 const WORDS: usize = 6;
 
 /// The English list of BIP 39, from the `bip39` crate (CC0). Both devices must have the same.
-const WORD_LIST: &str = include_str!("words.txt");
+pub(crate) const WORD_LIST: &str = include_str!("words.txt");
 
 /// Both devices are on the desk, so the first invites are used within moments.
 const INVITES_VALID_FOR: Duration = Duration::from_secs(3600);

@@ -20,7 +20,7 @@ use cranny_format::{DeviceTag, DocPath, SpaceId, code::Invite, enrolment::Role};
 use serde::{Deserialize, Serialize};
 
 pub use self::meeting::{Caller, Greeting, Meeting, PairCode, Paired};
-pub(crate) use self::tie::peers;
+pub(crate) use self::{meeting::WORD_LIST, tie::peers};
 use crate::{Device, Result, Session, Slot};
 
 /// Where spaces that arrive by pairing go, and how much of them is kept.

@@ -21,7 +21,7 @@ use super::{
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
-    Env, Error, Obstacle, Result, Space, Traffic,
+    Env, Error, Obstacle, Result, Space, Traffic, cards,
     reach::{Cover, Need, Reach},
     state::local::Local,
     tables::Table,
@@ -102,6 +102,8 @@ impl Space {
             }
             return Ok(space);
         };
+        // A card may have been made since it asked. If this fails, the open space tells the card.
+        let _ = Box::pin(cards::record_entry(&env, &anchor, keys.identity())).await;
         reach.introduce(&invite.homes);
         let answer = read_answer(&reach, invite, &keys).await?;
         let Some(answer) = answer else {

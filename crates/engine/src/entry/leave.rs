@@ -252,12 +252,18 @@ impl Space {
     pub async fn renew_pickup(&self) -> Result<()> {
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
+        self.move_pickup_now(false).await
+    }
+
+    /// The caller has caught up, and holds the pickup's turn.
+    #[boxed]
+    pub(crate) async fn move_pickup_now(&self, keeps_backups: bool) -> Result<()> {
         // While an older epoch is open, a revoker could miss the announcement.
         let confidants =
             self.with(|state| state.standing.is_settled().then(|| state.revoked_confidants()));
         let waiting = Error::Waiting("an admin's `cranny run` must finish changing the keys");
         let present = self.reach.anchor().ok_or(Error::Closed)?;
-        self.move_pickup(present, confidants.ok_or(waiting)?, false).await
+        self.move_pickup(present, confidants.ok_or(waiting)?, keeps_backups).await
     }
 
     /// Makes every copy of this device's disk from before [`Self::renew_pickup`] worthless, and says

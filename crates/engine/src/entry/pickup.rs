@@ -9,14 +9,14 @@ use cranny_format::{
     DeviceId, Name, SpaceId,
     enrolment::Role,
     epoch::StoreSpec,
-    keys::Secret,
+    keys::{DeviceKeys, Secret},
     limits::{LEASE_MAX, SLOW_LEASE, SMALL_RECORD_BYTES_MAX},
     manifest::Fact,
     pickup::{Anchor, SealedTicket, Share, Ticket, read_quorum, write_quorum},
 };
 
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Result, Space, Traffic, cards,
     reach::{Cover, Need, Reach},
     state::{State, roster::Papers},
     tables::{self, Table},
@@ -74,6 +74,8 @@ pub(super) async fn make_pickup(
     loop {
         let anchor = draw_anchor(reach, space, homes.clone(), lease);
         let Err((error, usable)) = put_shares(reach, &anchor, root).await else {
+            cards::cover_entry(&reach.env, &anchor, DeviceKeys::new(root.clone()).identity())
+                .await?;
             return Ok(anchor);
         };
         if usable.len() < quorum {
@@ -301,6 +303,7 @@ impl Space {
         self.show_own_log_everywhere().await?;
         self.reach.heed_notice(&old).await?;
         put_shares(&self.reach, &anchor, self.keys.root()).await.map_err(|(error, _)| error)?;
+        self.lay_trails(&old.ticket).await?;
         // A revoker may have deleted these names before they were put, and a lease may be older than that.
         self.clock().sleep_until(self.now() + self.staleness()).await;
         self.reach.heed_notice(&old).await?;

@@ -195,6 +195,8 @@ impl Space {
         if !out.is_empty() {
             as_kit.remember_kits_grant(grants.unwrap_or(0) + 1, out)?;
         }
+        // The new admin heeds what cards have left for the kit.
+        let _ = as_kit.hear_pleas().await;
         as_kit.close().await;
 
         env.disk.save_anchor(&anchor)?;

@@ -33,6 +33,21 @@ impl State {
 }
 
 impl Space {
+    /// How many pickups a device has announced, and those of their tickets that open.
+    pub(crate) fn tickets(&self, device: DeviceId) -> Result<(usize, Vec<Ticket>)> {
+        let Some(papers) = self.with(|state| state.papers_with_tickets(&*self.db, device))? else {
+            return Ok((0, Vec::new()));
+        };
+        let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);
+        let tickets = sealed.filter_map(|ticket| self.open_ticket(device, ticket));
+        Ok((1 + papers.later_tickets.len(), tickets.collect()))
+    }
+
+    /// Opens the ticket of a device or of a link, as its owner or as an admin.
+    pub(crate) fn open_ticket(&self, id: DeviceId, ticket: &SealedTicket) -> Option<Ticket> {
+        self.with(|state| state.open_ticket(id, ticket, &self.keys))
+    }
+
     /// Those of a device's `tickets` that it has retired.
     fn retired_among(&self, device: DeviceId, tickets: &[Ticket]) -> Vec<Ticket> {
         let sealed = self.with(|state| state.roster.retired.get(&device).cloned());

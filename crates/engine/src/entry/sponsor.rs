@@ -5,12 +5,11 @@ mod unused;
 use std::{ops::RangeInclusive, time::Duration};
 
 use cranny_format::{
-    DeviceId, DeviceTag, Signed, StoreId,
+    DeviceId, DeviceTag, Format, MemberId, Signed, StoreId,
     code::Invite,
     enrolment::{Answer, Profile, Request, Role, Welcome},
     envelope::wrap,
     keys::{MemberKey, Secret},
-    manifest::Fact,
 };
 use cranny_protocol::witness::InviteId;
 use parking_lot::Mutex;
@@ -25,7 +24,7 @@ use crate::{
     DeviceInfo, Error, InviteTerms, Result, Space, Traffic,
     logs::Draft,
     reach::{Cover, Need},
-    state::{State, Update, authority::Authority},
+    state::{State, Update, authority::Authority, member_keys::named_member},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
     upkeep::{
@@ -140,13 +139,20 @@ impl Space {
     ///
     /// Hand out its code only after [`Self::announce_invite`].
     pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
-        self.offer(terms, None)
+        self.offer(terms, None, None)
     }
 
     /// Makes an invite that only the device with this tag can use, so that revoking that device by
     /// its tag covers whoever used it.
     pub fn invite_device(&self, terms: InviteTerms, tag: DeviceTag) -> Result<Invite> {
-        self.offer(terms, Some(tag))
+        self.offer(terms, Some(tag), None)
+    }
+
+    /// Makes an invite whose user becomes a device of this member. Only an admin may.
+    pub fn invite_member(&self, terms: InviteTerms, member: MemberId) -> Result<Invite> {
+        self.with(|state| state.require_format(Format::Three, "an invite for an existing member"))?;
+        let mine = self.with(|state| state.roster.owner(self.me)) == Some(member);
+        self.offer(InviteTerms { mine, ..terms }, None, Some(member).filter(|_| !mine))
     }
 
     /// Whether an invite made for the device with this tag has yet to be answered.
@@ -208,7 +214,12 @@ impl Space {
         Ok(Gate::load(&*self.db, &offered.invite)?.is_closed(state, tag, entry))
     }
 
-    fn offer(&self, terms: InviteTerms, only: Option<DeviceTag>) -> Result<Invite> {
+    fn offer(
+        &self,
+        terms: InviteTerms,
+        only: Option<DeviceTag>,
+        member: Option<MemberId>,
+    ) -> Result<Invite> {
         self.with(State::check_upgraded)?;
         let mut rng = self.rng();
         let elsewhere = self.reach.env.other_spaces.as_ref().map(|it| it.known_revoked());
@@ -236,6 +247,9 @@ impl Space {
             } else {
                 MemberKey(Secret::random(&mut rng))
             };
+            if let Some(member) = member {
+                update.tx.put(named_member(&owner), &member);
+            }
             let offered = Offered {
                 invite: invite.clone(),
                 role: terms.role,
@@ -481,7 +495,8 @@ impl Space {
                     return Err(Error::Waiting("a joiner's invite has just ended"));
                 }
             }
-            let enrolments = requests.iter().map(|(offered, request)| {
+            let mut facts = Vec::new();
+            for (offered, request) in requests {
                 let entry = enrolment(
                     request.clone(),
                     offered.role.min(role),
@@ -489,11 +504,11 @@ impl Space {
                     &state.standing.top,
                     &mut rng,
                 );
-                Ok(Fact::Enrol(Box::new(entry?)))
-            });
+                facts.extend(state.enrolling(&*self.db, entry?, &offered.owner)?);
+            }
             let spent =
                 state.spending(requests.iter().map(|(it, by)| (it, Some(by.identity.id()))));
-            enrolments.chain(spent.into_iter().map(Ok)).collect::<Result<Vec<_>>>().map(Draft::from)
+            Ok(Draft::from([facts, spent].concat()))
         };
         let spend = |_: &mut State, update: &mut Update| {
             for (offered, request) in requests {

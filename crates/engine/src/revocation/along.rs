@@ -152,14 +152,16 @@ impl State {
         if self.must_decide(lost) && !self.local.intents.contains_key(&lost) {
             return self.strangers(lost);
         }
-        let Some(intent) = self.local.intents.get(&lost).filter(|intent| intent.since.is_none())
-        else {
-            return Vec::new();
+        let Some(intent) = self.local.intents.get(&lost) else { return Vec::new() };
+        let from = match (intent.since, self.pleas.heard.get(&lost).and_then(|it| it.since)) {
+            _ if self.is_plea_answered(lost) => return Vec::new(),
+            // Its card gave a moment that reaches further than a card may.
+            (taken, Some(pleaded)) if taken.is_none_or(|taken| pleaded < taken) => pleaded,
+            (None, _) => intent.asked_at.saturating_sub(RECENT_SECONDS),
+            (Some(_), _) => return Vec::new(),
         };
         let forebears = self.forebears(self.me);
-        let is_recent = |id: &DeviceId| {
-            self.roster.enrolled_at(*id, intent.asked_at) + RECENT_SECONDS >= intent.asked_at
-        };
+        let is_recent = |id: &DeviceId| self.roster.enrolled_at(*id, intent.asked_at) >= from;
         let recent = self.children(lost).map(|(id, _)| id).filter(is_recent);
         recent.filter(|id| !self.standing.revoked.contains(id) && !forebears.contains(id)).collect()
     }

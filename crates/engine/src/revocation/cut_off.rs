@@ -6,7 +6,7 @@ use cranny_format::{
     DeviceId, Name, StoreId,
     enrolment::Role,
     keys::Identity,
-    pickup::{Notice, SealedTicket, Ticket, write_quorum},
+    pickup::{Notice, Ticket, write_quorum},
 };
 use futures::{StreamExt, stream::FuturesUnordered};
 
@@ -67,8 +67,8 @@ impl State {
 
     /// Whether this device can open another's tickets.
     pub fn can_cut(&self, device: DeviceId) -> bool {
-        let owner = self.roster.owner(device);
-        owner.is_some_and(|it| it == self.local.member_key.id() || self.local.warden.is_some())
+        self.roster.owner(device).is_some()
+            && (self.local.warden.is_some() || self.shares_member_key(device))
     }
 }
 
@@ -203,21 +203,6 @@ impl Space {
             });
             Ok(())
         })
-    }
-
-    /// How many pickups a device has announced, and those of their tickets that open.
-    pub(crate) fn tickets(&self, device: DeviceId) -> Result<(usize, Vec<Ticket>)> {
-        let Some(papers) = self.with(|state| state.papers_with_tickets(&*self.db, device))? else {
-            return Ok((0, Vec::new()));
-        };
-        let sealed = [&papers.enrolment.ticket].into_iter().chain(&papers.later_tickets);
-        let tickets = sealed.filter_map(|ticket| self.open_ticket(device, ticket));
-        Ok((1 + papers.later_tickets.len(), tickets.collect()))
-    }
-
-    /// Opens the ticket of a device or of a link, as its owner or as an admin.
-    pub(crate) fn open_ticket(&self, id: DeviceId, ticket: &SealedTicket) -> Option<Ticket> {
-        self.with(|state| state.open_ticket(id, ticket, &self.keys))
     }
 
     /// Puts the notice and deletes the shares. Stores that refuse the notice, as full ones do, get

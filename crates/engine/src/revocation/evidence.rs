@@ -57,6 +57,12 @@ impl State {
         Evidence {
             targets: devices.iter().map(target).collect(),
             part: match self.local.intents.get(&lost) {
+                // It can open no ticket of its owner's other device, so an admin does the rest.
+                Some(intent)
+                    if intent.stated && self.role(self.me) < Role::Admin && !self.can_cut(lost) =>
+                {
+                    Part::Bystander
+                }
                 Some(intent) => Part::Requester { is_stated: intent.stated },
                 None if self.role(self.me) == Role::Admin => Part::Admin,
                 None => Part::Bystander,

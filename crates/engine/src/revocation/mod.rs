@@ -15,6 +15,7 @@ mod leeway;
 mod logins;
 mod pieces;
 mod place;
+mod pleas;
 mod powers;
 mod precedence;
 mod read_back;

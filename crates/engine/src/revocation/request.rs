@@ -9,7 +9,7 @@ use crate::{
     logs::Draft,
     promise::PROMISE,
     reach::Need,
-    state::{State, Update, local::Intent, roster::accumulate},
+    state::{State, Update, local::Intent, pleas::PleaStage, roster::accumulate},
     upkeep::Next,
 };
 
@@ -20,11 +20,26 @@ impl Space {
     /// Devices that they enrolled at or after `since`, in seconds from 1970, go with them.
     /// Any later time than the present means now, and `None` that the user has not said.
     pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
+        self.ask_to_revoke(devices, since, |state, update, device| {
+            if since.is_some() {
+                state.pleas.advance(update, device, PleaStage::Answered);
+            }
+        })
+    }
+
+    /// [`Self::revoke`], whoever asks. `also` runs for each device, in the same change of state.
+    pub(super) fn ask_to_revoke(
+        &self,
+        devices: &[DeviceId],
+        since: Option<u64>,
+        also: impl Fn(&mut State, &mut Update, DeviceId),
+    ) -> Result<()> {
         let since = since.map(|it| self.reckon(it));
         self.update(|state, update| {
             devices.iter().try_for_each(|device| state.check_revocable(*device))?;
             let asked_at = update.wall;
             for device in devices {
+                also(state, update, *device);
                 // The request may wait for days, and "now" must not move on meanwhile.
                 let enrolled = state.children(*device).map(|(_, child)| child.seen_at);
                 let now = enrolled.fold(asked_at, u64::max).saturating_add(1);

@@ -133,8 +133,7 @@ impl State {
     /// Whether this device can and should renew and end the links of `sharer`.
     pub fn keeps_links_of(&self, sharer: DeviceId) -> bool {
         // A demoted admin has the first warden key, and none that followed.
-        let owner = self.roster.devices.get(&sharer).map(|device| device.member);
-        let is_mine = owner == Some(self.local.member_key.id());
+        let is_mine = self.shares_member_key(sharer);
         self.can_cut(sharer) && (is_mine || self.is_kit() || self.role(self.me) == Role::Admin)
     }
 

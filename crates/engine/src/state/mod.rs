@@ -18,7 +18,9 @@ pub(crate) mod jobs;
 pub mod lease_lengths;
 pub(crate) mod links;
 pub mod local;
+pub(crate) mod member_keys;
 pub(crate) mod ownerless;
+pub(crate) mod pleas;
 pub(crate) mod remarks;
 pub(crate) mod repacks;
 pub(crate) mod roll;
@@ -46,9 +48,9 @@ use cranny_format::{DeviceId, DocPath, SpaceId};
 
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
-    epochs::Epochs, jobs::Jobs, links::Links, local::Local, remarks::Remarks, roll::UnstatedMarks,
-    roster::Roster, standing::Standing, statements::Statements, store_notes::StoreNotes,
-    uploads::Totals, vaults::Vaults, wishes::Bases,
+    epochs::Epochs, jobs::Jobs, links::Links, local::Local, pleas::Pleas, remarks::Remarks,
+    roll::UnstatedMarks, roster::Roster, standing::Standing, statements::Statements,
+    store_notes::StoreNotes, uploads::Totals, vaults::Vaults, wishes::Bases,
 };
 use crate::{
     Db, DiskError, Result, VersionRef,
@@ -76,6 +78,7 @@ pub(crate) struct State {
     pub restores: Restores,
     pub store_notes: StoreNotes,
     pub remarks: Remarks,
+    pub pleas: Pleas,
     pub links: Links,
     pub totals: Totals,
     pub vaults: Vaults,
@@ -132,6 +135,7 @@ impl State {
             chains: Chains::load(db)?,
             store_notes: StoreNotes::load(db, &roster, &remarks)?,
             remarks,
+            pleas: Pleas::load(&**db)?,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,

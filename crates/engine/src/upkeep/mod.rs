@@ -51,6 +51,8 @@ pub(crate) enum Duty {
     Links,
     LinkAudit,
     Pickup,
+    Card,
+    Pleas,
     Repair,
     OwnLog,
     Replenish,
@@ -101,7 +103,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 33] = [
+    const ALL: [Self; 35] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -124,6 +126,8 @@ impl Duty {
         Self::Links,
         Self::LinkAudit,
         Self::Pickup,
+        Self::Card,
+        Self::Pleas,
         Self::Repair,
         Self::OwnLog,
         Self::Replenish,
@@ -145,7 +149,7 @@ impl Duty {
             Self::Outbox | Self::Repacks | Self::Admit | Self::Forward | Self::Links => {
                 Urgency::Save
             }
-            Self::News | Self::Report | Self::Lend => Urgency::News,
+            Self::News | Self::Report | Self::Lend | Self::Pleas => Urgency::News,
             Self::Credentials
             | Self::Witnesses
             | Self::Drain
@@ -160,6 +164,7 @@ impl Duty {
             | Self::Litter
             | Self::LinkAudit
             | Self::Pickup
+            | Self::Card
             | Self::Repair
             | Self::OwnLog
             | Self::Replenish
@@ -214,6 +219,13 @@ impl Duty {
             Self::Links => Box::pin(space.keep_links()),
             Self::LinkAudit => Box::pin(space.audit_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
+            Self::Card => Box::pin(async {
+                space.keep_card_patiently().await;
+                Ok(Next::Idle)
+            }),
+            Self::Pleas => {
+                Box::pin(async { Ok(space.watch_cards().await?.map_or(Next::Idle, Next::After)) })
+            }
             Self::Repair => Box::pin(space.watch_stores()),
             Self::OwnLog => Box::pin(space.watch_own_log()),
             Self::Replenish => Box::pin(space.replenish_while_running()),
@@ -246,6 +258,7 @@ impl Space {
         let upgrades = self.with(State::awaits_upgrade);
         Box::pin(self.tell_of_forgotten_epoch()).await.or_else(Error::unless_transient)?;
         Box::pin(self.hear_of_forgotten_epochs()).await?;
+        self.look_for_pleas().await.or_else(Error::unless_transient)?;
         // Joiners wait for new keys, so an admin sees to those first.
         self.change_keys().await?;
         self.admit_joiners().await?;
@@ -261,6 +274,7 @@ impl Space {
         self.archive_long_logs()?;
         self.review_appointments()?;
         self.work_while(|| self.owes_work()).await?;
+        self.keep_card_briefly().await;
         self.revoker.call_roll_again();
         self.look_for_absent().await?;
         // An upgrade has waited out one long drain, and leaves the next to another pass.
@@ -316,6 +330,7 @@ impl Space {
                 let cut_offs = self.revoker.cut_off_troubles().into_values();
                 let mut troubles = self.duties.troubles();
                 troubles.remove(&Duty::Pickup);
+                troubles.remove(&Duty::Pleas);
                 troubles.remove(&Duty::Report);
                 troubles.remove(&Duty::Forgotten);
                 troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));

@@ -65,6 +65,7 @@ pub async fn run(args: Create, cx: &Context) -> Result<()> {
     cx.reply(Reply::KitHandedOver);
     declared.into_iter().try_for_each(|store| session.space.declare_undelete(store))?;
     super::store::warn_unless_told(&session, cx).await;
+    super::card::own::cover(&session, cx).await;
     if !cx.is_running() {
         cx.reply(Reply::NothingSavesYet);
     }

@@ -3,8 +3,9 @@ use cranny_api::{
     Progress,
     invites::{CancelInvite, Effect, Invite, ListInvites, Reply, Unused},
 };
-use cranny_engine::{InviteId, InviteTerms};
-use cranny_format::{Format, enrolment::Role};
+use cranny_device::{ID_DIGITS_MIN, Session, Target};
+use cranny_engine::{DeviceInfo, InviteId, InviteTerms};
+use cranny_format::{Format, MemberId, enrolment::Role};
 
 use crate::{
     context::Context,
@@ -18,10 +19,14 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
     // An invite ends with any revocation of its user that this device does not know of by now.
     cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;
     let own_role = session.space.status().role;
-    let role =
-        args.role.map_or(if args.mine { own_role } else { Role::Writer }, describe::asked_role);
-    let invite =
-        session.space.invite(InviteTerms { role, mine: args.mine, valid_for: args.valid_for })?;
+    let member = args.member.map(|name| find_member(&name, &session, cx)).transpose()?;
+    let usual = member.map_or(Role::Writer, |(_, role)| role.min(Role::Writer));
+    let role = args.role.map_or(if args.mine { own_role } else { usual }, describe::asked_role);
+    let terms = InviteTerms { role, mine: args.mine, valid_for: args.valid_for };
+    let invite = match member {
+        Some((member, _)) => session.space.invite_member(terms, member)?,
+        None => session.space.invite(terms)?,
+    };
     let saving = cx.retry(|| session.space.announce_invite(&invite));
     cx.showing(|| Progress::SavingInvite, saving).await?;
     cx.reply(Reply::Invited {
@@ -35,6 +40,21 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
         needs_an_admin: own_role < Role::Admin,
     });
     Ok(())
+}
+
+/// The member whom a name or a device's id stands for, and the highest role of their devices.
+fn find_member(name: &str, session: &Session, cx: &Context) -> Result<(MemberId, Role)> {
+    let (roster, me) = (session.space.devices(), cx.device().profile()?.tag);
+    let theirs = Target::Member(name.into()).select(&roster, me)?;
+    let is_meant =
+        |it: &&DeviceInfo| it.id.to_string().starts_with(name) && name.len() >= ID_DIGITS_MIN;
+    let meant = theirs
+        .iter()
+        .find(is_meant)
+        .or(theirs.iter().max_by_key(|it| (!it.revoked, it.enrolled_at)));
+    let meant = meant.ok_or_else(|| Failure::nobody_called(name))?;
+    let roles = roster.iter().filter(|it| it.member == meant.member).map(|it| it.role);
+    Ok((meant.member, roles.fold(meant.role, Role::max)))
 }
 
 pub async fn list(args: ListInvites, cx: &Context) -> Result<()> {

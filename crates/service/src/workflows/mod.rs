@@ -2,6 +2,7 @@
 
 mod attach;
 mod browse;
+mod card;
 mod check;
 mod compact;
 mod create;
@@ -52,8 +53,11 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::AccessCancelled(args) => store::credentials::cancelled(args, cx).boxed(),
         Request::AddStore(args) => store::membership::add(args, cx).boxed(),
         Request::Attach(args) => attach::run(args, cx).boxed(),
+        Request::CancelCard => card::own::cancel(cx).boxed(),
         Request::CancelInvite(args) => invite::cancel(args, cx).boxed(),
         Request::Check(args) => check::run(args, cx).boxed(),
+        Request::CheckCard(args) => card::using::check(args, cx).boxed(),
+        Request::CheckIn => card::own::check_in(cx).boxed(),
         Request::CheckKit(args) => recover::check(args, cx).boxed(),
         Request::CheckStores(args) => store::inspect::check(args, cx).boxed(),
         Request::Children(args) => browse::children(args, cx).boxed(),
@@ -61,6 +65,7 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Create(args) => create::run(args, cx).boxed(),
         Request::Deletions(args) => deletions::run(args, cx).boxed(),
         Request::Devices(args) => devices::run(args, cx).boxed(),
+        Request::DropCards(args) => card::holding::drop(args, cx).boxed(),
         Request::Events(args) => events::run(args, cx).boxed(),
         Request::Evict(args) => evict::run(args, cx).boxed(),
         Request::Exposure(args) => exposure::run(args, cx).boxed(),
@@ -68,18 +73,21 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Forget(args) => forget::run(args, cx).boxed(),
         Request::Get(args) => get::run(args, cx).boxed(),
         Request::History(args) => history::run(args, cx).boxed(),
+        Request::HoldCard(args) => card::holding::hold(args, cx).boxed(),
         Request::Init(args) => init::run(args, cx).boxed(),
         Request::Invite(args) => invite::run(args, cx).boxed(),
         Request::Join(args) => join::run(args, cx).boxed(),
         Request::LenderOff(args) => lender::turn_off(args, cx).boxed(),
         Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
         Request::Limit(args) => limit::run(args, cx).boxed(),
+        Request::ListCards => card::holding::list(cx).boxed(),
         Request::ListDeleted(args) => browse::deleted(args, cx).boxed(),
         Request::ListInvites(args) => invite::list(args, cx).boxed(),
         Request::ListStores(args) => store::inspect::list(args, cx).boxed(),
         Request::Lock => lock::lock(cx).boxed(),
         Request::Login(args) => store::credentials::login(args, cx).boxed(),
         Request::Ls(args) => ls::run(args, cx).boxed(),
+        Request::NewCard(args) => card::own::new(args, cx).boxed(),
         Request::Pair(args) => pair::run(args, cx).boxed(),
         Request::Passphrase(args) => passphrase::run(args, cx).boxed(),
         Request::Preview(args) => browse::content::preview(args, cx).boxed(),
@@ -107,5 +115,6 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::Unlock => lock::unlock(cx).boxed(),
         Request::Unshare(args) => unshare::run(args, cx).boxed(),
         Request::Upgrade(args) => upgrade::run(args, cx).boxed(),
+        Request::UseCard(args) => card::using::run(args, cx).boxed(),
     }
 }

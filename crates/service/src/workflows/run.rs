@@ -90,7 +90,7 @@ struct Feed {
 
 impl News {
     fn of(event: cranny_device::Event<'_>) -> Self {
-        use cranny_device::Event::{Noticed, Running, Stopped};
+        use cranny_device::Event::{CardUsed, Noticed, Running, Stopped};
         let label = |session: &Session| Label(session.slot, session.root().into());
         match event {
             Running(session) => {
@@ -100,6 +100,11 @@ impl News {
             Noticed(session, notice) => {
                 let notice = describe::notice(notice, &session.space.devices());
                 Self::Other(label(session).on(SpaceEvent::Noticed(notice)))
+            }
+            CardUsed(held, outcomes) => {
+                let pending = outcomes.iter().filter(|outcome| outcome.doubt.is_some()).count();
+                let device = super::card::holding::name_of(held);
+                Self::Other(Event::CardUsed { device, cut_off: outcomes.len() - pending, pending })
             }
             Stopped(slot, error) => {
                 Self::Other(Label(slot.id, slot.folder().into()).on(stop(error)))

@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use cranny_api::{
-    Progress, Text,
+    Progress, Text, cards,
     revoke::Remembered,
     status::{Reply, Report, Status},
 };
@@ -10,6 +10,7 @@ use cranny_device::{Request, Session, Slot};
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
 
+use super::card;
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -26,9 +27,9 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
     }
     // What one space says depends on whom the others have revoked, so all read their news first.
     let all = cx.slots(None)?;
-    let mut opened = BTreeMap::from_iter(
-        join_all(all.iter().map(async |slot| (slot.id, open(cx, slot).await))).await,
-    );
+    let opened = join_all(all.iter().map(async |slot| (slot.id, open(cx, slot).await)));
+    let (opened, health) = tokio::join!(opened, card::own::health(cx));
+    let mut opened = BTreeMap::from_iter(opened);
     cx.device().compare_rosters();
     let looks = slots.iter().filter_map(|it| Some(look(cx, it, opened.remove(&it.id)?, args.look)));
     let (reports, failures): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().unzip();
@@ -36,6 +37,10 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
         cx.reply(Reply::Status(report));
     }
     warn_of_requests(cx)?;
+    health?.into_iter().for_each(|health| cx.reply(cards::Reply::Own(health)));
+    for session in slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
+        card::own::tell_of_gap(&session, cx);
+    }
     if !cx.is_running() && cx.slots(None)?.iter().any(|slot| slot.anchor().is_some()) {
         cx.reply(Reply::NotRunning);
     }

@@ -17,6 +17,7 @@ use crate::{context::Context, describe, failure::Failure, passes, words};
 
 pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let (slots, leftovers) = choose(&args.folders, cx)?;
+    let had_card = cx.device().wallet().stubs()?.live.is_some();
     if args.revoked {
         cx.device().forget_abandoned_keys()?;
     }
@@ -81,6 +82,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
         }
     }
     cx.reply(Reply::Travelled);
+    super::card::own::see_off(had_card, cx).await?;
     if unclear.is_empty() {
         return match can_return {
             true if args.force => Ok(()),

@@ -11,6 +11,7 @@ use cranny_crack::Loot;
 use cranny_engine::{Space, VersionRef};
 use cranny_format::{
     DeviceId, DocPath, MemberId, Name,
+    card::Card,
     code::Kit,
     epoch::EpochId,
     keys::DeviceKeys,
@@ -37,6 +38,8 @@ pub(crate) struct History {
     pub cases: BTreeMap<DeviceId, Case>,
     /// Every anchor that a copy of each device's disk may hold.
     pub anchors: BTreeMap<DeviceId, Vec<Anchor>>,
+    /// Every card that each device has shown, oldest first.
+    pub cards: BTreeMap<DeviceId, Vec<Card>>,
     /// The device that invited each machine.
     pub sponsors: BTreeMap<MachineId, DeviceId>,
     /// The device that each machine runs.

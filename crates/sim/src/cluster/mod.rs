@@ -1,5 +1,6 @@
 //! A space of simulated devices, watched by a checker for each promise.
 
+mod cards;
 mod forger;
 pub(crate) mod history;
 mod lending;

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cranny_engine::{Env, Error, Event, Result, Space, Status, VersionRef};
+use cranny_engine::{Env, Error, Event, Result, Space, Status, VersionRef, Wallet};
 use cranny_format::{DeviceId, DeviceTag, Hash, encode, enrolment::Profile, manifest::Vector};
 use parking_lot::{Mutex, MutexGuard};
 
@@ -32,6 +32,7 @@ struct Shared {
 pub(crate) struct State {
     process: Option<Process>,
     space: Option<Space>,
+    pub wallet: Option<Wallet>,
     device: Option<DeviceId>,
     fate: Option<Error>,
     /// Why its pickup was seen to be lost since it stopped. A backup can bring it back.
@@ -250,6 +251,7 @@ impl Node {
             env.whereabouts = Hash::of(&encode(&(self.0.machine.id(), self.state().restored_at)));
         }
         (self.0.setup.adapt)(&mut env);
+        self.state().wallet.clone_from(&env.wallet);
         let node = self.clone();
         process.clone().start(async move {
             let fate = loop {

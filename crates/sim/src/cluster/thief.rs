@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_crack::{Loot, Reach, Report, Vandalism, crack, vandalise};
+use cranny_crack::{Loot, Reach, Report, Vandalism, crack, spoil_card, vandalise};
 use cranny_engine::{Connector, Disk, Traffic};
 use cranny_format::Name;
 use futures::FutureExt;
@@ -42,6 +42,9 @@ impl Node {
         let Some(loot) = self.steal_keys() else { return };
         let thief = self.begin_strike();
         vandalise(&loot, &thief, plan).await;
+        if let Some(stub) = self.machine().with_disk(|disk| disk.stubs.live.clone()) {
+            spoil_card(&stub, &[loot], &thief).await;
+        }
         self.end_strike(&thief);
     }
 

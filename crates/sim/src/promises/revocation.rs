@@ -82,6 +82,12 @@ fn note_done(node: &Node, device: DeviceId, with_accomplices: bool, is_moved: bo
     }
 }
 
+/// Checks a card's word that this device is cut off.
+pub(crate) fn check_card(node: &Node) {
+    node.note_anchor();
+    note_cut_off(node, node.id());
+}
+
 /// Checks that no remnant of the disk of a device that has left opens anything.
 pub(crate) fn check_left(node: &Node) {
     check_disk_opens_nothing(node, node.id(), Moment::Leaving);

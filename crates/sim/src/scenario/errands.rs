@@ -1,10 +1,10 @@
-//! What a person does now and then: going back in history, and travelling.
+//! What a person does now and then: going back in history, travelling, and using a card.
 
 use cranny_format::enrolment::Role;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Run, is_ready};
-use crate::Node;
+use crate::{NOW, Node};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Errand {
@@ -16,6 +16,8 @@ pub(super) enum Errand {
     Undo,
     /// A device leaves or, if one has left, is let back in under its old tag.
     Travel,
+    /// A device makes a card or cancels it, or somebody uses one.
+    Card,
 }
 
 /// The most changes that one thief makes.
@@ -43,6 +45,7 @@ impl Run {
             }
             Errand::Undo => self.tamper_and_undo(),
             Errand::Travel => self.readmit().or_else(|| self.travel()),
+            Errand::Card => self.handle_card(),
         }
     }
 
@@ -79,6 +82,34 @@ impl Run {
             admin.undo(&stolen).await
         });
         Some(detail)
+    }
+
+    fn handle_card(&mut self) -> Option<String> {
+        let cards = self.cluster.history().cards.clone();
+        let has_card = |node: &Node| node.device().is_some_and(|id| cards.contains_key(&id));
+        let holder = self.pick(|node| has_card(node) && !node.is_leaving());
+        let (node, act) = match (holder, self.rng.random_range(0..8)) {
+            (Some(node), 0) => {
+                let device = node.clone();
+                self.attempt(async move { device.cancel_card().await });
+                (node, "cancels its card")
+            }
+            (Some(node), 1..5) => {
+                let (device, card) =
+                    (node.clone(), cards[&node.id()].choose(&mut self.rng)?.clone());
+                let since = *[NOW, NOW, Some(0), None].choose(&mut self.rng)?;
+                self.chosen.insert(node.id());
+                self.attempt(async move { device.use_card(&card, since).await });
+                (node, "has a card used")
+            }
+            _ => {
+                let node = self.pick_honest(Role::ReadOnly)?;
+                let device = node.clone();
+                self.attempt(async move { device.make_card(&[]).await });
+                (node, "makes a card")
+            }
+        };
+        Some(format!("{node} {act}"))
     }
 
     fn travel(&mut self) -> Option<String> {

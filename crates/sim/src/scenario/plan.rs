@@ -55,6 +55,7 @@ const MENU: &[(Step, f64, u32)] = &[
     (Step::Errand(Errand::Restore), 0.25, 4),
     (Step::Errand(Errand::Rewind), 0.2, 3),
     (Step::Errand(Errand::Travel), 0.2, 5),
+    (Step::Errand(Errand::Card), 0.2, 6),
 ];
 
 /// What a thief adds. A vandal needs a device whose revocation was asked for.

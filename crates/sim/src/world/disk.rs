@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
-use cranny_engine::{Batch, Db, Disk, DiskError, Row};
+use cranny_engine::{Batch, Db, Disk, DiskError, Row, Stubs, WalletDisk};
 use cranny_format::{Name, keys::Secret, pickup::Anchor, testimony::SealedTestimony};
 use rand::RngExt;
 
@@ -15,6 +15,8 @@ pub struct DiskImage {
     pub anchor: Option<Anchor>,
     /// What it keeps beside that.
     pub testimonies: Vec<SealedTestimony>,
+    /// What it keeps of its cards.
+    pub stubs: Stubs,
     /// Whether the engine has marked the device as revoked.
     pub revoked: bool,
     /// The key under which a real disk would encrypt [`Self::rows`].
@@ -109,6 +111,17 @@ impl Disk for Process {
 
     fn deposits(&self) -> Result<Vec<Name>, DiskError> {
         self.disk(|disk| disk.deposits.keys().copied().collect())
+    }
+}
+
+impl WalletDisk for Process {
+    fn stubs(&self) -> Result<Stubs, DiskError> {
+        self.disk(|disk| disk.stubs.clone())
+    }
+
+    fn save_stubs(&self, stubs: &Stubs) -> Result<(), DiskError> {
+        self.step();
+        self.disk(|disk| disk.stubs = stubs.clone())
     }
 }
 

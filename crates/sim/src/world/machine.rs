@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Env, Runtime};
+use cranny_engine::{Env, Outside, Runtime, Wallet};
 use cranny_format::keys::Secret;
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
@@ -204,7 +204,9 @@ impl Process {
     /// What an engine needs to run in this process.
     pub fn env(&self) -> Env {
         let process = Arc::new(self.clone());
-        Env::new(process.clone(), process.clone(), process)
+        let outside = Outside { runtime: process.clone(), connector: process.clone() };
+        let wallet = Some(Wallet::new(outside, process.clone()));
+        Env { wallet, ..Env::new(process.clone(), process.clone(), process) }
     }
 
     /// The machine that it runs on.

@@ -6,6 +6,7 @@ mod back_doors;
 mod ballots;
 mod branches;
 mod bulk;
+mod cards;
 mod checkers;
 mod clones;
 mod closings;

@@ -58,6 +58,11 @@ impl super::Roster {
         self.sponsored().find(|(_, it)| it.device == device)
     }
 
+    /// The device that vouches for one that waits.
+    pub fn applicants_sponsor(&self, device: DeviceId) -> Option<DeviceId> {
+        self.applicant(device)?.1.sponsor
+    }
+
     /// The papers that ask for entry. Anyone can publish others, under any identity and tag.
     pub(super) fn sponsored(&self) -> impl Iterator<Item = (Hash, &Applicant)> {
         self.applicants.iter().filter(|(_, it)| it.sponsor.is_some()).map(|(hash, it)| (*hash, it))

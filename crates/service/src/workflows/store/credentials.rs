@@ -17,7 +17,7 @@ use crate::{
     context::Context,
     describe,
     failure::{Failure, Kind},
-    workflows::store::place::open_spaces,
+    workflows::{card, store::place::open_spaces},
 };
 
 pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
@@ -42,6 +42,9 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
         carry_out(&session, cx).await?;
         cx.reply(Reply::CredentialUnchanged(Text::of(&old.url)));
         return Ok(());
+    }
+    if new.credential != old.credential {
+        card::own::name_those_to_print_again(&old, cx).await?;
     }
     session.space.note_strong_logins(old.id)?;
     restate(&session, new, cx).await?;
@@ -209,7 +212,9 @@ async fn tell_inviters(cx: &Context) -> Result<()> {
 /// outage leaves undone.
 pub async fn check_logins(session: &Session, cx: &Context) -> Result<()> {
     warn_unless_told(session, cx).await;
-    match cx.within(session.space.check_logins()).await {
+    let checked = cx.within(session.space.check_logins()).await;
+    card::own::cover(session, cx).await;
+    match checked {
         Some(Err(error @ cranny_engine::Error::Invalid(_))) => {
             Err(Failure::error(format!("this device is in the space, but {error}")).into())
         }

@@ -18,7 +18,7 @@ use futures::future::join_all;
 
 pub use self::{
     credentials::{check_logins, instructions, shed_shared, warn_unless_told},
-    place::stores_in_use,
+    place::{open_spaces, stores_in_use},
 };
 use crate::{
     context::Context,

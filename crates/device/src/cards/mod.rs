@@ -1,0 +1,72 @@
+//! This device's own card, and those of others that it holds.
+
+mod held;
+mod words;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_engine::{DiskError, Stubs, WalletDisk};
+use cranny_format::{
+    SpaceId,
+    card::{Record, Stub},
+};
+use serde::{Deserialize, Serialize};
+
+pub use self::held::{HeldCard, Vigil};
+use crate::{Device, Home, Result};
+
+/// How long a journey waits for a card's stores.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The device file's part on cards.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cards {
+    own: Stubs,
+    held: Vec<HeldCard>,
+}
+
+impl Cards {
+    /// Keeps no trace of the spaces that the device is no longer in.
+    pub fn retain_spaces(&mut self, is_in: impl Fn(SpaceId) -> bool) {
+        self.own.ending.retain(|space, _| is_in(*space));
+        self.own.live.iter_mut().for_each(|stub| stub.recorded.retain(|space, _| is_in(*space)));
+    }
+}
+
+impl WalletDisk for Home {
+    fn stubs(&self) -> Result<Stubs, DiskError> {
+        Ok(self.read(|file| file.cards.own.clone())?)
+    }
+
+    fn save_stubs(&self, stubs: &Stubs) -> Result<(), DiskError> {
+        Ok(self.update(|file| file.cards.own = stubs.clone())?)
+    }
+}
+
+impl Device {
+    /// Cancels every card that this device has made, and keeps `new` up to date from now on. Says whether
+    /// there was any. Each space's [`keep_card`](cranny_engine::Space::keep_card) does the rest.
+    #[boxed]
+    pub async fn replace_card(&self, new: Option<Stub>) -> Result<bool> {
+        let mut spaces = BTreeMap::new();
+        for slot in self.slots()? {
+            let known =
+                self.open_session(slot.id).map(|it| it.space.standing_cards()).transpose()?;
+            spaces.extend(slot.space().zip(Some(known.unwrap_or_default())));
+        }
+        let had_any =
+            self.wallet().stubs()?.live.is_some() || spaces.values().any(|it| !it.is_empty());
+        self.wallet().replace(new, spaces).await?;
+        Ok(had_any)
+    }
+
+    /// Tells the card that this device has destroyed its own keys to a space. If that fails, the card
+    /// says `pending` there.
+    pub(crate) async fn tell_card_of_leaving(&self, space: SpaceId) -> Result<()> {
+        if let Some(stub) = self.wallet().stubs()?.live {
+            let told = self.wallet().append(&stub.card, Record::Left(space));
+            self.options().runtime.timeout(PATIENCE, told).await;
+        }
+        Ok(())
+    }
+}

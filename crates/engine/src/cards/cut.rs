@@ -1,0 +1,284 @@
+//! A card's cut-off in one space. `crates/model/src/card.rs` checks this order.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    Name, StoreId,
+    card::{Flaw, Sheet, Trail},
+    keys::PairSecret,
+    pickup::{Notice, Ticket, write_quorum},
+};
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
+
+use super::{
+    outside::{Homes, Outside},
+    sheet::is_withheld,
+};
+use crate::{
+    Error, Power, Result, Traffic,
+    reach::{Cover, Reach},
+};
+
+/// The most pickups that are followed. A thief could lay any number of trails.
+const PICKUPS_MAX: usize = 1024;
+
+/// Why a card cannot say that its device is cut off from a space.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
+    /// A step failed.
+    #[error("{0}")]
+    Trouble(#[from] Error),
+    /// Deleting all that the card can is not enough.
+    #[error("{}", match .0 {
+        Flaw::OldFormat => "cards need a newer format there, which an admin's `cranny upgrade` gives",
+        Flaw::Undelete => "its stores can bring deleted keys back",
+        Flaw::Withheld => "its stores' credentials can list or undelete, so no card is given them",
+        Flaw::Unannounced => "its admins have not been told of this card, or of too many cards",
+    })]
+    Flaw(Flaw),
+    /// The device has given the card up.
+    #[error("the card was cancelled, by its owner or by a thief")]
+    Cancelled,
+    /// The device may have a pickup that the card does not know.
+    #[error("the device's keys are not where the card expects them")]
+    LostTrack,
+    /// A record is missing.
+    #[error("the card's stores have lost some of what it knew")]
+    Gap,
+    /// The device told the card something new meanwhile.
+    #[error("the device was changing its keys")]
+    Overtaken,
+}
+
+/// One attempt at one entry of the device.
+pub(super) struct Cut<'a> {
+    reach: Reach,
+    pair: PairSecret,
+    pickups: Vec<Pickup>,
+    /// The notices' names of the pickups that were found, in this attempt or an earlier one.
+    seen: &'a Mutex<BTreeSet<Name>>,
+    /// The pickup that was announced last, and how many were.
+    latest: (Option<Ticket>, u32),
+    doubt: Option<Doubt>,
+}
+
+struct Pickup {
+    ticket: Ticket,
+    /// The first trail from it that has not been found.
+    next_trail: u32,
+    /// Whether the device's disk may name it, for all that the card knows.
+    may_be_present: bool,
+}
+
+impl<'a> Cut<'a> {
+    pub fn new(
+        reach: Reach,
+        pair: PairSecret,
+        sheet: &Sheet,
+        seen: &'a Mutex<BTreeSet<Name>>,
+    ) -> Self {
+        let pickups = sheet.tickets().map(|ticket| Pickup {
+            ticket: ticket.clone(),
+            next_trail: sheet.announced,
+            may_be_present: *ticket == sheet.present,
+        });
+        let latest = (sheet.is_latest.then(|| sheet.present.clone()), sheet.announced);
+        Self {
+            reach,
+            pair,
+            pickups: pickups.collect(),
+            seen,
+            latest,
+            doubt: sheet.flaw.map(Doubt::Flaw),
+        }
+    }
+
+    /// Destroys every pickup that it can, and succeeds only if the device is then cut off.
+    #[boxed]
+    pub async fn run(&mut self, has_left: bool) -> Result<(), Doubt> {
+        loop {
+            let mut looks = self.look().await;
+            if !has_left && !self.has_found_present() && looks.iter().all(Result::is_ok) {
+                // New shares may not show yet, and once they are deleted nothing tells of them.
+                self.settle().await;
+                looks = self.look().await;
+            }
+            // A pickup whose store is out must not save the others.
+            let removals =
+                self.pickups.iter().zip(looks).map(|(it, look)| self.remove(&it.ticket, look));
+            let removals = join_all(Vec::from_iter(removals)).await;
+            let deleted = Result::<Vec<_>>::from_iter(removals)?.concat();
+            let (reach, stores) = (self.reach.clone(), deleted.iter().map(|it| it.0).collect());
+            let (is_all, undeletes) =
+                futures::join!(self.wait_out(deleted), can_undelete(&reach, stores));
+            if is_all? {
+                let doubt = self.doubt.take().or(undeletes?.then_some(Doubt::Flaw(Flaw::Undelete)));
+                let is_lost = !has_left && !self.has_found_present();
+                return doubt.or(is_lost.then_some(Doubt::LostTrack)).map_or(Ok(()), Err);
+            }
+        }
+    }
+
+    /// Looks for each pickup's shares, and for those that its trails lead to.
+    async fn look(&mut self) -> Vec<Result<()>> {
+        loop {
+            let looks =
+                join_all(Vec::from_iter(self.pickups.iter().map(|it| self.look_for(&it.ticket))));
+            let (looks, trails) = futures::join!(looks, self.read_trails());
+            // Only the reading after the deletions counts. This one saves a second round.
+            if !trails.is_ok_and(|trails| self.follow(trails)) {
+                return looks;
+            }
+        }
+    }
+
+    /// A notice counts, since only those put one who have found the shares or can read the device's log.
+    async fn look_for(&self, ticket: &Ticket) -> Result<()> {
+        let (homes, notice) = (self.homes(ticket), ticket.notice());
+        let has_share =
+            async { Ok(!homes.copies_of(&|index| ticket.share_name(index)).await?.is_empty()) };
+        let (has_share, notices) = futures::try_join!(has_share, homes.read::<Notice>(&notice))?;
+        if has_share || !notices.is_empty() {
+            self.seen.lock().insert(notice.name);
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, ticket: &Ticket, look: Result<()>) -> Result<Vec<(StoreId, Name)>> {
+        look?;
+        let (homes, place) = (self.reach.existing(&ticket.homes), ticket.notice());
+        let needed = write_quorum(ticket.homes.len()).min(homes.len());
+        let notice = async {
+            if self.was_seen(ticket) {
+                // A full store refuses it, and the cut-off holds without.
+                let sealed = place.seal(&Notice, &mut self.reach.runtime().rng());
+                let _ = self
+                    .reach
+                    .put_until(&Cover::READ_LEASE, &homes, place.name, sealed, needed)
+                    .await;
+            }
+        };
+        futures::join!(notice, self.reach.erase_shares(ticket, &homes, needed)).1
+    }
+
+    /// Waits until no lease rests on these shares. Says `false` if another pickup has turned up.
+    async fn wait_out(&mut self, deleted: Vec<(StoreId, Name)>) -> Result<bool> {
+        self.settle().await;
+        let (reach, unseen) = (self.reach.clone(), self.reach.now());
+        let reachable = self.pickups.iter().filter(|it| !self.is_withheld(&it.ticket));
+        let reachable = reachable.filter(|it| !reach.existing(&it.ticket.homes).is_empty());
+        let leases = try_join_all(Vec::from_iter(reachable.map(|it| reach.lease_of(&it.ticket))));
+        let was_back = reach.read_back(deleted, Traffic::Control, &|_| Ok(()));
+        let (was_back, leases, trails, is_forwarded) =
+            futures::try_join!(was_back, leases, self.read_trails(), self.is_latest_forwarded())?;
+        if self.follow(trails) {
+            return Ok(false);
+        }
+        if self.pickups.iter().any(|it| self.is_withheld(&it.ticket)) {
+            self.doubt.get_or_insert(Doubt::Flaw(Flaw::Withheld));
+        } else if is_forwarded {
+            self.doubt.get_or_insert(Doubt::LostTrack);
+        }
+        // A repair's put may have landed after the deletion, and given the device one more lease.
+        let unseen = if was_back { reach.now() } else { unseen };
+        reach.runtime().sleep_until(unseen + leases.into_iter().max().unwrap_or_default()).await;
+        Ok(true)
+    }
+
+    /// The next trail from each pickup, as each store has it.
+    async fn read_trails(&self) -> Result<Vec<Vec<Option<Trail>>>> {
+        try_join_all(Vec::from_iter(self.pickups.iter().map(|it| self.read_trail(it)))).await
+    }
+
+    async fn read_trail(&self, from: &Pickup) -> Result<Vec<Option<Trail>>> {
+        self.homes(&from.ticket).read(&self.pair.trail(&from.ticket, from.next_trail)).await
+    }
+
+    /// Takes up the pickups that these trails lead to, and says whether there was any.
+    fn follow(&mut self, trails: Vec<Vec<Option<Trail>>>) -> bool {
+        let mut has_news = false;
+        for (from, copies) in trails.into_iter().enumerate() {
+            let next_trail = self.pickups[from].next_trail.saturating_add(1);
+            for trail in copies {
+                let has_room = self.pickups.len().max(next_trail as usize) < PICKUPS_MAX;
+                let doubt = if trail.is_some() { Doubt::LostTrack } else { Doubt::Cancelled };
+                let Some(Trail { ticket, stores }) = trail.filter(|it| it.is_valid() && has_room)
+                else {
+                    self.doubt = Some(doubt);
+                    continue;
+                };
+                has_news = true;
+                (self.pickups[from].next_trail, self.pickups[from].may_be_present) =
+                    (next_trail, false);
+                if next_trail > self.latest.1 {
+                    self.latest = (Some(ticket.clone()), next_trail);
+                    self.reach.describe(&stores);
+                }
+                self.reach.introduce(&stores);
+                if self.pickups.iter().all(|it| it.ticket.seed != ticket.seed) {
+                    self.pickups.push(Pickup { ticket, next_trail, may_be_present: true });
+                }
+            }
+        }
+        has_news
+    }
+
+    /// A forward from the last pickup that the card knows shows a move whose trail is lost.
+    async fn is_latest_forwarded(&self) -> Result<bool> {
+        let Some(ticket) = &self.latest.0 else { return Ok(false) };
+        Ok(!self.homes(ticket).copies(ticket.forward_name()).await?.is_empty())
+    }
+
+    fn has_found_present(&self) -> bool {
+        self.pickups.iter().any(|it| it.may_be_present && self.was_seen(&it.ticket))
+    }
+
+    fn was_seen(&self, ticket: &Ticket) -> bool {
+        self.seen.lock().contains(&ticket.notice().name)
+    }
+
+    fn is_withheld(&self, ticket: &Ticket) -> bool {
+        is_withheld(ticket, |store| self.reach.spec(store).is_some())
+    }
+
+    async fn settle(&self) {
+        let stores = Vec::from_iter(self.pickups.iter().flat_map(|it| it.ticket.homes.clone()));
+        Homes::new(&self.reach, &stores).settle().await;
+    }
+
+    fn homes(&self, ticket: &Ticket) -> Homes {
+        Homes::new(&self.reach, &ticket.homes)
+    }
+}
+
+impl Outside {
+    /// Fails if a card could not cut off this entry of its device. It touches nothing of the space.
+    #[boxed]
+    pub async fn try_entry(&self, entry: &Sheet) -> Result<(), Doubt> {
+        let (reach, ticket) = (self.reach(&entry.stores), &entry.present);
+        let is_withheld = is_withheld(ticket, |store| reach.spec(store).is_some());
+        entry
+            .flaw
+            .or(is_withheld.then_some(Flaw::Withheld))
+            .map_or(Ok(()), |it| Err(Doubt::Flaw(it)))?;
+        let homes = reach.existing(&ticket.homes);
+        let trials = homes.iter().map(async |home| {
+            reach.holds(*home, ticket.notice().name, Traffic::Control).await?;
+            match can_undelete(&reach, [*home].into()).await? {
+                true => Err(Doubt::Flaw(Flaw::Undelete)),
+                false => Ok(()),
+            }
+        });
+        let mut trials = join_all(Vec::from_iter(trials)).await;
+        // A cut-off does without a store that is out, but would meet one that undeletes.
+        trials.sort_by_key(|trial| (matches!(trial, Err(Doubt::Trouble(_))), trial.is_ok()));
+        trials.into_iter().take(write_quorum(ticket.homes.len())).collect()
+    }
+}
+
+async fn can_undelete(reach: &Reach, stores: BTreeSet<StoreId>) -> Result<bool> {
+    let stores = Vec::from_iter(stores.into_iter().filter_map(|store| reach.spec(store)));
+    let trials = stores.iter().map(|store| reach.grants(store, Power::Undelete, Traffic::Control));
+    Ok(try_join_all(Vec::from_iter(trials)).await?.contains(&true))
+}

@@ -1,0 +1,197 @@
+//! Keeping a device's card able to cut it off from one space.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use cranny_format::{
+    DeviceId, Format,
+    card::{Flaw, Issued, Record, Stub, Trail, Withdrawn, credential_hint},
+    keys::Identity,
+    manifest::Fact,
+    pickup::{Anchor, Ticket},
+};
+
+use super::{Stubs, Wallet, outside::Homes, sheet, wallet::hash_of};
+use crate::{Env, Error, Result, Space, tasks::try_concurrently};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(10);
+const TRAILS_AT_ONCE: usize = 16;
+
+/// Why a device's card does not cover a space.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CardGap {
+    /// It can never say `cut off` there, as things stand.
+    Flaw(Flaw),
+    /// It has not been told of the latest change.
+    Behind,
+    /// This disk knows nothing of a card that the device has made, so it is an older backup.
+    Forgotten,
+}
+
+/// Tells the card of a first pickup.
+pub(crate) async fn record_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
+    let Some(wallet) = &env.wallet else { return Ok(()) };
+    let Some(stub) = wallet.stubs()?.live else { return Ok(()) };
+    wallet.append(&stub.card, Record::Sheet(sheet::of_entry(env, anchor, device).into())).await
+}
+
+/// Must succeed before a first pickup's anchor reaches the disk. The card puts its notice, waits S and
+/// reads its log, so one of the two sees the other.
+#[boxed]
+pub(crate) async fn cover_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
+    let Some(wallet) = &env.wallet else { return Ok(()) };
+    let Some(stub) = wallet.stubs()?.live else { return Ok(()) };
+    let is_used = async {
+        if wallet.is_used(&stub).await? {
+            return Ok(true);
+        }
+        record_entry(env, anchor, device).await?;
+        wallet.outside.homes(&stub.stores).settle().await;
+        wallet.is_used(&stub).await
+    };
+    match is_used.await {
+        Ok(false) => Ok(()),
+        Ok(true) => Err(Error::Forbidden(
+            "this device's card has been used, so it enters no space; if it is safe again, run `cranny card cancel`",
+        )),
+        Err(Error::Unavailable { url, mut cause }) => {
+            cause.message += "; this device's card is kept there, and must hear of each new space \
+                              unless you run `cranny card cancel`";
+            Err(Error::Unavailable { url, cause })
+        }
+        Err(error) => Err(error),
+    }
+}
+
+impl Space {
+    /// Tells the space of this device's card and the card of the space, and ends cancelled cards.
+    #[boxed]
+    pub async fn keep_card(&self) -> Result<()> {
+        let (Some(wallet), stubs) = (&self.reach.env.wallet, self.stubs()?) else { return Ok(()) };
+        if stubs.live.is_none() && !stubs.ending.contains_key(&self.space) {
+            return Ok(());
+        }
+        self.catch_up_once().await?;
+        let _alone = self.pickup_turn.lock().await;
+        let ended = self.end_cards(wallet).await;
+        if let Some(stub) = wallet.stubs()?.live {
+            self.announce_card(&stub).await?;
+            let sheet = self.sheet(&stub.card)?;
+            if stub.recorded.get(&self.space) != Some(&hash_of(&sheet)) {
+                // The sheet counts on the announcement, which may still be queued.
+                self.flush().await?;
+                wallet.append(&stub.card, Record::Sheet(sheet.into())).await?;
+            }
+        }
+        ended
+    }
+
+    /// [`Self::keep_card`], until it succeeds. A card's stores are none of the space's, so their trouble
+    /// holds nothing else up.
+    #[boxed]
+    pub(crate) async fn keep_card_patiently(&self) {
+        while self.keep_card().await.is_err() {
+            self.clock().sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    /// [`Self::keep_card`], for as long as a pass can spare. [`Self::card_gap`] says what is left.
+    #[boxed]
+    pub async fn keep_card_briefly(&self) {
+        self.clock().timeout(RETRY_PAUSE + 3 * self.staleness(), self.keep_card()).await;
+    }
+
+    /// Why this device's card does not cover the space, if it has one.
+    pub fn card_gap(&self) -> Result<Option<CardGap>> {
+        let stubs = self.stubs()?;
+        let live = stubs.live.as_ref().map(|stub| stub.card);
+        if self.own_cards(&stubs).into_iter().any(|(card, stands)| stands && Some(card) != live) {
+            return Ok(Some(CardGap::Forgotten));
+        }
+        let Some(stub) = stubs.live else { return Ok(None) };
+        let sheet = self.sheet(&stub.card)?;
+        let is_behind = stub.recorded.get(&self.space) != Some(&hash_of(&sheet));
+        Ok(sheet.flaw.map(CardGap::Flaw).or(is_behind.then_some(CardGap::Behind)))
+    }
+
+    /// This device's cards that it has not cancelled, with any that its disk has forgotten.
+    pub fn standing_cards(&self) -> Result<Vec<Identity>> {
+        let cards = self.own_cards(&self.stubs()?).into_iter();
+        Ok(cards.filter_map(|(card, stands)| stands.then_some(card)).collect())
+    }
+
+    /// The devices that are in, and whose cards probably have this credential printed on them.
+    pub fn cards_that_hold(&self, credential: &str) -> Vec<DeviceId> {
+        self.with(|state| {
+            let holders = state.remarks.all::<Issued>().filter(|it| {
+                it.value.credentials.contains(&credential_hint(&it.value.card, credential))
+                    && !state.standing.revoked.contains(&it.author)
+                    && !state.is_card_withdrawn(it.author, &it.value.card)
+            });
+            holders.map(|it| it.author).collect()
+        })
+    }
+
+    /// Leaves each card the way from a pickup to all that were announced after it. The mover then waits
+    /// S and fetches the old one. A card deletes that, waits S and looks here, so one sees the other.
+    #[boxed]
+    pub(crate) async fn lay_trails(&self, from: &Ticket) -> Result<()> {
+        let (homes, (_, tickets)) = (&Homes::new(&self.reach, &from.homes), self.tickets(self.me)?);
+        let first = tickets.iter().position(|it| it.seed == from.seed).map_or(0, |at| at + 1);
+        let mut puts = Vec::new();
+        for (card, stands) in self.own_cards(&self.stubs()?) {
+            for (number, ticket) in (0..).zip(&tickets).skip(first) {
+                let trail =
+                    Trail { ticket: ticket.clone(), stores: self.stores_for_card(&ticket.homes) };
+                let place = self.reach.pair(&self.keys, &card).trail(from, number);
+                puts.push(async move { homes.write(&place, &stands.then_some(trail)).await });
+            }
+        }
+        try_concurrently(TRAILS_AT_ONCE, puts).await.map(drop)
+    }
+
+    pub(super) fn has_remarks(&self) -> bool {
+        self.format() >= Format::Three
+    }
+
+    fn stubs(&self) -> Result<Stubs> {
+        self.reach.env.wallet.as_ref().map_or_else(|| Ok(Stubs::default()), Wallet::stubs)
+    }
+
+    /// Every card that may know a pickup of this entry, and whether it stands.
+    fn own_cards(&self, stubs: &Stubs) -> BTreeMap<Identity, bool> {
+        self.with(|state| {
+            let issued = state.remarks.all::<Issued>().filter(|it| it.author == self.me);
+            let known = issued.map(|it| it.value.card).chain(stubs.live.as_ref().map(|it| it.card));
+            let ending = stubs.ending.get(&self.space).into_iter().flatten();
+            let known = known.map(|card| (card, !state.is_card_withdrawn(self.me, &card)));
+            known.chain(ending.map(|card| (*card, false))).collect()
+        })
+    }
+
+    async fn announce_card(&self, Stub { card, stores, .. }: &Stub) -> Result<()> {
+        let is_known = self.with(|state| {
+            state.remarks.all::<Issued>().any(|it| (it.author, it.value.card) == (self.me, *card))
+        });
+        if is_known || !self.has_remarks() {
+            return Ok(());
+        }
+        let printed = stores.iter().map(|store| &store.credential).filter(|it| !it.is_empty());
+        let credentials = printed.map(|credential| credential_hint(card, credential)).collect();
+        let admins = self.top().admins.iter().map(Identity::id).collect();
+        self.remark(&Issued { card: *card, credentials, admins }).await
+    }
+
+    /// Tells the admins of cancelled cards, and moves to a pickup that those do not know.
+    async fn end_cards(&self, wallet: &Wallet) -> Result<()> {
+        let Some(cards) = wallet.stubs()?.ending.remove(&self.space) else { return Ok(()) };
+        let facts = self.with(|state| {
+            let untold = cards.iter().filter(|card| !state.is_card_withdrawn(self.me, card));
+            Vec::from_iter(untold.map(|card| Fact::remark(&Withdrawn(*card))))
+        });
+        if self.has_remarks() && !facts.is_empty() {
+            self.publish(facts).await?;
+        }
+        self.move_pickup_now(true).await?;
+        wallet.forget_ended(self.space, &cards).await
+    }
+}

@@ -1,0 +1,185 @@
+//! Using a card, in all its spaces side by side.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{
+    Name, SpaceId,
+    card::{Card, Sheet},
+    keys::DeviceKeys,
+    pickup::read_quorum,
+};
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+
+use super::{CardLog, Doubt, Outside, Told, cut::Cut, outside::Homes, plead::Pleas};
+use crate::{Error, Result, Urgency, reach::Cover};
+
+/// One use of a card, which may take several attempts.
+pub struct CardUse {
+    outside: Outside,
+    card: Card,
+    keys: DeviceKeys,
+    homes: Homes,
+    since: Option<u64>,
+    seen: Mutex<BTreeSet<Name>>,
+    /// The longest bound that an attempt has had to raise a store to.
+    staleness_seen: Mutex<Duration>,
+    /// Each space's latest outcome, and the sheets that it rests on.
+    outcomes: Mutex<BTreeMap<SpaceId, (Vec<Sheet>, CardOutcome)>>,
+}
+
+/// What a card has done in one space.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CardOutcome {
+    /// The space.
+    pub space: SpaceId,
+    /// The name of its folder on the device.
+    pub folder: String,
+    /// `None` if the device is cut off.
+    pub doubt: Option<Doubt>,
+    /// Who can go on to revoke it.
+    pub told: Told,
+}
+
+impl CardOutcome {
+    /// What another attempt may get past.
+    fn trouble(&self) -> Option<Error> {
+        match (&self.doubt, &self.told) {
+            (Some(Doubt::Overtaken), _) => Some(Error::Waiting("the device was changing its keys")),
+            (Some(Doubt::Trouble(error)), _) | (None, Told::Failed(error)) => Some(error.clone()),
+            _ => None,
+        }
+    }
+}
+
+impl CardUse {
+    /// `since` is when the device went missing, in seconds from 1970.
+    pub fn new(outside: Outside, card: Card, since: Option<u64>) -> Self {
+        let (keys, homes) = (card.keys(), outside.homes(&card.stores));
+        let (seen, staleness_seen, outcomes) = Default::default();
+        Self { outside, card, keys, homes, since, seen, staleness_seen, outcomes }
+    }
+
+    /// Each space's latest outcome.
+    pub fn outcomes(&self) -> Vec<CardOutcome> {
+        self.outcomes.lock().values().map(|(_, outcome)| outcome.clone()).collect()
+    }
+
+    /// Does what is left to do, and tells each space's outcome as soon as it has one. It succeeds once
+    /// the device can enter no other space, and no further attempt would change an outcome.
+    #[boxed]
+    pub async fn attempt(&self, tell: &(dyn Fn(&CardOutcome) + Sync)) -> Result<()> {
+        Urgency::CutOff
+            .over(async {
+                let notice = self.give_notice().boxed().shared();
+                let (noticed, rounds) = futures::join!(notice.clone(), self.rounds(notice, tell));
+                rounds.and(noticed)?;
+                self.outcomes().iter().find_map(CardOutcome::trouble).map_or(Ok(()), Err)
+            })
+            .await
+    }
+
+    /// Returns once a device that records a space from now on must see the notice.
+    async fn give_notice(&self) -> Result<()> {
+        let (Homes { reach, ids }, place) = (&self.homes, self.card.tie().notice());
+        let sealed = place.seal(&(), &mut reach.runtime().rng());
+        let put = reach
+            .put_until(&Cover::READ_LEASE, ids, place.name, sealed, read_quorum(ids.len()))
+            .await;
+        self.homes.settle().await;
+        put.map(drop)
+    }
+
+    /// Works through the log until it has stopped growing.
+    async fn rounds(
+        &self,
+        notice: impl Future<Output = Result<()>> + Clone + Send + Sync,
+        tell: &(dyn Fn(&CardOutcome) + Sync),
+    ) -> Result<()> {
+        let mut log = CardLog::default();
+        log.read_on(&self.homes, &self.card).await?;
+        loop {
+            let (mut later, notice) = (log.clone(), notice.clone());
+            let later = async move {
+                let _ = notice.await;
+                later.read_on(&self.homes, &self.card).await?;
+                if later.has_gap() {
+                    // A record that was put since may show before the one that it follows.
+                    self.homes.settle().await;
+                    later.read_on(&self.homes, &self.card).await?;
+                }
+                Ok(later)
+            };
+            let (later, spaces) = (later.boxed().shared(), by_space(&log));
+            let work = spaces.values().map(|it| self.take_on(&log, it, later.clone(), tell));
+            join_all(Vec::from_iter(work)).await;
+            log = later.await?;
+            if by_space(&log) == spaces {
+                return log.require_any();
+            }
+        }
+    }
+
+    /// Cuts off every entry that the device has had in one space. `later` is the log after the notice.
+    async fn take_on(
+        &self,
+        log: &CardLog,
+        entries: &[Sheet],
+        later: impl Future<Output = Result<CardLog>>,
+        tell: &(dyn Fn(&CardOutcome) + Sync),
+    ) {
+        let Sheet { space, folder, .. } = &entries[0];
+        let is_over = |(sheets, it): &(_, CardOutcome)| sheets == entries && it.trouble().is_none();
+        if self.outcomes.lock().get(space).is_some_and(is_over) {
+            return;
+        }
+        let pleas = Vec::from_iter(entries.iter().map(|entry| {
+            (
+                Pleas::new(&self.outside, &self.keys, log.history_of(&entry.device), self.since),
+                entry,
+            )
+        }));
+        let cuts = Vec::from_iter(entries.iter().map(|entry| self.cut(entry, log.has_left(entry))));
+        let told = Vec::from_iter(pleas.iter().map(|(pleas, entry)| pleas.leave(entry)));
+        let elsewhere = Vec::from_iter(pleas.iter().map(|(pleas, it)| pleas.leave_elsewhere(it)));
+        let judged = async {
+            let (cuts, told, later) = futures::join!(join_all(cuts), join_all(told), later);
+            let doubt = match later {
+                Ok(log) if log.is_cancelled() => Some(Doubt::Cancelled),
+                Ok(log) if by_space(&log)[space] != entries => Some(Doubt::Overtaken),
+                Ok(log) if log.has_gap() => Some(Doubt::Gap),
+                Ok(_) => cuts.into_iter().find_map(Result::err),
+                Err(error) => Some(error.into()),
+            };
+            let told = told.into_iter().min_by_key(|told| match told {
+                Told::Failed(_) => 0,
+                Told::Nobody => 1,
+                Told::Admins(count) => 2 + count,
+            });
+            let told = told.unwrap_or(Told::Nobody);
+            let outcome = CardOutcome { space: *space, folder: folder.clone(), doubt, told };
+            tell(&outcome);
+            self.outcomes.lock().insert(*space, (entries.to_vec(), outcome));
+        };
+        futures::join!(judged, join_all(elsewhere));
+    }
+
+    async fn cut(&self, entry: &Sheet, has_left: bool) -> Result<(), Doubt> {
+        let (reach, pair) = (self.outside.reach(&entry.stores), self.keys.pair(&entry.device));
+        let staleness = *self.staleness_seen.lock();
+        entry.stores.iter().for_each(|store| reach.raise_staleness(store.id, staleness));
+        let outcome = Cut::new(reach.clone(), pair, entry, &self.seen).run(has_left).await;
+        let mut staleness = self.staleness_seen.lock();
+        *staleness = reach.staleness_seen().max(*staleness);
+        outcome
+    }
+}
+
+fn by_space(log: &CardLog) -> BTreeMap<SpaceId, Vec<Sheet>> {
+    let mut spaces = BTreeMap::<_, Vec<_>>::new();
+    log.entries().into_iter().for_each(|it| spaces.entry(it.space).or_default().push(it.clone()));
+    spaces
+}

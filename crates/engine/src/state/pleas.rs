@@ -1,0 +1,128 @@
+//! Which cards count, and what they have asked for.
+
+use std::collections::BTreeMap;
+
+use cranny_format::{
+    DeviceId,
+    card::{Answered, Issued, Plea, Withdrawn},
+    keys::Identity,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// How long a card still counts once it is cancelled, or its device revoked. Otherwise a thief would just
+/// cancel it. And a second use may say when the device went missing.
+const GRACE_SECONDS: u64 = 14 * 24 * 3600;
+
+/// How many of a device's cards count, oldest first. A thief could announce any number.
+const CARDS_MAX: usize = 8;
+
+/// The row of [`Table::Pleas`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Pleas {
+    pub heard: BTreeMap<DeviceId, Heard>,
+    /// When this device first read that each card had ended. A thief can date that as it likes.
+    ended_at: BTreeMap<(DeviceId, Identity), u64>,
+}
+
+/// What a device's cards have asked for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    /// The earliest moment that any of them gave.
+    pub since: Option<u64>,
+    pub stage: PleaStage,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum PleaStage {
+    New,
+    /// This admin has asked for the revocation.
+    Heeded,
+    /// Its user has since said when the device went missing.
+    Answered,
+}
+
+impl Pleas {
+    pub fn load(db: &dyn Db) -> Result<Self> {
+        Ok(tables::get(db, &Table::Pleas.key(()))?.unwrap_or_default())
+    }
+
+    fn store(&self, update: &mut Update) {
+        update.tx.put(Table::Pleas.key(()), self);
+        update.standing_changed = true;
+    }
+
+    /// Notes how far a device's plea has come, if there is one.
+    pub fn advance(&mut self, update: &mut Update, device: DeviceId, stage: PleaStage) {
+        if let Some(heard) = self.heard.get_mut(&device) {
+            heard.stage = stage;
+            self.store(update);
+        }
+    }
+}
+
+impl State {
+    /// The cards whose pleas count, each with its device.
+    pub fn heeded_cards(&self, wall: u64) -> Vec<(DeviceId, Identity)> {
+        let mut cards = Vec::from_iter(self.remarks.all::<Issued>().filter(|it| {
+            let ended_at = self.pleas.ended_at.get(&(it.author, it.value.card));
+            ended_at.is_none_or(|at| wall < at.saturating_add(GRACE_SECONDS))
+        }));
+        cards.sort_by_key(|it| (it.author, it.sequence));
+        let oldest =
+            cards.chunk_by(|a, b| a.author == b.author).flat_map(|it| it.iter().take(CARDS_MAX));
+        oldest.map(|it| (it.author, it.value.card)).collect()
+    }
+
+    pub fn is_card_withdrawn(&self, device: DeviceId, card: &Identity) -> bool {
+        self.remarks.all::<Withdrawn>().any(|it| (it.author, it.value.0) == (device, *card))
+    }
+
+    pub fn undated_card_ends(&self) -> impl Iterator<Item = (DeviceId, Identity)> {
+        let issued = self.remarks.all::<Issued>().map(|it| (it.author, it.value.card));
+        let spent =
+            issued.filter(|(device, _)| self.standing.top.stratum.excluded.contains(device));
+        let withdrawn = self.remarks.all::<Withdrawn>().map(|it| (it.author, it.value.0));
+        withdrawn.chain(spent).filter(|card| !self.pleas.ended_at.contains_key(card))
+    }
+
+    pub fn date_card_ends(&mut self, update: &mut Update) {
+        let dated = Vec::from_iter(self.undated_card_ends().map(|card| (card, update.wall)));
+        self.pleas.ended_at.extend(dated);
+        self.pleas.store(update);
+    }
+
+    /// Notes an authentic plea, and says whether it asks for anything new.
+    pub fn note_plea(&mut self, update: &mut Update, Plea { device, since }: Plea) -> bool {
+        let old = self.pleas.heard.get(&device);
+        let is_new =
+            old.is_none_or(|old| since.is_some_and(|it| old.since.is_none_or(|old| it < old)));
+        if is_new {
+            self.pleas.heard.insert(device, Heard { since, stage: PleaStage::New });
+            self.pleas.store(update);
+        }
+        is_new
+    }
+
+    /// Whether a person at any admin has said who goes with `lost`.
+    pub fn is_plea_answered(&self, lost: DeviceId) -> bool {
+        // A thief may have let in any admin that came after the device's first card.
+        let cards = || self.remarks.all::<Issued>().filter(|it| it.author == lost);
+        let is_suspect = |by| {
+            self.roster.lineage().put_out(&[(lost, [].into())].into()).contains(&by)
+                && cards()
+                    .min_by_key(|it| it.sequence)
+                    .is_none_or(|it| !it.value.admins.contains(&by))
+        };
+        let mut answers = self.remarks.about::<Answered>(&lost).map(|it| it.author);
+        self.pleas.heard.get(&lost).is_some_and(|heard| {
+            heard.stage == PleaStage::Answered
+                || answers.any(|by| !self.standing.revoked.contains(&by) && !is_suspect(by))
+        })
+    }
+}

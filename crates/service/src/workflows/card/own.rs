@@ -1,0 +1,230 @@
+//! Making and cancelling this device's card, and saying what it covers.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use anyhow::Result;
+use cranny_api::{
+    Confirmation, Progress, Secret, Text,
+    cards::{Health, NewCard, Reply},
+};
+use cranny_device::{Session, Slot};
+use cranny_engine::{CardGap, CardHealth, Doubt, Error, StoreErrorKind, suits_cards};
+use cranny_format::{card::Card, epoch::StoreSpec, keys, limits::HOMES_MAX};
+use cranny_store::probe;
+use futures::future::join_all;
+
+use crate::{
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+    workflows::store::{open_spaces, stores_in_use, typed_store},
+};
+
+/// How long `status` waits for a card's stores, beyond their staleness.
+const LOOK_PATIENCE: Duration = Duration::from_secs(3);
+
+pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
+    let (device, owner) = (cx.device(), cx.device().profile()?);
+    let sessions = current_sessions(cx).await?;
+    if sessions.iter().all(Result::is_err) {
+        Failure::unless_all(sessions.into_iter().map(|it| it.map(drop)))?;
+        let failure =
+            Failure::error("this device is in no space, so a card would have nothing to cut off");
+        return Err(failure.hint("Make one after `cranny create` or `cranny join`.").into());
+    }
+    let sessions = Vec::from_iter(sessions.into_iter().flatten());
+    let stores = match args.stores.is_empty() {
+        true => home_stores(&sessions)?,
+        false => chosen_stores(&args.stores, cx).await?,
+    };
+    let begin = || async {
+        let secret = keys::Secret::random(&mut device.options().runtime.rng());
+        let card = Card { secret, stores: stores.clone() };
+        let sheets = sessions.iter().map(|it| it.space.sheet(&card.keys().identity()));
+        let sheets = Result::from_iter(sheets)?;
+        device.wallet().begin(&card, owner.clone(), sheets).await.map(|stub| (card, stub))
+    };
+    let (card, stub) = cx.retry(begin).await?;
+    cx.reply(Reply::Made {
+        card: card.to_string(),
+        stores: stores.iter().map(|it| Text::of(&it.url)).collect(),
+    });
+    // An earlier card stays until this one has been shown.
+    cx.let_output_drain().await?;
+    if device.replace_card(Some(stub)).await? {
+        cx.reply(Reply::Cancelled);
+    }
+    tell_spaces(cx).await
+}
+
+pub async fn cancel(cx: &Context) -> Result<()> {
+    // Only their logs know of a card that this disk has forgotten.
+    current_sessions(cx).await?;
+    let had_any = cx.device().replace_card(None).await?;
+    let is_ending = !cx.device().wallet().stubs()?.ending.is_empty();
+    cx.reply(if had_any || is_ending { Reply::Cancelled } else { Reply::NoCard });
+    tell_spaces(cx).await
+}
+
+pub async fn check_in(cx: &Context) -> Result<()> {
+    let words = match cx.secret("CRANNY_CHECK_IN_WORDS", Secret::CheckInWords).await? {
+        Some(words) => words,
+        None => cx.read_text("-".as_ref()).await?,
+    };
+    cx.retry(|| cx.device().check_in(&words)).await?;
+    if health(cx).await? == Some(Health::Used) {
+        let failure = Failure::error("it is too late: this device's card has been used");
+        return Err(failure
+            .hint("Call its holder. To come back, run `cranny card cancel` and join again.")
+            .into());
+    }
+    cx.reply(Reply::CheckedIn);
+    Ok(())
+}
+
+async fn current_sessions(cx: &Context) -> Result<Vec<Result<Session, Failure>>> {
+    let slots = cx.slots(None)?;
+    let opened = slots.iter().filter(|slot| slot.is_in_use()).map(|slot| cx.current(slot));
+    let opened = join_all(Vec::from_iter(opened)).await;
+    Ok(opened.into_iter().map(|it| it.map_err(Failure::from)).collect())
+}
+
+/// The homes of whichever space has most that a card may name.
+fn home_stores(sessions: &[Session]) -> Result<Vec<StoreSpec>, Failure> {
+    let homes = sessions.iter().map(|session| session.space.homes_for_card());
+    let remote =
+        |homes: &[StoreSpec]| homes.iter().filter(|it| !it.url.starts_with("file:")).count();
+    let best = homes.max_by_key(|homes| (remote(homes), homes.len()));
+    best.filter(|homes| !homes.is_empty()).ok_or_else(|| {
+        Failure::error("a card carries its stores' credentials, and those of this device can all list or undelete")
+            .hint("Give its spaces narrower ones with `cranny store credential`.")
+    })
+}
+
+async fn chosen_stores(urls: &[String], cx: &Context) -> Result<Vec<StoreSpec>> {
+    let specs = Result::<Vec<_>, _>::from_iter(urls.iter().map(|url| typed_store(url, cx)))?;
+    if specs.len() > HOMES_MAX.min(BTreeSet::from_iter(specs.iter().map(|it| it.id)).len()) {
+        return Err(Failure::new(Kind::Usage, "give at most three stores, each once").into());
+    }
+    let (connector, in_use) = (cranny_store::Connector::new(), stores_in_use(cx).await?);
+    let probed = probe::prepare(&connector, specs, &in_use, None);
+    let reports = cx.showing(|| Progress::TryingStores, probed).await.map_err(Failure::from)?;
+    let stores = Vec::from_iter(reports.into_iter().map(|report| report.spec));
+    if let Some(strong) = stores.iter().find(|store| !suits_cards(store)) {
+        let why = format!(
+            "a card carries its stores' credentials, and that of {} can list or undelete",
+            strong.url
+        );
+        return Err(Failure::error(why).hint("Give one that can only put, get and delete.").into());
+    }
+    Ok(stores)
+}
+
+/// Has every space learn of the card or of its end, and names those that it does not cover.
+async fn tell_spaces(cx: &Context) -> Result<()> {
+    let tell = async |slot: &Slot| -> Result<(), Failure> {
+        // Trying to open a space that is being joined tells the card of it.
+        let session = match slot.is_joining() {
+            true => cx.glance(slot, LOOK_PATIENCE).await.ok(),
+            false => Some(cx.open(slot).await?),
+        };
+        let Some(session) = session else { return Ok(()) };
+        // A change of keys that is under way must end before a pickup moves, and may need this device.
+        let attempt = || async {
+            match session.space.keep_card().await {
+                Err(error) if error.is_waiting() => session.space.tend().await.and(Err(error)),
+                kept => kept,
+            }
+        };
+        cx.retry_in(Some(slot), attempt).await?;
+        tell_of_gap(&session, cx);
+        Ok(())
+    };
+    let mut slots = cx.slots(None)?;
+    slots.retain(|slot| slot.is_in_use() || slot.is_joining());
+    let told = cx.showing(|| Progress::TellingOthers, join_all(slots.iter().map(tell))).await;
+    let unfinished = slots.iter().zip(told).map(|(slot, told)| {
+        told.map_err(|why| {
+            Failure::unfinished(format!("{} has not been told yet: {why}", crate::words::path(slot.folder())))
+                .hint("`cranny sync` or `cranny run` finishes that, and `cranny status` says what is left.")
+        })
+    });
+    Ok(Failure::unless_all(unfinished)?)
+}
+
+/// Brings the card up to date on a space that this device has just entered.
+pub async fn cover(session: &Session, cx: &Context) {
+    cx.within(session.space.keep_card_briefly()).await;
+    tell_of_gap(session, cx);
+}
+
+/// Says if this device's card leaves a space uncovered.
+pub fn tell_of_gap(session: &Session, cx: &Context) {
+    let why = match session.space.card_gap() {
+        Ok(Some(CardGap::Flaw(flaw))) => Text::of(Doubt::Flaw(flaw)),
+        Ok(Some(CardGap::Behind)) => {
+            Text::of("it has not been told of the latest change; run `cranny sync`")
+        }
+        Ok(Some(CardGap::Forgotten)) => {
+            Text::of("this disk is a backup from before it was made; run `cranny card new`")
+        }
+        Ok(None) | Err(_) => return,
+    };
+    cx.reply_once(Reply::Uncovered { folder: session.root().into(), why });
+}
+
+/// What the stores say of this device's card, if it has one.
+pub async fn health(cx: &Context) -> Result<Option<Health>> {
+    let wallet = cx.device().wallet();
+    let Some(stub) = wallet.stubs()?.live else { return Ok(None) };
+    let staleness = stub.stores.iter().map(|store| store.staleness).max().unwrap_or_default();
+    let asked =
+        cx.within(tokio::time::timeout(LOOK_PATIENCE + staleness, wallet.health(&stub))).await;
+    Ok(Some(match asked.and_then(Result::ok) {
+        Some(Ok(CardHealth::Works)) => Health::Works,
+        Some(Ok(CardHealth::Used)) => Health::Used,
+        Some(Ok(CardHealth::Broken)) => Health::Broken(Text::of(Doubt::Gap)),
+        Some(Err(Error::Unavailable { url, cause })) if cause.kind == StoreErrorKind::Refused => {
+            Health::Broken(Text(format!("{url} refuses the credential that is printed on it")))
+        }
+        Some(Err(_)) | None => Health::Unknown,
+    }))
+}
+
+/// Names the cards that carry a store's credential, in any of this device's spaces.
+pub async fn name_those_to_print_again(store: &StoreSpec, cx: &Context) -> Result<()> {
+    let mut devices = BTreeSet::new();
+    for session in open_spaces(cx).await? {
+        let (holders, roster) =
+            (session.space.cards_that_hold(&store.credential), session.space.devices());
+        devices.extend(holders.into_iter().map(|id| describe::name_in(&roster, id).0));
+    }
+    if devices.is_empty() || store.credential.is_empty() {
+        return Ok(());
+    }
+    cx.reply(Reply::PrintAgain {
+        url: Text::of(&store.url),
+        devices: devices.into_iter().map(Text).collect(),
+    });
+    if cx.will_ask() { cx.confirm(Confirmation::OutdateCards).await } else { Ok(()) }
+}
+
+/// Ends a journey's preparation: offers a card for the spaces that stay, and says what became of others.
+pub async fn see_off(had_card: bool, cx: &Context) -> Result<()> {
+    if let held @ 1.. = cx.device().held_cards()?.len() {
+        cx.reply(Reply::StillHeld(held));
+    }
+    if cx.device().wallet().stubs()?.live.is_some() {
+        return Ok(());
+    }
+    if had_card {
+        cx.reply(Reply::Ended);
+    } else if cx.slots(None)?.iter().any(Slot::is_in_use) {
+        if !cx.will_ask() || !cx.is_told_yes(Confirmation::MakeCard).await? {
+            cx.reply(Reply::NoCard);
+        } else if let Err(error) = new(NewCard { stores: Vec::new() }, cx).await {
+            cx.reply(cranny_api::travel::Reply::Overridden(Failure::from(error).0));
+        }
+    }
+    Ok(())
+}
