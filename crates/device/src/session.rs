@@ -205,7 +205,6 @@ impl Session {
 
     /// Upkeep for a space that stays open. It may block for seconds.
     pub(crate) fn tidy(&self) -> Result<()> {
-        self.disk.database().map(|database| database.settle()).transpose()?;
         let files = self.folder.status();
         if !files.scanning {
             self.remember_files(files.files)?;

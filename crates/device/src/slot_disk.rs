@@ -27,11 +27,6 @@ impl SlotDisk {
         Self { home, slot, database: Mutex::new(None) }
     }
 
-    /// The database, once the engine has opened it.
-    pub fn database(&self) -> Option<Arc<Database>> {
-        self.database.lock().clone()
-    }
-
     /// Closes the database and drops its key, whoever else still refers to it.
     pub fn close(&self) {
         if let Some(database) = self.database.lock().take() {

@@ -1,13 +1,16 @@
 //! A space's encrypted local database.
 //!
-//! Keys are mostly random, so writing a batch straight into a B-tree would re-encrypt a page for
-//! every row. Instead a batch is appended to a journal and applied to a sorted overlay in memory,
-//! and the overlay is folded into the tree in key order once it has grown. A large batch whose keys
-//! lie together, as those of many new files do, touches few pages and goes straight to the tree.
+//! Keys are mostly random, so writing rows into a B-tree would re-encrypt a page for each. Instead a
+//! batch is appended to a journal and applied to a sorted overlay in memory. Once that has grown, it
+//! is folded into sorted, compressed runs, which are merged as they pile up. SQLCipher holds the
+//! journal and the runs' blocks, and makes each step atomic.
 
+mod block;
 mod filter;
-mod gaps;
+mod merge;
 mod overlay;
+mod run;
+mod shards;
 mod tables;
 
 use std::{
@@ -20,56 +23,42 @@ use cranny_engine::{Batch, Db, DiskError, Row};
 use cranny_format::keys::Secret;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
-use self::{
-    overlay::{Change, Overlay},
-    tables::Tables,
-};
+use self::{merge::merge, overlay::Overlay, shards::Shards, tables::Tables};
 
-/// The overlay may always grow to this. It is what a quiet database keeps in memory.
+/// The overlay may hold this share of the runs' bytes, since a fold adds a run to most shards.
+const STORED_BYTES_PER_OVERLAY_BYTE: usize = 16;
+
+/// The bounds of that. They bound memory, and the replay after a crash.
 const OVERLAY_BYTES_MIN: usize = 2 << 20;
+const OVERLAY_BYTES_MAX: usize = 12 << 20;
 
-/// The overlay never grows past this, which bounds memory and the replay after a crash.
-const OVERLAY_BYTES_MAX: usize = 56 << 20;
-
-/// Between those, it may hold this many of its largest batch. A fold rewrites most pages of the
-/// tree, so a bulk load must fold seldom.
-const BATCHES_PER_FOLD: usize = 24;
-
-/// While writes keep coming it may also hold this share of the file, up to this size. Otherwise the
-/// bytes written for each row would grow with the tree.
-const FILE_BYTES_PER_OVERLAY_BYTE: usize = 2;
-const BUSY_OVERLAY_BYTES_MAX: usize = 12 << 20;
-
-/// A batch of fewer rows is not worth asking whether they lie together.
-const DIRECT_ROWS_MIN: usize = 1024;
-
-/// How far the log grows under such batches before it is copied, which takes two syncs.
-const DIRECT_LOG_BYTES: usize = 16 << 20;
+/// A batch passes the journal by if it weighs this much: in all, and for each shard that it touches.
+const DIRECT_BYTES_MIN: usize = 512 << 10;
+const DIRECT_BYTES_PER_SHARD: usize = shards::SHARD_BYTES / 32;
 
 /// An ordered map of bytes in one SQLCipher file and its write-ahead log.
 pub struct Database {
-    /// `None` once closed.
+    /// An error once closed.
     open: Mutex<Result<Open, DiskError>>,
 }
 
 struct Open {
     tables: Tables,
+    shards: Shards,
     overlay: Overlay,
-    /// The weight of the largest batch that sizes the overlay.
-    largest_batch_bytes: usize,
-    /// The weight of the largest batch since [`Database::settle`] last looked.
-    recent_batch_bytes: usize,
 }
 
 impl Database {
     /// Opens or creates a database. Fails if the key is not the one that it was created with.
     pub fn open(path: &Path, key: &Secret) -> Result<Self, DiskError> {
         let tables = Tables::open(path, key)?;
-        let (mut overlay, mut largest_batch_bytes) = (Overlay::default(), 0);
-        tables
-            .replay(|batch| largest_batch_bytes = overlay.apply(&batch).max(largest_batch_bytes))?;
-        let open = Open { tables, overlay, largest_batch_bytes, recent_batch_bytes: 0 };
-        Ok(Self { open: Mutex::new(Ok(open)) })
+        let (mut shards, mut overlay) = (Shards::load(&tables)?, Overlay::default());
+        // Each step is a transaction, so the next open goes on where an interrupted one stopped.
+        while let Some(rows) = tables.former_rows(OVERLAY_BYTES_MAX)? {
+            shards.fold(&tables, &[&Overlay::of(&rows)], false, || tables.drop_former(&rows))?;
+        }
+        tables.replay(|batch| overlay.apply(&batch))?;
+        Ok(Self { open: Mutex::new(Ok(Open { tables, shards, overlay })) })
     }
 
     /// The directory in which a mover keeps blobs of a database's space.
@@ -90,16 +79,6 @@ impl Database {
         })
     }
 
-    /// Gives back the memory of a bulk load, if only small batches came since the previous call.
-    pub fn settle(&self) -> Result<(), DiskError> {
-        let mut open = self.lock()?;
-        open.largest_batch_bytes = std::mem::take(&mut open.recent_batch_bytes);
-        let is_quiet = open.largest_batch_bytes == 0;
-        let allowance = if is_quiet { OVERLAY_BYTES_MIN } else { open.allowance() };
-        open.fold_past(allowance)?;
-        open.tables.save_filter()
-    }
-
     /// Closes the files and wipes the key. Later calls fail.
     pub fn close(&self) {
         self.close_with(DiskError::closed());
@@ -109,7 +88,7 @@ impl Database {
     pub(crate) fn close_with(&self, error: DiskError) {
         if let Ok(mut open) = std::mem::replace(&mut *self.open.lock(), Err(error)) {
             // This only makes the next open quick. If it fails, the journal still holds everything.
-            let _ = open.fold_past(OVERLAY_BYTES_MIN).and_then(|()| open.tables.save_filter());
+            let _ = open.fold_past(OVERLAY_BYTES_MIN);
         }
     }
 
@@ -123,89 +102,72 @@ impl Database {
 
 impl Db for Database {
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        let Open { tables, overlay, .. } = &mut *self.lock()?;
+        let Open { tables, shards, overlay } = &*self.lock()?;
         match overlay.get(key) {
             Some((_, value)) => Ok(value.map(Vec::from)),
-            None => tables.get(key),
+            None => shards.get(tables, key),
         }
     }
 
     fn scan(&self, start: Bound<&[u8]>, end: &[u8], limit: usize) -> Result<Vec<Row>, DiskError> {
         // The next key after any key is itself followed by a zero.
-        let start = match start {
+        let mut start = match start {
             Bound::Included(key) => key.to_vec(),
             Bound::Excluded(key) => [key, &[0]].concat(),
             Bound::Unbounded => Vec::new(),
         };
-        if &start[..] >= end || limit == 0 {
-            return Ok(Vec::new());
+        let (Open { tables, shards, overlay }, mut rows) = (&*self.lock()?, Vec::new());
+        while &start[..] < end && rows.len() < limit {
+            let shard = shards.around(&start);
+            let stop = shard.end.filter(|stop| &stop[..] < end).unwrap_or_else(|| end.to_vec());
+            let mut cursors = vec![overlay.cursor(&start, Some(&stop))];
+            for run in shard.runs.iter().rev() {
+                cursors.push(run.cursor(tables, &start, Some(&stop))?);
+            }
+            merge(cursors, |(key, value)| {
+                rows.extend(value.map(|value| (key.to_vec(), value.to_vec())));
+                Ok(rows.len() < limit)
+            })?;
+            start = stop;
         }
-        let open = self.lock()?;
-        let mut newer = open.overlay.from(&start).take_while(|(key, _)| *key < end).peekable();
-        let live = |(key, value): Change| Some((key.to_vec(), value?.to_vec()));
-        let mut rows = Vec::new();
-        open.tables.scan(&start, end, |older| {
-            while rows.len() < limit
-                && let Some(row) = newer.next_if(|(key, _)| **key <= *older.0)
-            {
-                rows.extend(live(row));
-                if row.0 == older.0 {
-                    return rows.len() < limit;
-                }
-            }
-            if rows.len() < limit {
-                rows.push(older);
-            }
-            rows.len() < limit
-        })?;
-        let room = limit - rows.len();
-        rows.extend(newer.filter_map(live).take(room));
         Ok(rows)
     }
 
     fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
         let mut open = self.lock()?;
+        let bytes = overlay::weight(&batch);
         // The journal is folded with it, so it must not hold much that was waiting for company.
-        if batch.len() >= DIRECT_ROWS_MIN.max(open.overlay.len())
-            && open.tables.lie_together(&batch)?
+        if bytes >= DIRECT_BYTES_MIN.max(open.overlay.bytes())
+            && bytes >= DIRECT_BYTES_PER_SHARD * open.shards.touched_by(&batch)
         {
-            let Open { tables, overlay, .. } = &mut *open;
-            tables.allow_log(DIRECT_LOG_BYTES)?;
-            let changes = batch.iter().map(|(key, value)| (&key[..], value.as_deref()));
-            tables.fold(overlay.from(&[]).chain(changes), durable)?;
-            *overlay = Overlay::default();
-            return Ok(());
+            return open.fold(&Overlay::of(&batch), durable);
         }
         // Folding comes first, so that an error always means that the batch was not applied.
         let allowance = open.allowance();
         open.fold_past(allowance)?;
-        open.tables.allow_log(allowance)?;
-        open.tables.append(&batch, durable)?;
-        let bytes = open.overlay.apply(&batch);
-        open.largest_batch_bytes = bytes.max(open.largest_batch_bytes);
-        open.recent_batch_bytes = bytes.max(open.recent_batch_bytes);
+        open.tables.append(&batch, durable, allowance)?;
+        open.overlay.apply(&batch);
         Ok(())
     }
 }
 
 impl Open {
     fn fold_past(&mut self, bytes: usize) -> Result<(), DiskError> {
-        if self.overlay.bytes() > bytes {
-            self.tables.fold(self.overlay.from(&[]), false)?;
-            self.largest_batch_bytes = 0;
-            if std::mem::take(&mut self.overlay).bytes() > OVERLAY_BYTES_MAX / 4 {
-                cranny_platform::memory::release_freed();
-            }
-            self.tables.save_filter()?;
-        }
+        if self.overlay.bytes() > bytes { self.fold(&Overlay::default(), false) } else { Ok(()) }
+    }
+
+    /// Moves the journal's changes and some `newer` ones into runs, atomically.
+    fn fold(&mut self, newer: &Overlay, durable: bool) -> Result<(), DiskError> {
+        let Self { tables, shards, overlay } = self;
+        shards.fold(tables, &[newer, overlay], durable, || tables.empty_journal())?;
+        *overlay = Overlay::default();
         Ok(())
     }
 
     /// How large the overlay may grow before it is folded.
     fn allowance(&self) -> usize {
-        let allowance = self.largest_batch_bytes.saturating_mul(BATCHES_PER_FOLD);
-        let share = (self.tables.bytes / FILE_BYTES_PER_OVERLAY_BYTE).min(BUSY_OVERLAY_BYTES_MAX);
-        allowance.max(share).clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
+        (self.shards.bytes / STORED_BYTES_PER_OVERLAY_BYTE)
+            .clamp(OVERLAY_BYTES_MIN, OVERLAY_BYTES_MAX)
     }
 }
 

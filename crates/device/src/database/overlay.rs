@@ -7,8 +7,7 @@ use std::cmp::Ordering;
 
 use cranny_engine::Batch;
 
-/// A key with its value, or with `None` if it is removed.
-pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
+use super::merge::{Change, Changes, Cursor};
 
 /// Stands for the length of a removed key's value.
 const REMOVED: u32 = u32::MAX;
@@ -34,21 +33,23 @@ struct Slot {
 }
 
 impl Overlay {
+    /// The changes of one batch.
+    pub(super) fn of(batch: &Batch) -> Self {
+        let mut overlay = Self::default();
+        overlay.apply(batch);
+        overlay
+    }
+
     /// The weight of every batch, overwritten rows included, since the journal still holds those.
     pub(super) fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// The number of keys.
-    pub(super) fn len(&self) -> usize {
-        self.index.len()
-    }
-
-    /// Takes in a batch, and returns its weight.
-    pub(super) fn apply(&mut self, batch: &Batch) -> usize {
+    /// Takes in a batch.
+    pub(super) fn apply(&mut self, batch: &Batch) {
         let narrow = |size: usize| u32::try_from(size).expect("a batch is far below 4 GiB");
-        let size = batch.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
-        let mut bytes = Vec::with_capacity(size.sum());
+        let weight = weight(batch);
+        let mut bytes = Vec::with_capacity(weight - batch.len() * size_of::<Slot>());
         let (mut added, mut from) = (Vec::new(), 0);
         for (key, value) in batch {
             let slot = Slot {
@@ -69,10 +70,8 @@ impl Overlay {
             }
         }
         self.insert(&added);
-        let weight = bytes.len() + batch.len() * size_of::<Slot>();
         self.batches.push(bytes.into());
         self.bytes += weight;
-        weight
     }
 
     /// The latest change to a key, if it has one.
@@ -80,10 +79,12 @@ impl Overlay {
         self.search(0, key).ok().map(|place| self.change(&self.index[place]))
     }
 
-    /// The changes from `start` on, in key order.
-    pub(super) fn from(&self, start: &[u8]) -> impl Iterator<Item = Change<'_>> + Clone + use<'_> {
-        let first = self.search(0, start).unwrap_or_else(|place| place);
-        self.index[first..].iter().map(|slot| self.change(slot))
+    /// The changes from `start` to before `end`.
+    pub(super) fn cursor(&self, start: &[u8], end: Option<&[u8]>) -> Box<dyn Cursor + '_> {
+        let place = |from, key| self.search(from, key).unwrap_or_else(|place| place);
+        let first = place(0, start);
+        let slots = &self.index[first..end.map_or(self.index.len(), |end| place(first, end))];
+        Box::new(Changes::new(slots.iter().map(|slot| self.change(slot))))
     }
 
     /// The place of a key in the index, or where it would go. It is not before `from`.
@@ -111,6 +112,12 @@ impl Overlay {
         let (key, rest) = bytes.split_at(slot.key_bytes as usize);
         (key, (slot.value_bytes != REMOVED).then(|| &rest[..slot.value_bytes as usize]))
     }
+}
+
+/// The memory that a batch takes in an overlay.
+pub(super) fn weight(batch: &Batch) -> usize {
+    let rows = batch.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Vec::len));
+    rows.sum::<usize>() + batch.len() * size_of::<Slot>()
 }
 
 /// A key's first eight bytes, as a number that sorts as they do.

@@ -1,56 +1,61 @@
 //! The SQL behind a [`super::Database`].
 
-use std::path::Path;
+use std::{
+    cell::{Cell, RefCell},
+    path::Path,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use cranny_engine::{Batch, DiskError, Row};
+use cranny_engine::{Batch, DiskError};
 use cranny_format::{decode, encode, keys::Secret};
 use cranny_platform::files;
 use data_encoding::HEXLOWER;
-use rusqlite::{Connection, ErrorCode, OptionalExtension};
+use rusqlite::{Connection, ErrorCode, Params, Row};
 use zeroize::Zeroizing;
 
 use super::{
-    filter::{self, Filter},
-    gaps::Gaps,
-    overlay::Change,
+    block::{Block, Cache},
+    run::Run,
 };
-
-/// Longer values live in their own table. SQLite reads the whole of an overflowing row to compare
-/// its key, so one manifest in the tree would slow every lookup that passes it.
-const INLINE_BYTES_MAX: usize = 800;
 
 /// The order matters: the cipher settings precede the first read, and exclusive locking precedes
 /// the log so that SQLite needs no shared-memory file.
-const SETUP: &str = "
+const SETTINGS: &str = "
     PRAGMA cipher_log_level = NONE;
     PRAGMA cipher_hmac_algorithm = HMAC_SHA256;
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = WAL;
-    PRAGMA journal_size_limit = 1500000;
+    PRAGMA journal_size_limit = 500000;
+    PRAGMA cache_size = 64;
     PRAGMA temp_store = MEMORY;
     PRAGMA secure_delete = OFF;
+";
+
+/// Earlier releases have the same journal, and keep all else in `rows` and `large`. They would take
+/// the journal for the whole, so the view stops them when they first read their filter.
+const SCHEMA: &str = "
     BEGIN;
-    CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
-    CREATE TABLE IF NOT EXISTS large (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
     CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, batch BLOB NOT NULL);
-    CREATE TABLE IF NOT EXISTS filter (keys INTEGER NOT NULL, bits BLOB NOT NULL);
+    CREATE TABLE blocks (id INTEGER PRIMARY KEY, size INTEGER NOT NULL, packed BLOB NOT NULL);
+    CREATE TABLE runs (first INTEGER PRIMARY KEY, last, bytes, live, hiding, shard BLOB NOT NULL);
+    DROP TABLE IF EXISTS filter;
+    CREATE VIEW filter AS SELECT * FROM [a newer Cranny wrote this database, so use that];
     COMMIT;
 ";
 
-/// The page cache is this share of the file: enough for the tree's inner pages, so that a lookup
-/// decrypts one leaf at most.
-const PAGES_PER_CACHED_PAGE: i64 = 16;
+/// The cache of blocks is this share of all of them, within these bounds. It has room for every index.
+const STORED_BYTES_PER_CACHED_BYTE: usize = 12;
+const CACHED_BYTES: (usize, usize) = (1 << 20, 32 << 20);
 
 const PAGE_BYTES: usize = 4096;
 
-/// The least and most pages to cache.
-const CACHED_PAGES: (i64, i64) = (128, 8192);
+/// After a fold, a log of this size is copied into the main file, which takes two syncs.
+const FOLDED_LOG_BYTES: usize = 1 << 20;
 
-/// A batch lies together if, of this many pairs of neighbours in it, the tree parts at most a few.
-const PAIRS_SAMPLED: usize = 32;
-const PAIRS_PARTED_MAX: usize = 2;
+/// Ids and hashes do not shrink, so the levels that only look for repeats do as well.
+const PACKING_LEVEL: i32 = -1;
 
 /// A batch of this size or more is compressed in the journal. Its rows repeat the same few ids.
 const PACKED_BYTES_MIN: usize = 2 * PAGE_BYTES;
@@ -58,18 +63,14 @@ const PACKED_BYTES_MIN: usize = 2 * PAGE_BYTES;
 /// How a compressed batch begins. In a plain one this would announce a key longer than any.
 const PACKED_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
-/// The tree of rows and the journal of batches that it does not hold yet.
+/// The runs, and the journal of batches that they do not hold yet.
 pub(super) struct Tables {
     connection: Connection,
-    filter: Filter,
-    /// Whether the file has the filter. If not, the next open makes it again from the keys.
-    is_filter_saved: bool,
-    gaps: Gaps,
-    /// Whether SQLite is set to sync each commit.
-    syncing: bool,
-    log_pages: i64,
-    /// The size of the file after the latest fold.
-    pub(super) bytes: usize,
+    cache: RefCell<Cache>,
+    /// No id is used twice while the database is open, so the cache is never out of date.
+    last_block: Cell<i64>,
+    /// Whether SQLite is set to sync each commit, and how long a log it is set to copy.
+    commits: Cell<Option<(bool, usize)>>,
 }
 
 impl Tables {
@@ -81,28 +82,17 @@ impl Tables {
             std::fs::create_dir_all(dir).map_err(failed)?;
             files::private_file().open(path).map_err(failed)?;
         }
-        // SQLite lets other threads in before SQLCipher has started, and their keys are then refused.
-        static STARTED: std::sync::Once = std::sync::Once::new();
-        STARTED.call_once(|| drop(Connection::open_in_memory()));
-        let connection = Connection::open(path).map_err(explain)?;
-        // A raw key skips the 130 ms that SQLCipher would spend stretching a passphrase.
-        let hex = Zeroizing::new(HEXLOWER.encode(key.expose()));
-        let pragma = Zeroizing::new(["PRAGMA key = \"x'", &hex, "'\""].concat());
-        connection.execute_batch(&pragma).map_err(|_| DiskError("SQLCipher is missing".into()))?;
-        connection.execute_batch(SETUP).map_err(explain)?;
+        let connection = connect(path, key)?;
+        if !has_table(&connection, "runs")? {
+            connection.execute_batch(SCHEMA).map_err(explain)?;
+        }
         if is_new {
             files::sync_dir(dir).map_err(failed)?;
         }
-        let read = |row: &rusqlite::Row| {
-            Ok(Filter { keys: row.get::<_, u32>(0)? as usize, bits: row.get(1)? })
-        };
-        let filter = connection.query_row("SELECT keys, bits FROM filter", [], read).optional();
-        let filter = filter.map_err(explain)?;
-        let is_filter_saved = filter.is_some() || is_new;
-        let filter = filter.map_or_else(|| make_filter(&connection, 0), Ok).map_err(explain)?;
-        let gaps = Gaps::default();
-        let bytes = size_cache(&connection).map_err(explain)?;
-        Ok(Self { connection, filter, is_filter_saved, gaps, syncing: false, log_pages: 0, bytes })
+        let last =
+            connection.query_row("SELECT ifnull(max(id), 0) FROM blocks", [], |it| it.get(0));
+        let last_block = Cell::new(last.map_err(explain)?);
+        Ok(Self { connection, cache: RefCell::default(), last_block, commits: Cell::default() })
     }
 
     /// Hands over each batch of the journal, oldest first.
@@ -124,212 +114,152 @@ impl Tables {
         Ok(())
     }
 
-    pub(super) fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
-        if !self.filter.may_hold(key) || self.gaps.contains(key) {
-            return Ok(None);
-        }
-        let sql = "SELECT key, value FROM rows WHERE key >= ? ORDER BY key LIMIT 1";
-        let read = |row: &rusqlite::Row| Ok((row.get::<_, Vec<u8>>(0)?, row.get(1)?));
-        let query = self.connection.prepare_cached(sql);
-        match query.and_then(|mut it| it.query_row([key], read).optional()).map_err(explain)? {
-            Some((found, value)) if found == key => {
-                self.resolve(key, value).map(Some).map_err(explain)
-            }
-            next => {
-                self.gaps.add(key, next.map(|(next, _)| next));
-                Ok(None)
-            }
-        }
-    }
-
-    /// Visits the rows from `start` to before `end`, for as long as `visit` wants more.
-    pub(super) fn scan(
+    /// Adds a batch to a journal that is folded at about `allowance` bytes. Syncing the log for it
+    /// also syncs all earlier commits.
+    pub(super) fn append(
         &self,
-        start: &[u8],
-        end: &[u8],
-        mut visit: impl FnMut(Row) -> bool,
+        batch: &Batch,
+        durable: bool,
+        allowance: usize,
     ) -> Result<(), DiskError> {
-        let sql = "SELECT key, value FROM rows WHERE key >= ? AND key < ? ORDER BY key";
-        let mut query = self.connection.prepare_cached(sql).map_err(explain)?;
-        let read = |row: &rusqlite::Row| {
-            let key: Vec<u8> = row.get(0)?;
-            let value = self.resolve(&key, row.get(1)?)?;
-            Ok((key, value))
-        };
-        for row in query.query_map([start, end], read).map_err(explain)? {
-            if !visit(row.map_err(explain)?) {
-                break;
-            }
-        }
-        Ok(())
-    }
-
-    /// Lets the log grow to about this size before it is copied into the main file.
-    ///
-    /// The journal's pages are reused by the fold, so copying them any earlier is wasted.
-    pub(super) fn allow_log(&mut self, bytes: usize) -> Result<(), DiskError> {
-        let pages = (bytes / PAGE_BYTES).next_power_of_two() as i64;
-        if std::mem::replace(&mut self.log_pages, pages) != pages {
-            self.connection.pragma_update(None, "wal_autocheckpoint", pages).map_err(explain)?;
-        }
-        Ok(())
-    }
-
-    /// Adds a batch to the journal. Syncing the log for it also syncs all earlier commits.
-    pub(super) fn append(&mut self, batch: &Batch, durable: bool) -> Result<(), DiskError> {
-        self.set_syncing(durable)?;
+        // The fold reuses the journal's pages, so copying them out of the log any earlier is wasted.
+        self.set_commits(durable, allowance)?;
         let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
-        let insert = self.connection.prepare_cached("INSERT INTO journal (batch) VALUES (?)");
         let mut bytes = encode(&rows.collect::<Vec<_>>());
         if bytes.len() >= PACKED_BYTES_MIN {
-            // Ids and hashes do not shrink, so the levels that only look for repeats do as well.
-            bytes = zstd::bulk::compress(&bytes, -1).unwrap_or(bytes);
+            bytes = pack(&bytes);
         }
-        insert.and_then(|mut insert| insert.execute([&bytes])).map(drop).map_err(explain)
+        self.execute("INSERT INTO journal (batch) VALUES (?)", [&bytes])
     }
 
-    /// Whether few of a batch's rows would have rows of the tree between them and the next.
-    pub(super) fn lie_together(&self, batch: &Batch) -> Result<bool, DiskError> {
-        let sql = "SELECT 1 FROM rows WHERE key > ? AND key < ?";
-        let mut query = self.connection.prepare_cached(sql).map_err(explain)?;
-        let pairs = batch.keys().zip(batch.keys().skip(1));
-        let mut parted = 0;
-        for pair in pairs.step_by(batch.len().div_ceil(PAIRS_SAMPLED).max(1)) {
-            parted += usize::from(query.exists(pair).map_err(explain)?);
-            if parted > PAIRS_PARTED_MAX {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+    pub(super) fn empty_journal(&self) -> Result<(), DiskError> {
+        self.execute("DELETE FROM journal", [])
     }
 
-    /// Applies changes to the tree in order and empties the journal, atomically. They must begin
-    /// with the journal's own.
-    pub(super) fn fold<'a>(
-        &mut self,
-        changes: impl Iterator<Item = Change<'a>> + Clone,
+    /// Makes all of the changes of a fold, or none.
+    pub(super) fn transact(
+        &self,
         durable: bool,
+        change: impl FnOnce() -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
-        self.set_syncing(durable)?;
-        self.gaps = Gaps::default();
+        self.set_commits(durable, FOLDED_LOG_BYTES)?;
         let transaction = self.connection.unchecked_transaction().map_err(explain)?;
-        // Emptying the journal first lets the tree grow into its pages.
-        transaction.execute("DELETE FROM journal", []).map_err(explain)?;
-        if extend_filter(&transaction, &mut self.filter, changes.clone()).map_err(explain)? {
-            self.is_filter_saved = false;
-        }
-        if !self.is_filter_saved {
-            transaction.execute("DELETE FROM filter", []).map_err(explain)?;
-        }
-        write_rows(&transaction, changes).map_err(explain)?;
-        // Nothing may fail after the commit, since an error means that no batch was applied.
-        self.bytes = size_cache(&transaction).map_err(explain)?;
+        change()?;
         transaction.commit().map_err(explain)
     }
 
-    /// Stores the filter, which is too large to write with every batch.
-    pub(super) fn save_filter(&mut self) -> Result<(), DiskError> {
-        if !self.is_filter_saved {
-            self.set_syncing(false)?;
-            let sql = "INSERT OR REPLACE INTO filter (rowid, keys, bits) VALUES (1, ?, ?)";
-            let row = (self.filter.keys as i64, &self.filter.bits);
-            self.connection.execute(sql, row).map_err(explain)?;
-            self.is_filter_saved = true;
-        }
-        Ok(())
-    }
-
-    fn set_syncing(&mut self, durable: bool) -> Result<(), DiskError> {
-        if self.syncing != durable {
-            let level = if durable { "FULL" } else { "NORMAL" };
-            self.connection.pragma_update(None, "synchronous", level).map_err(explain)?;
-            self.syncing = durable;
-        }
-        Ok(())
-    }
-
-    fn resolve(&self, key: &[u8], inline: Option<Vec<u8>>) -> rusqlite::Result<Vec<u8>> {
-        let Some(value) = inline else {
-            let query = self.connection.prepare_cached("SELECT value FROM large WHERE key = ?");
-            return query?.query_row([key], |row| row.get(0));
+    /// Every run with the start of its shard, oldest first.
+    pub(super) fn runs(&self) -> Result<Vec<(Vec<u8>, Run)>, DiskError> {
+        let read = |row: &Row| {
+            let (first, index, bytes, rows, hiding, shard) = row.try_into()?;
+            Ok((shard, Run { first, index, bytes, rows, hiding }))
         };
-        Ok(value)
+        let query = self.connection.prepare("SELECT * FROM runs ORDER BY first");
+        query.and_then(|mut query| query.query_map([], read)?.collect()).map_err(explain)
     }
-}
 
-/// Fits the cache to the file, and returns the file's size.
-fn size_cache(connection: &Connection) -> rusqlite::Result<usize> {
-    let pages: i64 = connection.pragma_query_value(None, "page_count", |row| row.get(0))?;
-    let cached = (pages / PAGES_PER_CACHED_PAGE).clamp(CACHED_PAGES.0, CACHED_PAGES.1);
-    connection.pragma_update(None, "cache_size", cached).map(|()| pages as usize * PAGE_BYTES)
-}
+    pub(super) fn add_run(&self, shard: &[u8], run: &Run) -> Result<(), DiskError> {
+        let row = (run.first, run.index, run.bytes, run.rows, run.hiding, shard);
+        self.execute("INSERT INTO runs VALUES (?, ?, ?, ?, ?, ?)", row)
+    }
 
-/// Adds the changes' keys, and says whether the filter changed. If the fold then fails, the filter
-/// merely passes a few more keys.
-fn extend_filter<'a>(
-    connection: &Connection,
-    filter: &mut Filter,
-    changes: impl Iterator<Item = Change<'a>> + Clone,
-) -> rusqlite::Result<bool> {
-    if filter.passes_all() {
-        return Ok(false);
+    /// Removes a run with its blocks.
+    pub(super) fn remove_run(&self, run: &Run) -> Result<(), DiskError> {
+        self.execute("DELETE FROM runs WHERE first = ?", [run.first])?;
+        self.execute("DELETE FROM blocks WHERE id BETWEEN ? AND ?", [run.first, run.index])
     }
-    let keys = || changes.clone().filter_map(|(key, value)| value.and(Some(key)));
-    let new_keys = keys().filter(|key| !filter.may_hold(key)).count();
-    if new_keys == 0 {
-        return Ok(false);
-    }
-    if !filter.has_room_for(new_keys) {
-        *filter = make_filter(connection, keys().count())?;
-    }
-    keys().for_each(|key| filter.add(key));
-    Ok(true)
-}
 
-/// A filter of the tree's keys, with room for `more`.
-fn make_filter(connection: &Connection, more: usize) -> rusqlite::Result<Filter> {
-    // Deleted keys stay in a filter, so only the tree knows how many there are.
-    let sql = "SELECT count(*) FROM (SELECT 1 FROM rows LIMIT ?)";
-    let keys: u32 = connection.query_row(sql, [filter::KEYS_MAX as u32 + 1], |row| row.get(0))?;
-    let mut filter = Filter::sized_for(keys as usize + more);
-    if filter.passes_all() {
-        return Ok(filter);
+    pub(super) fn block(&self, id: i64) -> Result<Arc<Block>, DiskError> {
+        self.cache.borrow_mut().get(id, || {
+            let unpack = |row: &Row| {
+                let (size, packed) = (row.get::<_, u32>(0)?, row.get_ref(1)?.as_blob()?);
+                Ok(zstd::bulk::decompress(packed, size as usize).ok().and_then(Block::parse))
+            };
+            let query =
+                self.connection.prepare_cached("SELECT size, packed FROM blocks WHERE id = ?");
+            let block =
+                query.and_then(|mut query| query.query_row([id], unpack)).map_err(explain)?;
+            block.ok_or_else(|| DiskError("a block of the database is damaged".into()))
+        })
     }
-    let mut query = connection.prepare("SELECT key FROM rows")?;
-    let mut rows = query.query([])?;
-    while let Some(row) = rows.next()? {
-        filter.add(row.get_ref(0)?.as_blob()?);
-    }
-    Ok(filter)
-}
 
-fn write_rows<'a>(
-    connection: &Connection,
-    changes: impl Iterator<Item = Change<'a>>,
-) -> rusqlite::Result<()> {
-    let mut put = connection.prepare("INSERT OR REPLACE INTO rows VALUES (?, ?)")?;
-    let mut delete = connection.prepare("DELETE FROM rows WHERE key = ?")?;
-    let mut put_large = connection.prepare("INSERT INTO large VALUES (?, ?)")?;
-    let mut delete_large = connection.prepare("DELETE FROM large WHERE key = ?")?;
-    let mut next_large = connection.prepare("SELECT min(key) FROM large WHERE key > ?")?;
-    // While the changes are in key order, most skip the lookup in `large`.
-    let mut previous: &[u8] = &[];
-    let mut large: Option<Vec<u8>> = Some(Vec::new());
-    for (key, value) in changes {
-        let went_back = key <= std::mem::replace(&mut previous, key);
-        if went_back || large.as_deref().is_some_and(|large| large <= key) {
-            delete_large.execute([key])?;
-            large = next_large.query_row([key], |row| row.get(0))?;
-        }
-        match value {
-            None => delete.execute([key])?,
-            Some(value) if value.len() <= INLINE_BYTES_MAX => put.execute((key, value))?,
-            Some(value) => {
-                put.execute((key, None::<&[u8]>)).and(put_large.execute((key, value)))?
+    /// Stores a block under the next id, and gives that.
+    pub(super) fn add_block(&self, bytes: &[u8]) -> Result<i64, DiskError> {
+        let id = self.last_block.get() + 1;
+        self.last_block.set(id);
+        self.execute("INSERT INTO blocks VALUES (?, ?, ?)", (id, bytes.len() as i64, pack(bytes)))?;
+        Ok(id)
+    }
+
+    /// Sizes the cache for runs of this many bytes.
+    pub(super) fn fit_cache(&self, bytes: usize) {
+        let share = bytes / STORED_BYTES_PER_CACHED_BYTE;
+        self.cache.borrow_mut().budget = share.clamp(CACHED_BYTES.0, CACHED_BYTES.1);
+    }
+
+    /// About `bytes` of the first rows that an earlier release has left, for as long as its tables exist.
+    pub(super) fn former_rows(&self, mut bytes: usize) -> Result<Option<Batch>, DiskError> {
+        let read = || {
+            let sql = "SELECT key, ifnull(value, (SELECT value FROM large WHERE key = rows.key)) FROM rows ORDER BY key";
+            let (mut query, mut batch) = (self.connection.prepare(sql)?, Batch::new());
+            let mut rows = query.query([])?;
+            while bytes > 0
+                && let Some(row) = rows.next()?
+            {
+                let (key, value): (Vec<u8>, Vec<u8>) = row.try_into()?;
+                bytes = bytes.saturating_sub(key.len() + value.len());
+                batch.insert(key, Some(value));
             }
+            Ok(batch)
         };
+        has_table(&self.connection, "rows")?.then(read).transpose().map_err(explain)
     }
-    Ok(())
+
+    /// Removes those rows or, once there are none, their tables.
+    pub(super) fn drop_former(&self, rows: &Batch) -> Result<(), DiskError> {
+        ["rows", "large"].iter().try_for_each(|table| match rows.keys().next_back() {
+            Some(last) => self.execute(&format!("DELETE FROM {table} WHERE key <= ?"), [last]),
+            None => self.execute(&format!("DROP TABLE {table}"), []),
+        })
+    }
+
+    fn execute(&self, sql: &str, params: impl Params) -> Result<(), DiskError> {
+        let statement = self.connection.prepare_cached(sql);
+        statement.and_then(|mut statement| statement.execute(params)).map(drop).map_err(explain)
+    }
+
+    fn set_commits(&self, durable: bool, log_bytes: usize) -> Result<(), DiskError> {
+        if self.commits.take() != Some((durable, log_bytes)) {
+            let (level, pages) = (if durable { "FULL" } else { "NORMAL" }, log_bytes / PAGE_BYTES);
+            let sql = format!("PRAGMA synchronous = {level}; PRAGMA wal_autocheckpoint = {pages}");
+            self.connection.execute_batch(&sql).map_err(explain)?;
+        }
+        self.commits.set(Some((durable, log_bytes)));
+        Ok(())
+    }
+}
+
+/// Opens a file as every release does.
+pub(super) fn connect(path: &Path, key: &Secret) -> Result<Connection, DiskError> {
+    // SQLite lets other threads in before SQLCipher has started, and their keys are then refused.
+    static STARTED: std::sync::Once = std::sync::Once::new();
+    STARTED.call_once(|| drop(Connection::open_in_memory()));
+    let connection = Connection::open(path).map_err(explain)?;
+    // A raw key skips the 130 ms that SQLCipher would spend stretching a passphrase.
+    let hex = Zeroizing::new(HEXLOWER.encode(key.expose()));
+    let pragma = Zeroizing::new(["PRAGMA key = \"x'", &hex, "'\""].concat());
+    connection.execute_batch(&pragma).map_err(|_| DiskError("SQLCipher is missing".into()))?;
+    connection.execute_batch(SETTINGS).map_err(explain)?;
+    Ok(connection)
+}
+
+fn pack(bytes: &[u8]) -> Vec<u8> {
+    zstd::bulk::compress(bytes, PACKING_LEVEL).expect("compressing in memory cannot fail")
+}
+
+fn has_table(connection: &Connection, name: &str) -> Result<bool, DiskError> {
+    let query = connection.prepare("SELECT 1 FROM sqlite_schema WHERE name = ?");
+    query.and_then(|mut query| query.exists([name])).map_err(explain)
 }
 
 /// Bytes that serialize in one copy, not one by one.

@@ -21,13 +21,13 @@ enum Step {
 
 /// Few, short keys, so that batches overwrite each other and one key is often another's prefix.
 fn any_key() -> impl Strategy<Value = Vec<u8>> {
-    collection::vec(0..3u8, 0..3)
+    collection::vec(prop_oneof![0..2u8, Just(u8::MAX)], 0..4)
 }
 
 fn any_step() -> impl Strategy<Value = Step> {
     let value = (any::<u8>(), prop_oneof![0..3usize, Just(5000)]).prop_map(|(b, n)| vec![b; n]);
     prop_oneof![
-        4 => collection::btree_map(any_key(), proptest::option::of(value), 0..6).prop_map(Step::Write),
+        4 => collection::btree_map(any_key(), proptest::option::of(value), 0..16).prop_map(Step::Write),
         2 => Just(Step::Fold),
         1 => Just(Step::Reopen),
     ]
@@ -62,7 +62,7 @@ proptest! {
             let after = rows.iter().filter(|(key, _)| *key > start && *key < end).take(limit);
             let scanned = database.scan(Bound::Excluded(&start), &end, limit).unwrap();
             prop_assert_eq!(scanned, after.cloned().collect::<Vec<_>>());
-            prop_assert_eq!(database.scan(Bound::Unbounded, &[9], usize::MAX).unwrap(), rows);
+            prop_assert_eq!(database.scan(Bound::Unbounded, &[u8::MAX; 4], usize::MAX).unwrap(), rows);
         }
     }
 }
@@ -96,16 +96,12 @@ fn another_key_opens_nothing_and_harms_nothing() {
 }
 
 #[test]
-fn a_bulk_load_leaves_memory_even_while_small_writes_go_on() {
+fn a_bulk_load_takes_no_lasting_memory() {
     let dir = tempfile::tempdir().unwrap();
     let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
-    let in_memory = || database.lock().unwrap().overlay.bytes();
     database.write(batch(b"bulk", &vec![1; 2 * OVERLAY_BYTES_MIN]), false).unwrap();
-    database.settle().unwrap();
-    assert!(in_memory() > OVERLAY_BYTES_MIN);
     database.write(batch(b"small", b"news"), false).unwrap();
-    database.settle().unwrap();
-    assert_eq!(in_memory(), 0);
+    assert!(database.lock().unwrap().overlay.bytes() < 100);
     assert_eq!(database.scan(Bound::Unbounded, b"z", 9).unwrap().len(), 2);
 }
 
@@ -114,22 +110,20 @@ fn numbered(numbers: impl Iterator<Item = u32>, value: Option<&[u8]>) -> Batch {
 }
 
 #[test]
-fn rows_that_lie_together_pass_the_journal_by_and_outlive_a_crash() {
+fn large_batches_pass_the_journal_by_and_outlive_a_crash() {
     let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
     let mut model = Batch::new();
-    let mut write = |batch: Batch| {
+    let mut is_journalled = |batch: Batch| {
         model.extend(batch.clone());
         database.write(batch, true).unwrap();
-        database.lock().unwrap().overlay.len()
+        database.lock().unwrap().overlay.bytes() > 0
     };
-    assert_eq!(write(numbered((0..9).step_by(3), Some(b"older"))), 3);
-    assert_eq!(write(numbered((0..30_000).step_by(2), Some(b"together"))), 0);
-    // The filter that is stored now must not be taken for that of the later keys.
-    database.settle().unwrap();
-    assert_eq!(write(numbered(30_000..32_000, Some(b"at the end"))), 0);
-    assert_eq!(write(numbered(20_000..22_000, None)), 0);
-    assert_eq!(write(numbered((1..30_000).step_by(10), Some(b"scattered"))), 3000);
+    assert!(is_journalled(numbered((0..9).step_by(3), Some(b"older"))));
+    assert!(!is_journalled(numbered((0..30_000).step_by(2), Some(b"together"))));
+    assert!(!is_journalled(numbered(30_000..45_000, Some(b"at the end"))));
+    assert!(!is_journalled(numbered(20_000..40_000, None)));
+    assert!(is_journalled(numbered((1..30_000).step_by(10), Some(b"scattered"))));
 
     for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
         fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
@@ -144,11 +138,11 @@ fn rows_that_lie_together_pass_the_journal_by_and_outlive_a_crash() {
 }
 
 #[test]
-fn a_tree_too_large_for_a_filter_finds_what_is_put_where_a_lookup_missed() {
+fn a_large_database_finds_what_is_put_where_a_lookup_missed() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("a.db");
     let mut database = Database::open(&path, &key(1)).unwrap();
-    let end = 4 * (filter::KEYS_MAX as u32 + 1);
+    let end = 200_000;
     database.write(numbered((0..end).step_by(4), Some(b"first")), false).unwrap();
     let mut present = vec![0, 4, 8];
     for added in [2, end + 1, 1, 7] {
@@ -163,4 +157,51 @@ fn a_tree_too_large_for_a_filter_finds_what_is_put_where_a_lookup_missed() {
     database.close();
     database = Database::open(&path, &key(1)).unwrap();
     assert_eq!(database.get(&7u32.to_be_bytes()).unwrap().unwrap(), b"later");
+}
+
+#[test]
+fn removed_and_overwritten_rows_give_their_room_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
+    let stored_after = |value| {
+        for part in 0..10 {
+            database.write(numbered((part..1000).step_by(10), value), false).unwrap();
+            database.lock().unwrap().fold_past(0).unwrap();
+        }
+        database.lock().unwrap().shards.bytes
+    };
+    let whole = stored_after(Some(&[1; 300]));
+    assert!((0..5).all(|_| stored_after(Some(&[2; 300])) < whole * 3 / 2));
+    assert_eq!(stored_after(None), 0);
+}
+
+#[test]
+fn an_earlier_releases_database_opens_whole_and_then_stops_that_release() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("a.db");
+    let open_as_before = || {
+        let connection = tables::connect(&path, &key(1)).unwrap();
+        let schema = "
+            CREATE TABLE IF NOT EXISTS rows (key BLOB PRIMARY KEY, value BLOB) WITHOUT ROWID;
+            CREATE TABLE IF NOT EXISTS large (key BLOB NOT NULL UNIQUE, value BLOB NOT NULL);
+            CREATE TABLE IF NOT EXISTS journal (id INTEGER PRIMARY KEY, batch BLOB NOT NULL);
+            CREATE TABLE IF NOT EXISTS filter (keys INTEGER NOT NULL, bits BLOB NOT NULL);
+            SELECT keys, bits FROM filter;";
+        connection.execute_batch(schema).map(|()| connection)
+    };
+    // The value of `b` makes it take two steps. The journal removes `c`, and sets `d`.
+    let rows = format!(
+        "INSERT INTO rows VALUES (x'61', x''), (x'62', NULL), (x'63', x'03'), (x'64', x'04'), (x'65', x'05');
+        INSERT INTO large VALUES (x'62', zeroblob({OVERLAY_BYTES_MAX}));
+        INSERT INTO journal (batch) VALUES (x'020163000164010109');"
+    );
+    open_as_before().unwrap().execute_batch(&rows).unwrap();
+    let values = [vec![], vec![0; OVERLAY_BYTES_MAX], vec![9], vec![5]];
+    let expected = Vec::from_iter([b"a", b"b", b"d", b"e"].map(Vec::from).into_iter().zip(values));
+    for _ in 0..2 {
+        let database = Database::open(&path, &key(1)).unwrap();
+        assert!(database.scan(Bound::Unbounded, b"z", 9).unwrap() == expected);
+        database.close();
+        assert!(open_as_before().unwrap_err().to_string().contains("a newer Cranny"));
+    }
 }
