@@ -3,9 +3,9 @@
 
 mod listing;
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::BTreeSet};
 
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DeviceId, DocId, DocPath};
 
 use crate::{
     Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
@@ -24,6 +24,13 @@ impl Space {
         let revoked = state.standing.revoked.iter().chain(state.local.intents.keys());
         let counts = (state.roster.devices.len(), state.authority.own.head());
         (counts, state.standing.top.id(), Vec::from_iter(revoked.copied()), self.is_caught_up())
+    }
+
+    /// The ids of the revoked ones among [`Self::devices`], at a cost that follows their number.
+    pub fn revoked_ids(&self) -> BTreeSet<DeviceId> {
+        let state = self.state.lock();
+        let revoked = state.standing.revoked.iter().chain(state.local.intents.keys());
+        revoked.filter(|id| state.roster.devices.contains_key(id)).copied().collect()
     }
 
     /// The winner at `path`, then that path's conflict copies, each with its own path.

@@ -38,14 +38,12 @@ pub fn accumulate<'a>(
 /// From each device with its owner and its sponsor.
 impl FromIterator<(DeviceId, MemberId, Option<DeviceId>)> for Lineage {
     fn from_iter<I: IntoIterator<Item = (DeviceId, MemberId, Option<DeviceId>)>>(all: I) -> Self {
-        let mut lineage = Self::default();
-        for (device, owner, sponsor) in all {
-            lineage.owners.insert(device, owner);
-            if let Some(sponsor) = sponsor {
-                lineage.children.entry(sponsor).or_default().push(device);
-            }
-        }
-        lineage
+        let mut children = BTreeMap::<_, Vec<_>>::new();
+        let owners = all.into_iter().map(|(device, owner, sponsor)| {
+            sponsor.inspect(|sponsor| children.entry(*sponsor).or_default().push(device));
+            (device, owner)
+        });
+        Self { owners: owners.collect(), children }
     }
 }
 

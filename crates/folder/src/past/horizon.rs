@@ -14,10 +14,10 @@ impl Folder {
     pub fn note_finished_revocations(&self) -> Result<()> {
         let space = &self.0.space;
         let mut batch = Batch::new();
-        for device in space.devices().iter().filter(|it| it.revoked && space.is_caught_up()) {
-            let is_done = || space.revocation(device.id).is_some_and(|it| it.stage == Stage::Done);
-            if horizon(space, device.id)?.is_none() && is_done() {
-                batch.insert(key(device.id), Some(encode(&space.heads())));
+        for device in space.revoked_ids().into_iter().filter(|_| space.is_caught_up()) {
+            let is_done = || space.revocation(device).is_some_and(|it| it.stage == Stage::Done);
+            if horizon(space, device)?.is_none() && is_done() {
+                batch.insert(key(device), Some(encode(&space.heads())));
             }
         }
         if !batch.is_empty() {
