@@ -36,7 +36,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
             json!({"card_uncovered": folder.to_string_lossy(), "why": why}),
             format!("This device's card may NOT COVER {folder}: {why}."),
         ),
-        Reply::For { device } => out.say(json!({"device": device}), format!("This is the card of {device}.")),
+        Reply::For { device } => out.explain(format!("This is the card of {device}.")),
         Reply::Covers { space, doubt, admins } => {
             let text = match (&doubt, admins) {
                 (Some(why), _) => format!("NOT COVERED: {why}."),

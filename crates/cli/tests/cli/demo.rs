@@ -40,6 +40,7 @@ fn the_demo_passes_its_checks_and_cleans_up() {
     let (status, output) = demo(None);
     assert_eq!(status, Some(0), "{output}");
     assert!(output.contains("CUT OFF") && output.contains("DONE"), "{output}");
+    assert!(output.contains("by the card"), "{output}");
 }
 
 #[test]

@@ -24,7 +24,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 
 /// Watch a laptop be stolen and revoked, on local stores that are removed afterwards
 ///
-/// It takes under half a minute, uses only a temporary directory and loopback ports, and checks
+/// It takes under a minute, uses only a temporary directory and loopback ports, and checks
 /// each thing that it says.
 #[derive(clap::Args)]
 pub struct Args {

@@ -58,10 +58,16 @@ impl Stage {
 
     /// Makes a device with an empty folder.
     pub async fn add_device(&self, name: &'static str, member: &str) -> Result<Device> {
+        let device = self.add_computer(name)?;
+        device.run(&["init", name, "--member", member]).await?;
+        Ok(device)
+    }
+
+    /// The same, on which Cranny has never been set up.
+    pub fn add_computer(&self, name: &'static str) -> Result<Device> {
         let dir = self.path().join(name);
         let device = Device { name, home: dir.join("home"), folder: dir.join("newsroom") };
         fs::create_dir_all(&device.folder)?;
-        device.run(&["init", name, "--member", member]).await?;
         Ok(device)
     }
 

@@ -66,6 +66,8 @@ pub async fn play(stage: &mut Stage, narrator: &Narrator) -> Result<()> {
     ensure!(intact, "Ben cannot read the whole archive");
     narrator.say(&format!("Ben fetched all {ARCHIVE_FILES} archive files from their new places."));
 
+    use_card(stage, &room, narrator).await?;
+
     let mut needles = Needles::default();
     needles.add("content", MARK.as_bytes()).titles(&thief.live_keys[0]).keys(&thief.live_keys[0]);
     let found = needles.scan_dir(&stage.stores())?;
@@ -158,6 +160,38 @@ async fn revoke(room: &Newsroom, thief: &mut Thief, narrator: &Narrator) -> Resu
     let requests = expect_nothing(&thief.disk, &mut thief.live_keys).await?.requests;
     narrator
         .say(&format!("  With the keys it took earlier, it tries {requests} requests: nothing."));
+    Ok(())
+}
+
+async fn use_card(stage: &Stage, room: &Newsroom, narrator: &Narrator) -> Result<()> {
+    narrator.heading("Ben's only computer is taken at a border");
+    let lines = room.ben.run(&["card", "new"]).await?;
+    let card = lines.iter().find_map(|line| line["card"].as_str()).context("no card")?;
+    narrator.say(&format!(
+        "He had printed its card, {} characters, and left it with a friend.",
+        card.len()
+    ));
+    let (disk, mut live_keys) = (StolenHome::copy(&room.ben.home, None)?, Vec::new());
+    ensure!(crack(&disk, &mut live_keys).await?.pickup_opened, "the cracker cannot open his disk");
+
+    let (friend, asked) = (stage.add_computer("friends-pc")?, Instant::now());
+    friend.run(&["card", "use", card]).await?;
+    let seconds = asked.elapsed().as_secs_f64();
+    narrator.say(&format!(
+        "CUT OFF after {seconds:.1} s, by the card, on a computer that is in no space."
+    ));
+    ensure!(!expect_nothing(&disk, &mut Vec::new()).await?.pickup_opened, "his disk still opens");
+    narrator.say("  The cracker gets nothing from a copy of his disk.");
+
+    room.desk.run(&["sync"]).await?;
+    let is_done = |line: &Value| line["device"] == room.ben.name && line["state"] == "revoked";
+    while !room.desk.run(&["devices"]).await?.iter().any(is_done) {
+        tokio::time::sleep(SAVE_INTERVAL).await;
+    }
+    let seconds = asked.elapsed().as_secs_f64();
+    narrator.say(&format!("DONE after {seconds:.1} s: Ana's desk found the request as it synced."));
+    expect_nothing(&disk, &mut live_keys).await?;
+    narrator.say("  Nor does it get anything with the keys that it took earlier.");
     Ok(())
 }
 
