@@ -1,9 +1,9 @@
 //! Exhaustive models of Cranny's cut-off, rotation and drain, and of the agreed chain.
 //!
 //! The simulator samples schedules of the real engine. These models visit every schedule of a small
-//! case, and any actor may pause for any time between two steps. [`cut_off`], [`card`] and [`rotation`]
-//! count time in ticks. [`agreement`] and [`chain`] run the code of `cranny-protocol`. Each model can leave
-//! out one step of the protocol, and a test shows which promise then breaks.
+//! case, and any actor may pause for any time between two steps. [`cut_off`], [`card`], [`rotation`]
+//! and [`hold`] count time in ticks. [`agreement`], [`waits`] and [`chain`] run the code of `cranny-protocol`.
+//! Each model can leave out one step of the protocol, and a test shows which promise then breaks.
 //!
 //! `cargo test -p cranny-model -- --nocapture` prints how many states each check visited.
 
@@ -11,7 +11,9 @@ pub mod agreement;
 pub mod card;
 pub mod chain;
 pub mod cut_off;
+pub mod hold;
 pub mod rotation;
+pub mod waits;
 
 fn count_down(timer: &mut u8) {
     *timer = timer.saturating_sub(1);

@@ -1,8 +1,10 @@
 //! Deciding one record among admins who share only stores: Disk Paxos, by Gafni and Lamport.
 //!
-//! A step is: send a [`Vote`] to every other admin, wait S from the last acknowledgement, and read
-//! their votes and one's own. Of two admins that do so, at least one sees the other. Any one admin
-//! can decide alone, in two steps, or in one if it signed the record before.
+//! A step is: send a [`Vote`] to every other admin, [wait](Ballot::wait) from the last acknowledgement,
+//! and read their votes and one's own. Any one admin can decide alone, in two steps, or in one if it
+//! signed the record before.
+
+use std::time::Duration;
 
 use cranny_format::DeviceId;
 use serde::{Deserialize, Serialize};
@@ -58,15 +60,15 @@ impl<V> Tally<V> {
         self.votes.extend(allowed.map(|(_, vote)| (sender, vote)));
     }
 
-    /// How many steps the highest ballot has still to finish, if it is not this admin's.
-    pub fn steps_left_to_others(&self, me: DeviceId) -> u32 {
+    /// Whose ballot is the highest, if not this admin's, and how many steps it has still to finish.
+    pub fn rival_of(&self, me: DeviceId) -> Option<(DeviceId, u32)> {
         let highest = self
             .votes
             .iter()
             .max_by_key(|(sender, vote)| (vote.round, *sender, vote.value.is_some()));
         highest
             .filter(|(sender, _)| *sender != me)
-            .map_or(0, |(_, vote)| 1 + u32::from(vote.value.is_none()))
+            .map(|(sender, vote)| (*sender, 1 + u32::from(vote.value.is_none())))
     }
 }
 
@@ -90,7 +92,16 @@ impl<V: Clone> Ballot<V> {
         &self.vote
     }
 
-    /// Takes a reading that began S after the vote was acknowledged.
+    /// How long after the vote's acknowledgement a reading may begin, by this admin's staleness `bound`.
+    ///
+    /// An admin that accepts and one that opens a higher ballot must not both miss each other, so only
+    /// the sum of their waits matters. Any part may be `moved` to the first step, if all move the same.
+    pub fn wait(&self, bound: Duration, moved: Duration) -> Duration {
+        let moved = moved.min(bound);
+        if self.vote.value.is_some() { bound - moved } else { bound + moved }
+    }
+
+    /// Takes a reading that began after [the wait](Self::wait).
     pub fn conclude(self, seen: &Tally<V>, wish: V) -> Outcome<V> {
         let rank = |(sender, vote): &&(DeviceId, Vote<V>)| (vote.round, *sender);
         if seen.votes.iter().any(|other| rank(&other) > (self.vote.round, self.me)) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_format::{Hash, Signed, enrolment::Enrolment};
+use cranny_format::{Format, Hash, Signed, enrolment::Enrolment, manifest::Chore};
 use cranny_protocol::{
     agreement::{Ballot, Outcome, Tally},
     letter::Records,
@@ -16,9 +16,43 @@ use crate::{
     trace,
 };
 
+/// No trial of a store raises its bound further, and a thief must not hold a ballot up for longer.
+const RAISED_BOUND_MAX: Duration = Duration::from_secs(120);
+
 const BEING_REVOKED: Error = Error::Waiting("another admin has begun to revoke this device");
 
+impl State {
+    /// The part of a ballot's second wait that goes to its first. All who vote on one place must move the
+    /// same, and programs of format 2 move none.
+    fn moved_wait(&self) -> Duration {
+        let terms = self.authority.own.epoch.as_ref().filter(|it| it.format >= Format::Three);
+        let terms = terms.filter(|_| self.authority.sides().len() == 1);
+        terms.map_or(Duration::ZERO, |it| it.stratum.staleness)
+    }
+}
+
 impl Space {
+    /// Reads the votes and opens the mailboxes while this admin's request is on its way to its log.
+    #[boxed]
+    pub(super) async fn prepare_ballot(&self) {
+        let is_asking = |state: &State| {
+            state.is_acting_admin() && state.local.intents.values().any(|intent| !intent.stated)
+        };
+        if !self.writer.knows_own_log() || !self.with(is_asking) || self.is_prepared() {
+            return;
+        }
+        let (mut outboxes, peers) = (self.admin.outboxes.lock().await, self.with(State::peers));
+        let votes = self.read_votes(self.with(|state| state.authority.place()));
+        // The ballot does again whatever fails here, and reports it.
+        if tokio::join!(biased; votes, self.open_outboxes(&mut outboxes, peers)).0.is_ok() {
+            *self.admin.prepared_at.lock() = Some(self.now());
+        }
+    }
+
+    fn is_prepared(&self) -> bool {
+        self.admin.prepared_at.lock().is_some_and(|at| self.now() < at + self.reach.lease_length())
+    }
+
     /// Runs ballots until the chain has moved on, by whoever's record, or nothing is left to propose.
     #[boxed]
     pub(super) async fn decide(
@@ -26,8 +60,8 @@ impl Space {
         outboxes: &mut Outboxes,
         entrant: Option<&Enrolment>,
     ) -> Result<()> {
-        let (place, head) =
-            self.with(|state| (state.authority.place(), state.authority.own.head()));
+        let (place, head, moved) =
+            self.with(|it| (it.authority.place(), it.authority.own.head(), it.moved_wait()));
         self.tell_of_rivals(outboxes).await?;
         let Some(wish) = self.proposal(entrant)? else { return Ok(()) };
         let leads = self.admin.leads_after.lock().take() == Some(head)
@@ -36,12 +70,13 @@ impl Space {
             true => Ballot::lead(self.me, wish),
             false => Ballot::open(self.me, &self.await_turn(place).await?),
         };
+        *self.admin.prepared_at.lock() = None;
         let began = self.now();
         while self.is_undecided(place) {
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
             trace::step(self.me, "voted");
             if self.keeps(Safeguard::BallotWait) {
-                self.clock().sleep_until(self.now() + self.staleness()).await;
+                self.wait_after_vote(place, &ballot, moved).await?;
             }
             let seen = self.read_votes(place).await?;
             if ballot.vote().value.is_some() {
@@ -62,9 +97,30 @@ impl Space {
                 Outcome::Outbid => {
                     self.reach.rare("a ballot was outbid");
                     let patience = 3 * self.step_time() + self.clock().jitter(2 * self.step_time());
-                    Ballot::open(self.me, &self.watch_rival(place, patience).await?)
+                    Ballot::open(self.me, &self.watch_rival(place, seen, patience).await?)
                 }
             };
+        }
+        Ok(())
+    }
+
+    /// Waits until the votes may be read, or until the chain has moved on.
+    async fn wait_after_vote(
+        &self,
+        place: Hash,
+        ballot: &Ballot<Records>,
+        moved: Duration,
+    ) -> Result<()> {
+        // The others may go by a bound that is decided and not yet committed.
+        let raised = if self.with(State::is_committed) { Duration::ZERO } else { moved };
+        let (voted, bound) = (self.now(), self.staleness().max(raised.min(RAISED_BOUND_MAX)));
+        let wait = ballot.wait(bound, moved);
+        if wait > bound {
+            self.clock().sleep_until(voted + bound).await;
+            self.read_votes(place).await?;
+        }
+        if self.is_undecided(place) {
+            self.clock().sleep_until(voted + wait).await;
         }
         Ok(())
     }
@@ -72,11 +128,12 @@ impl Space {
     /// Reads the votes, and lets a ballot that may be under way finish. Outbidding it would cost both
     /// admins their steps.
     async fn await_turn(&self, place: Hash) -> Result<Tally<Records>> {
-        let seen = self.read_votes(place).await?;
-        match seen.steps_left_to_others(self.me) {
-            0 => Ok(seen),
-            steps => self.watch_rival(place, steps * self.step_time()).await,
-        }
+        let seen = match self.is_prepared() {
+            true => self.tally(&self.with(State::peers), place)?,
+            false => self.read_votes(place).await?,
+        };
+        let patience = seen.rival_of(self.me).map_or(0, |(_, steps)| steps) * self.step_time();
+        self.watch_rival(place, seen, patience).await
     }
 
     /// About how long one step of a ballot takes.
@@ -84,16 +141,27 @@ impl Space {
         self.staleness() + (self.reach.lease_length() / 2).max(6 * self.reach.mean_latency())
     }
 
-    /// Reads the votes until a rival has decided, or has had its time.
-    async fn watch_rival(&self, place: Hash, patience: Duration) -> Result<Tally<Records>> {
-        let until = self.now() + patience;
-        loop {
-            self.clock().sleep(self.reach.lease_length() / 2).await;
-            let seen = self.read_votes(place).await?;
-            if self.now() >= until || !self.is_undecided(place) {
-                return Ok(seen);
+    /// Reads the votes until a rival has decided, or has had its time. That lasts as long as its signs of
+    /// work, if it has left any lately.
+    async fn watch_rival(
+        &self,
+        place: Hash,
+        mut seen: Tally<Records>,
+        patience: Duration,
+    ) -> Result<Tally<Records>> {
+        let began = self.now();
+        while !patience.is_zero() && self.is_undecided(place) {
+            self.read_signs().await;
+            let busy = self.admins_at_work(Chore::Rotation(0));
+            let lapse = seen.rival_of(self.me).and_then(|(rival, _)| busy.get(&rival).copied());
+            let lapse = lapse.filter(|at| began < *at + 2 * self.step_time());
+            if self.now() >= lapse.unwrap_or(began + patience) {
+                break;
             }
+            self.clock().sleep(self.reach.lease_length() / 2).await;
+            seen = self.read_votes(place).await?;
         }
+        Ok(seen)
     }
 
     fn is_undecided(&self, place: Hash) -> bool {
@@ -104,7 +172,7 @@ impl Space {
     async fn read_votes(&self, place: Hash) -> Result<Tally<Records>> {
         let peers = self.with(State::peers);
         let (mail, lease) =
-            tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.leases.recheck_epoch());
+            tokio::join!(biased; self.read_mail(&peers, Need::Wary), self.leases.look_afresh());
         lease.and(mail)?;
         self.tally(&peers, place)
     }

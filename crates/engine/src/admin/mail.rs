@@ -146,8 +146,28 @@ impl Space {
     pub(super) async fn tell(
         &self,
         outboxes: &mut Outboxes,
-        mut peers: BTreeSet<Peer>,
+        peers: BTreeSet<Peer>,
         (chain, vote): (&Branch, Option<(Hash, Vote<Records>)>),
+    ) -> Result<()> {
+        self.post(outboxes, peers, Some(chain), vote).await
+    }
+
+    /// Does all that this run must do before it can tell these peers anything.
+    #[boxed]
+    pub(super) async fn open_outboxes(
+        &self,
+        outboxes: &mut Outboxes,
+        peers: BTreeSet<Peer>,
+    ) -> Result<()> {
+        self.post(outboxes, peers, None, None).await
+    }
+
+    async fn post(
+        &self,
+        outboxes: &mut Outboxes,
+        mut peers: BTreeSet<Peer>,
+        chain: Option<&Branch>,
+        vote: Option<(Hash, Vote<Records>)>,
     ) -> Result<()> {
         self.meet_every_sides_stores();
         // Its letters are being withdrawn, and it can cast no vote.
@@ -161,17 +181,24 @@ impl Space {
                     Some(outbox) => outbox,
                     None => self.resume_outbox(&peer).await?,
                 };
+                if let Some(chain) = chain {
+                    self.write_to(&peer, &mut outbox, chain, vote)?;
+                }
                 // After a failure the mailbox is read again, as after a crash.
-                self.send_to(&peer, &mut outbox, chain, vote).await.map(|()| (peer, outbox))
+                while let Some((position, letter)) = outbox.sender.poll_put() {
+                    self.put_letter(&peer, position, letter).await?;
+                    outbox.sender.handle_ack();
+                }
+                Ok((peer, outbox))
             }
         });
-        let sent = concurrently(PEERS_AT_ONCE, Vec::from_iter(sends)).await;
+        let sent: Vec<Result<_>> = concurrently(PEERS_AT_ONCE, Vec::from_iter(sends)).await;
         let failure = sent.iter().find_map(|result| result.as_ref().err().cloned());
         outboxes.extend(sent.into_iter().flatten());
         failure.map_or(Ok(()), Err)
     }
 
-    async fn send_to(
+    fn write_to(
         &self,
         peer: &Peer,
         outbox: &mut Outbox,
@@ -194,10 +221,6 @@ impl Space {
             return Ok(());
         };
         outbox.sender.send(wrapped);
-        while let Some((position, letter)) = outbox.sender.poll_put() {
-            self.put_letter(peer, position, letter).await?;
-            outbox.sender.handle_ack();
-        }
         Ok(())
     }
 
@@ -273,7 +296,7 @@ impl Space {
         let place = self.letter(peer, true, position);
         let sealed = place.seal(letter, &mut self.rng());
         let _sending = Sending(self);
-        self.reach.put_quorum(&Cover::READ_LEASE, &peer.homes, place.name, sealed).await.map(drop)
+        self.reach.put_quorum(&cover(), &peer.homes, place.name, sealed).await.map(drop)
     }
 
     /// Puts on every home store the letters of this admin's that only some have.
@@ -286,7 +309,7 @@ impl Space {
             {
                 let (name, bytes) = (self.letter(peer, true, position).name, found.bytes.clone());
                 let stores = (&peer.homes[..], &found.lacking[..]);
-                self.reach.put_everywhere(&Cover::READ_LEASE, stores, name, bytes).await?;
+                self.reach.put_everywhere(&cover(), stores, name, bytes).await?;
             }
             self.update(|_, update| {
                 update.tx.put(self.row(Table::Sent, peer), &(from + letters.len() as u64));
@@ -429,10 +452,11 @@ impl Space {
         from: u64,
         need: Need,
     ) -> Result<Vec<Found<Letter<Bytes>>>> {
-        let mut letters = Vec::new();
+        // Only a drain asks every store, and a whole ballot's letters may then be new.
+        let (mut letters, least) = (Vec::new(), if need == Need::All { 6 } else { 2 });
         while (letters.len() as u64) < LETTERS_MAX && !self.reach.existing(&peer.homes).is_empty() {
             let next = from + letters.len() as u64;
-            let window = next..next + (2 * letters.len() as u64).clamp(2, READ_AHEAD_MAX);
+            let window = next..next + (2 * letters.len() as u64).clamp(least, READ_AHEAD_MAX);
             let reads = window.map(|position| async move {
                 let place = self.letter(peer, is_own, position);
                 let open = |bytes| place.open(bytes).ok();
@@ -488,6 +512,11 @@ impl State {
         self.authority.sides().iter().any(|side| side.head() == records.after)
             && self.branch_with(records, None).is_some()
     }
+}
+
+/// A position is only ever given one letter, so a slow put of it may be sent again.
+fn cover() -> Cover {
+    Cover::READ_LEASE.repeatable()
 }
 
 /// Notes when a letter's put ended, however it did.

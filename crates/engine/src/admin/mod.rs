@@ -9,6 +9,7 @@ mod misgivings;
 mod publish;
 mod regrant;
 mod sponsors;
+mod turns;
 mod votes;
 
 use std::{
@@ -54,6 +55,8 @@ pub(crate) struct Admin {
     awaited: Mutex<BTreeSet<DeviceId>>,
     /// The rival chains that it has told the other admins of.
     passed_on: Mutex<BTreeSet<Hash>>,
+    /// When it last got ready for a ballot, unless one has begun since.
+    prepared_at: Mutex<Option<Duration>>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
     /// For each device, what lives for as long as a put that gives it keys is under way.
@@ -125,6 +128,7 @@ impl Space {
         let hearing = self.pass_on_fork().await.and(hearing);
         self.drop_planned_twins().await?;
         if !self.owes_decision() {
+            self.prepare_ballot().await;
             if self.recall_decisions().await? {
                 return Ok(Next::Again);
             }
@@ -132,10 +136,14 @@ impl Space {
             return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
-        if let Some(wait) = self.wait_left(self.deference(turn), Wait::Decide, epoch) {
+        let deference = self.wait_left(self.deference(turn), Wait::Decide, epoch);
+        // While saves wait, the others' silence is timed from the start.
+        if let Some(wait) = deference
+            && self.with(|state| state.standing.is_clean() || !state.is_large())
+        {
             return Ok(Next::After(wait));
         }
-        if turn > 0 && self.give_way(Chore::Rotation(0)).await {
+        if turn > 0 && self.give_way(Chore::Rotation(0), deference.unwrap_or_default()).await {
             return Ok(Next::Again);
         }
         let progress = |state: &State| {

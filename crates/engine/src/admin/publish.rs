@@ -142,7 +142,7 @@ impl Space {
             state.authority.roster().epoch() == id
                 && (state.authority.notes.contested.is_empty() || state.is_in_forgotten_epoch())
         };
-        let cover = self.cover_while(stands).await?;
+        let cover = self.cover_while(stands).await?.repeatable();
         let needed =
             if everywhere { stratum.homes.len() } else { write_quorum(stratum.homes.len()) };
         let put = async |place: Place, commit: &Commit| {

@@ -5,10 +5,11 @@ use std::{
     sync::Arc,
 };
 
-use cranny_format::document::UploadId;
+use cranny_format::{document::UploadId, epoch::EpochId};
 use parking_lot::Mutex;
 
-use super::resume::LargeFile;
+use super::{Transfer, resume::LargeFile};
+use crate::{Result, Space};
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -41,6 +42,20 @@ impl Claims {
 
     pub fn is_reusing(&self) -> bool {
         *self.reusers.lock() > 0
+    }
+}
+
+impl Space {
+    /// Reserves this device's next small upload ahead of time, unless it has done so.
+    #[boxed]
+    pub(crate) async fn reserve_spare(&self, epoch: EpochId) -> Result<()> {
+        if !self.claims.has_spare() {
+            let transfer = Transfer::new(self);
+            let (upload, reservation) = transfer.spare(epoch);
+            self.publish(vec![reservation]).await?;
+            transfer.keep_spare(upload);
+        }
+        Ok(())
     }
 }
 

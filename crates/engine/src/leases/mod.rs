@@ -126,13 +126,20 @@ impl Leases {
 
     /// Looks for grants with requests sent from now on.
     #[boxed]
-    pub async fn recheck_epoch(self: &Arc<Self>) -> Result<EpochLease> {
+    pub async fn look_afresh(self: &Arc<Self>) -> Result<()> {
         let asked = self.reach.now();
         // The look in progress may have been sent before this call.
         self.look_for_grants().await?;
         while self.looked_at() < Some(asked) {
             self.look_for_grants().await?;
         }
+        Ok(())
+    }
+
+    /// Returns a lease for puts that rests on requests sent from now on.
+    #[boxed]
+    pub async fn recheck_epoch(self: &Arc<Self>) -> Result<EpochLease> {
+        self.look_afresh().await?;
         self.hold_epoch().await
     }
 

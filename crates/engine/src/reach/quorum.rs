@@ -96,17 +96,17 @@ impl Reach {
             result.holders.push(store);
         }
         // A corrupt copy says nothing of what the store was given, so the others must speak.
-        if (forged || need == Need::Wary) && result.values.is_empty() {
+        if forged && result.values.is_empty() {
             let mut others = self.existing(homes);
-            others.retain(|id| !result.lacking.contains(id) && (forged || !self.is_shunned(*id)));
+            others.retain(|id| !result.lacking.contains(id));
             for store in others {
                 let bytes = match ask(store).await {
                     Ok(Some(bytes)) => bytes,
-                    Err(error) if forged => {
+                    Err(error) => {
                         result.doubt = Some(error);
                         continue;
                     }
-                    _ => continue,
+                    Ok(None) => continue,
                 };
                 if let Some(value) = open(bytes.clone()) {
                     (result.values, result.bytes, result.holders) =

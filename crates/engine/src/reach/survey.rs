@@ -14,7 +14,7 @@ use futures::{
 };
 
 use super::{Reach, health::Health};
-use crate::{Error, Result};
+use crate::{Error, Result, Urgency};
 
 /// The least time between two requests for the same thing to one store.
 const REPEAT_PAUSE_MIN: Duration = Duration::from_secs(1);
@@ -66,6 +66,8 @@ struct Call {
     store: StoreId,
     stage: Stage,
     is_sound: bool,
+    /// Whether it was not shunned as the survey began.
+    was_up: bool,
     /// When the latest was sent.
     sent: Duration,
     /// How often it has answered later requests and not this one.
@@ -146,6 +148,7 @@ impl Reach {
             store,
             stage: Stage::Unasked,
             is_sound: self.trouble(store).is_none(),
+            was_up: !self.is_shunned(store),
             sent: Duration::ZERO,
             overtaken: 0,
             copies: [None, None],
@@ -166,9 +169,15 @@ impl Reach {
             request.map(move |answer| (place, answer))
         };
         let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
-        let (mut flight, mut counted, mut hedges) = (FuturesUnordered::new(), 0, 0);
+        // The few reads that every save waits for take the quickest answers, from all the stores.
+        let is_urgent = Urgency::current() == Urgency::CutOff && !self.are_homes_short();
+        let mut hedges = usize::from(need == Need::Wary || need == Need::Quorum && is_urgent);
+        let (mut flight, mut counted) = (FuturesUnordered::new(), 0);
+        let may_have_it = |call: &Call| call.stage == Stage::Awaited && call.was_up;
         let mut hedge_at = Duration::ZERO;
-        while counted < needed {
+        while counted < needed
+            || need == Need::Wary && survey.found.is_empty() && calls.iter().any(may_have_it)
+        {
             let awaited =
                 |calls: &[Call]| calls.iter().filter(|it| it.stage == Stage::Awaited).count();
             while counted + awaited(&calls) < needed + hedges

@@ -125,9 +125,14 @@ impl Space {
         // Nobody can close while a home store is out.
         let (homes, commit) = (&top.stratum.homes, top.stratum.key.commit().name);
         self.reach.find(homes, commit, Need::All, Traffic::Control, |_| Some(())).await?;
-        self.give_way(Chore::Closing(top.id())).await;
+        let open = || self.with(|state| state.standing.open.len());
+        let before = open();
+        self.give_way(Chore::Closing(top.id()), Duration::ZERO).await;
         self.look_for_closings().await?;
-        if self.with(|state| state.standing.open.len() > 1) {
+        if open() < before {
+            // It has closed some, and gets its time for the rest.
+            self.waits.reset(Wait::TakeOver, top.id());
+        } else if open() > 1 {
             self.reach.rare("an admin took over a closing");
             self.edit_local(|local| local.rotate_from = Some(top.id()))?;
         }
@@ -154,11 +159,13 @@ impl Space {
         let (slow, ..) = tokio::try_join!(
             biased;
             self.slow_drain_left(epoch, waited),
-            self.leases.recheck_epoch(),
+            self.leases.look_afresh(),
             self.look_for_closings(),
             self.scan(first.clone(), Need::All),
             self.look_for_rivals(epoch),
             self.hear_volunteers(epoch).map(Ok),
+            // If this fails, the archive makes its own reservation.
+            self.reserve_spare(epoch).map(|_| Ok(())),
         )?;
         if slow.is_some() {
             return Ok(slow);

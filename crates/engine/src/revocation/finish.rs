@@ -6,9 +6,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    Name, StoreId,
+    DeviceId, Name, StoreId,
     manifest::{Fact, Job},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::share::owner;
 use crate::{
@@ -84,41 +85,52 @@ impl Space {
         self.with(|state| state.jobs.all.get(&(job.below, job.moves)).cloned().unwrap_or_default())
     }
 
-    /// Reads the logs of the helpers that have pieces left, which is sooner than through a relay.
-    async fn hear_helpers(&self, job: &Job) -> Result<()> {
-        let progress = self.progress_of(job);
-        let helpers = progress.pieces_left().filter_map(|piece| owner(&job.helpers, piece));
-        let logs = Vec::from_iter(helpers.map(|helper| (self.top().id(), helper)));
-        let logs = BTreeSet::from_iter(logs.into_iter().filter(|(_, helper)| *helper != self.me));
-        // A long job is not made shorter by asking often.
-        let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * logs.len() as u32)
-            + self.waited(Wait::Job, job.below) / 32;
-        let pause = self.clock().sleep(pause.min(2 * self.reach.lease_length()));
-        tokio::join!(biased; self.scan(logs, Need::Quorum), pause).0
+    /// Reads the logs of the helpers that have pieces left, which is sooner than through a relay, for
+    /// as long as a condition holds. No log waits for another's slow answer.
+    async fn hear_helpers(&self, job: &Job, goes_on: impl Fn() -> bool) -> Result<()> {
+        let hear = async |helper: DeviceId, due: Duration| {
+            self.clock().sleep_until(due).await;
+            let (log, sent) = ((helper != self.me).then(|| (self.top().id(), helper)), self.now());
+            self.scan(log.into_iter().collect(), Need::Quorum).await.map(|()| (helper, sent))
+        };
+        // This admin's own turns read nothing, and go on when no helper is left.
+        let busy = || {
+            let progress = self.progress_of(job);
+            let helpers = progress.pieces_left().filter_map(|piece| owner(&job.helpers, piece));
+            BTreeSet::from_iter(helpers.chain([self.me]))
+        };
+        let mut hearings = FuturesUnordered::new();
+        busy().into_iter().for_each(|helper| hearings.push(hear(helper, Duration::ZERO)));
+        while goes_on()
+            && let Some(heard) = hearings.next().await
+        {
+            let ((helper, sent), busy) = (heard?, busy());
+            // A long job is not made shorter by asking often.
+            let pause = (self.reach.patience() / 2).max(PAUSE_PER_HELPER * busy.len() as u32)
+                + self.waited(Wait::Job, job.below) / 32;
+            if busy.contains(&helper) {
+                hearings.push(hear(helper, sent + pause.min(2 * self.reach.lease_length())));
+            }
+        }
+        Ok(())
     }
 
     async fn hear_until_swept(&self, job: &Job) -> Result<()> {
         let is_at_work =
             |(active, progress): (Job, JobState)| active == *job && !progress.is_swept(job.moves);
-        while self.job_at_hand().is_some_and(is_at_work) {
-            self.hear_helpers(job).await?;
-        }
-        Ok(())
+        self.hear_helpers(job, || self.job_at_hand().is_some_and(is_at_work)).await
     }
 
     /// Returns whether every piece is read back before a helper would count as silent.
     async fn hear_last_reports(&self, job: &Job) -> bool {
         let deadline = self.now() + self.helper_patience(job);
-        loop {
-            let progress = self.progress_of(job);
-            if progress.pieces_left().next().is_none() {
-                return true;
-            } else if progress.cleared || self.now() >= deadline {
-                return false;
-            }
-            // What fails here is tried again, and the relays bring it too.
-            let _ = self.hear_helpers(job).await;
+        let is_reported = || self.progress_of(job).pieces_left().next().is_none();
+        let waits = || !is_reported() && !self.progress_of(job).cleared && self.now() < deadline;
+        // What fails here is tried again, and the relays bring it too.
+        while self.hear_helpers(job, waits).await.is_err() {
+            self.clock().sleep(self.reach.patience()).await;
         }
+        is_reported()
     }
 
     /// Deletes the markers, and looks for whatever would make the helpers' word false.

@@ -37,7 +37,7 @@ use std::{
 use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
-pub(crate) use self::{restored::Search, turns::Signs};
+pub(crate) use self::restored::Search;
 use crate::Error;
 
 /// How far this run has come with each layer.

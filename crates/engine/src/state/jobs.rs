@@ -13,10 +13,9 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, standing::Standing, vaults::must_empty};
+use super::{State, Update, queue::Signs, standing::Standing, vaults::must_empty};
 use crate::{
     Db, Result,
-    revocation::Signs,
     tables::{self, Table},
 };
 

@@ -21,6 +21,7 @@ pub mod local;
 pub(crate) mod member_keys;
 pub(crate) mod ownerless;
 pub(crate) mod pleas;
+mod queue;
 pub(crate) mod remarks;
 pub(crate) mod repacks;
 pub(crate) mod roll;

@@ -27,10 +27,10 @@ fn an_admin_alone_decides_in_two_steps_and_the_last_signer_in_one() {
 
 #[test]
 fn only_the_highest_ballot_of_another_admin_is_waited_for() {
-    assert_eq!(tally(&[]).steps_left_to_others(ANA), 0);
-    assert_eq!(tally(&[(BEN, 1, None)]).steps_left_to_others(ANA), 2);
-    assert_eq!(tally(&[(BEN, 1, None), (BEN, 1, Some("his"))]).steps_left_to_others(ANA), 1);
-    assert_eq!(tally(&[(BEN, 1, Some("his")), (ANA, 2, None)]).steps_left_to_others(ANA), 0);
+    assert_eq!(tally(&[]).rival_of(ANA), None);
+    assert_eq!(tally(&[(BEN, 1, None)]).rival_of(ANA), Some((BEN, 2)));
+    assert_eq!(tally(&[(BEN, 1, None), (BEN, 1, Some("his"))]).rival_of(ANA), Some((BEN, 1)));
+    assert_eq!(tally(&[(BEN, 1, Some("his")), (ANA, 2, None)]).rival_of(ANA), None);
 }
 
 #[test]

@@ -430,8 +430,8 @@ fn a_revoked_admins_unfinished_ballot_to_demote_its_revoker_needs_no_kit() {
         let id = other.id();
         admin.call(async move |space| space.set_role(id, Writer)).await.unwrap();
         caught(cluster, &vote, 3).await;
-        cluster.world().sleep(STALENESS / 2).await;
         admin.crash();
+        cluster.world().sleep(STALENESS / 2).await;
         other.revoke(&admin).await.unwrap();
         other.reach(&admin, Stage::Done).await;
         assert!(!took(cluster, "the chain of admins forked"));

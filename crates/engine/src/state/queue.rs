@@ -1,0 +1,60 @@
+//! The order in which admins act, and what each has last said that it is doing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use cranny_format::{DeviceId, Hash, encode, manifest::Chore};
+
+use super::{State, standing::SMALL_SPACE_DEVICES};
+
+/// After this long others step in whatever the signs say, since a put can fail for ever.
+const CHORE_TIME_MAX: Duration = Duration::from_secs(300);
+/// A sign that comes this long after the last is of a new try at that chore.
+const NEW_TRY_AFTER: Duration = Duration::from_secs(120);
+
+/// When this run first and last heard that each admin is at a chore.
+#[derive(Default)]
+pub(crate) struct Signs(BTreeMap<(DeviceId, Chore), [Duration; 2]>);
+
+impl Signs {
+    /// Records a sign. It replaces those of the admin's earlier chores of that kind.
+    pub fn note(&mut self, admin: DeviceId, chore: Chore, now: Duration) {
+        self.0.retain(|(by, other), [_, last]| {
+            *by != admin || !other.is_like(chore) || *other == chore && now < *last + NEW_TRY_AFTER
+        });
+        self.0.entry((admin, chore)).or_insert([now; 2])[1] = now;
+    }
+
+    /// Each admin's chores, with the moment at which it will have been silent on that one for too long.
+    pub fn lapses(&self, silence: Duration) -> impl Iterator<Item = (DeviceId, Chore, Duration)> {
+        self.0.iter().map(move |(&(admin, chore), &[first, last])| {
+            // Where the work is slow, so are its signs.
+            (admin, chore, (last + silence + (last - first) / 3).min(first + CHORE_TIME_MAX))
+        })
+    }
+}
+
+impl State {
+    /// This admin's place in the queue to act, from 0. The issuer of the newest epoch goes first,
+    /// and the others step in one by one if it does not.
+    pub(crate) fn admin_rank(&self) -> u32 {
+        self.admin_rank_without(&BTreeSet::new())
+    }
+
+    /// The same, in a queue that these admins have left.
+    pub(crate) fn admin_rank_without(&self, gone: &BTreeSet<DeviceId>) -> u32 {
+        let top = &self.standing.top;
+        let place = |admin: DeviceId| (admin != top.issuer, Hash::of(&encode(&(top.id(), admin))));
+        let queue = self.acting_admins().filter(|admin| !gone.contains(admin));
+        queue.filter(|admin| place(*admin) < place(self.me)).count() as u32
+    }
+
+    /// Whether the space has outgrown reading every log directly.
+    pub(crate) fn is_large(&self) -> bool {
+        let oldest = self.standing.open.first().map(|epoch| &self.epochs.strata[epoch]);
+        let gone = oldest.map_or(0, |stratum| stratum.excluded.len());
+        self.roster.devices.len() > SMALL_SPACE_DEVICES + gone
+    }
+}
