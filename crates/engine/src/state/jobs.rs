@@ -143,10 +143,9 @@ impl State {
             self.jobs.all.values().filter_map(|state| Some((&state.plan.as_ref()?.1, state)));
         plans.into_iter().find(|(job, _)| {
             let done = if job.moves { &self.standing.emptied } else { &self.standing.purged };
-            let ancestors = self.epochs.ancestors(job.below);
-            !self.standing.shunned.contains(&job.below)
-                && job.from.iter().all(|epoch| ancestors.contains(epoch))
-                && job.from.iter().any(|epoch| !done.contains(epoch))
+            job.from.iter().any(|epoch| !done.contains(epoch))
+                && !self.standing.shunned.contains(&job.below)
+                && self.epochs.ancestors(job.below).is_superset(&job.from.iter().copied().collect())
         })
     }
 

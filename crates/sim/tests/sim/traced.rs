@@ -59,12 +59,15 @@ fn a_gap_behind_a_standing_entry_is_filled_once_another_log_shows_a_loss() {
 fn a_joiner_gets_past_an_overtaken_closing_whose_pages_are_gone_although_some_requests_fail() {
     play(setup(), async |cluster| {
         let (ana, [ben, writer, author]) = team(cluster, [Admin, Writer, Writer]).await;
+        // The two closings differ on this device's head, so the joiner must read both.
+        author.write("before", "").await.unwrap();
         let pages = on(cluster, Action::Watch, (&ana, Verb::Put), is_content);
         ana.space().set_role(writer.id(), ReadOnly).unwrap();
         caught(cluster, &pages, 1).await;
         let closing = on(cluster, Action::Hold, (&ana, Verb::Put), named(log_of(&ana)));
         caught(cluster, &closing, 3).await;
         ana.machine().pause();
+        author.write("after", "").await.unwrap();
         cluster.world().sleep(secs(90)).await;
         closing.release();
         ana.machine().resume();

@@ -187,8 +187,13 @@ fn a_loan_that_is_recorded_just_after_the_rotation_is_recalled() {
         let answered = on(cluster, Action::Watch, (&late, Verb::Put), named([answer.name]));
         let race = async {
             caught(cluster, &entry, 1).await;
+            let vote =
+                on(cluster, Action::Hold, (&admin, Verb::Put), named(letters(cluster, &admin)));
             let (old, stale) = (epoch(&admin), all_stale(cluster));
             admin.revoke(&stolen).await.unwrap();
+            // A recall waits for the cut-off, which is to be over while the entry is still stale.
+            cluster.world().sleep(STALENESS).await;
+            vote.release();
             until(cluster, "a rotation", || epoch(&admin) != old).await;
             entry.release();
             caught(cluster, &answered, 3).await;

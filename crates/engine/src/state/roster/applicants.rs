@@ -203,7 +203,7 @@ impl State {
     }
 
     fn seat(&mut self, update: &mut Update, hash: Hash) -> Result<()> {
-        let Applicant { device, sponsor, seen_at, .. } = self.roster.applicants[&hash];
+        let applicant @ Applicant { device, sponsor, seen_at, .. } = self.roster.applicants[&hash];
         let Some(admitted) = self.authority.roster().devices().get(&device) else { return Ok(()) };
         let papers: Option<Enrolment> = update.tx.get(&Table::Application.key(hash))?;
         if let Some(papers) = papers.filter(|_| admitted.papers == hash) {
@@ -211,13 +211,12 @@ impl State {
             let vouched = sponsor.filter(|it| admitted.sponsors.contains(it));
             let kit = self.authority.own.chain.chain().founding().kit;
             let signer = Some(admitted.signer).filter(|signer| *signer != kit);
-            self.roster.enrol(
-                &mut update.tx,
-                &papers,
-                (admitted.member, admitted.first_role),
-                signer,
-                seen_at,
-            )?;
+            let terms = (admitted.member, admitted.first_role);
+            // An admin's letter has outrun that word.
+            if signer.is_some() && self.roster.owner(device).is_none() {
+                self.extend_revocation(update, &applicant);
+            }
+            self.roster.enrol(&mut update.tx, &papers, terms, signer, seen_at)?;
             self.roster.note_sponsor(&mut update.tx, device, vouched);
         }
         self.roster.applicants.remove(&hash);
