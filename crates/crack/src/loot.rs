@@ -13,6 +13,7 @@ use cranny_format::{
     code::Invite,
     document::{Content, UploadId, Version},
     enrolment::{Enrolment, Welcome},
+    envelope::Place,
     epoch::{Epoch, EpochId, Offer, StoreSpec, Stratum},
     former,
     keys::{DeviceKeys, Identity, MemberKey, Secret},
@@ -64,6 +65,8 @@ pub struct Loot {
     link_ids: BTreeSet<LinkId>,
     pub(crate) links: Vec<Ticket>,
     pub(crate) invites: Vec<Invite>,
+    /// Where the first records of each of these chains lie.
+    pub(crate) prefaces: Vec<(Place, History)>,
     /// The most blobs that each upload may have.
     pub(crate) uploads: BTreeMap<UploadId, u32>,
     /// The pages of closings' archives.
@@ -97,6 +100,7 @@ impl Loot {
             tickets: vec![anchor.ticket.clone()],
             sealed_tickets: Vec::new(),
             invites: anchor.joining.iter().cloned().collect(),
+            prefaces: Vec::new(),
             link_ids: BTreeSet::new(),
             links: Vec::new(),
             uploads: BTreeMap::new(),

@@ -29,6 +29,7 @@ pub(crate) enum Target {
     Notice(Place),
     Request(Place),
     Answer(Place),
+    Preface(Place),
     Grant {
         name: Name,
         issuer: DeviceId,
@@ -71,6 +72,7 @@ impl Target {
             | Self::Notice(place)
             | Self::Request(place)
             | Self::Answer(place)
+            | Self::Preface(place)
             | Self::Letter(place, ..)
             | Self::Report(place)
             | Self::Commit(place)
@@ -101,7 +103,7 @@ impl Target {
         match self {
             Self::Share(_) | Self::ParityKey(_) => Kind::Share,
             Self::Notice(_) => Kind::Notice,
-            Self::Request(_) | Self::Answer(_) => Kind::Entry,
+            Self::Request(_) | Self::Answer(_) | Self::Preface(_) => Kind::Entry,
             Self::Grant { .. } | Self::FormerGrant { .. } | Self::Letter(..) => Kind::Grant,
             Self::Report(_) => Kind::Report,
             Self::Commit(_) => Kind::Commit,
@@ -150,6 +152,7 @@ impl Loot {
         for invite in self.invites.iter().filter(|_| self.root.is_some()) {
             targets.extend([Target::Request(invite.request()), Target::Answer(invite.answer())]);
         }
+        targets.extend(self.prefaces.iter().map(|(place, _)| Target::Preface(place.clone())));
         for link in &self.links {
             targets.push(Target::Notice(link.notice()));
             targets.extend(link.link_key().places().map(Target::Link));

@@ -9,7 +9,7 @@ use cranny_format::{
     chain::Commit,
     checkpoint::Record,
     decode,
-    enrolment::{Answer, Request, Welcome},
+    enrolment::{Answer, Request, ShortWelcome, Welcome},
     envelope::{Place, unwrap},
     epoch::{self, Grant},
     former,
@@ -169,7 +169,24 @@ impl Walk {
                 let answer: Answer = place.open(bytes)?;
                 // Without its welcome, an answer says only that the invite was used.
                 let welcome: Signed<Welcome> = unwrap(&keys(loot)?, place.name, &answer.welcome)?;
-                loot.learn_welcome(&welcome.unverified()?);
+                let short: Signed<ShortWelcome> =
+                    unwrap(&keys(loot)?, place.name, &answer.welcome)?;
+                match short.unverified() {
+                    Ok(ShortWelcome { welcome, preface }) => {
+                        loot.learn_welcome(&welcome);
+                        loot.prefaces.push((preface.place, welcome.history));
+                    }
+                    Err(_) => loot.learn_welcome(&welcome.unverified()?),
+                }
+            }
+            Target::Preface(place) => {
+                let records: Vec<_> = place.open(bytes)?;
+                if let Some((_, mut history)) =
+                    loot.prefaces.iter().find(|it| it.0 == *place).cloned()
+                {
+                    history.records.splice(..0, records);
+                    loot.learn_history(&history);
+                }
             }
             Target::Grant { name, issuer, number } => {
                 let grant: Signed<Grant> = unwrap(&keys(loot)?, *name, &bytes)?;

@@ -17,6 +17,8 @@ use crate::{Device, Error, Result, Session, Slot, SlotId, resolve};
 
 /// How often a joiner looks for its sponsor's answer. Someone is waiting at the terminal.
 const ANSWER_POLL: Duration = Duration::from_millis(500);
+/// It looks less often the longer it has waited, or a crowd would keep its sponsor from the stores.
+const ANSWER_POLL_MAX: Duration = Duration::from_secs(4);
 
 impl Device {
     /// Makes a folder a new space. The kit is never shown again.
@@ -106,10 +108,13 @@ impl Device {
     /// The second half of [`Self::join`].
     #[boxed]
     pub async fn admitted(&self, slot: &Slot) -> Result<Session> {
+        let runtime = &self.options().runtime;
+        let began = runtime.now();
         loop {
             match self.session(slot.id).await {
                 Err(error) if error.is_transient() => {
-                    self.options().runtime.sleep(ANSWER_POLL).await
+                    let pause = (runtime.now() - began) / 4;
+                    runtime.sleep(pause.clamp(ANSWER_POLL, ANSWER_POLL_MAX)).await
                 }
                 Err(error @ Error::Engine(cranny_engine::Error::Invalid(_))) => {
                     self.forget(slot.id).await?;

@@ -3,11 +3,13 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
+use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DeviceId, DeviceTag, Hash, MemberId, Signable, Signed, SpaceId,
-    chain::History,
+    DeviceId, DeviceTag, FormatError, Hash, MemberId, Signable, Signed, SpaceId,
+    chain::{History, Record},
+    envelope::Place,
     epoch::{Epoch, EpochId},
     keys::{Identity, MemberKey, Secret, WrapKey},
     manifest::Vector,
@@ -122,6 +124,41 @@ pub struct Welcome {
     pub seen: Vector,
 }
 
+/// A welcome whose chain lacks its first records. Those lie apart, once for all who join together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShortWelcome {
+    /// The rest.
+    pub welcome: Welcome,
+    /// Those records.
+    pub preface: Preface,
+}
+
+/// Where the first records of a chain lie, on the invite's home stores.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Preface {
+    /// Their name and key.
+    pub place: Place,
+    /// Their hash, since every joiner has that key.
+    hash: Hash,
+}
+
+impl Preface {
+    /// Seals records for a new random place.
+    pub fn seal(records: &[Signed<Record>], rng: &mut impl CryptoRng) -> (Self, Bytes) {
+        let place = Place::derive(&Secret::random(rng), "preface", &());
+        let sealed = place.seal(&records, rng);
+        (Self { place, hash: Hash::of(&crate::encode(records)) }, sealed)
+    }
+
+    /// Reverses [`Self::seal`].
+    pub fn open(&self, sealed: Bytes) -> Result<Vec<Signed<Record>>, FormatError> {
+        let records: Vec<_> = self.place.open(sealed)?;
+        (Hash::of(&crate::encode(&records)) == self.hash)
+            .then_some(records)
+            .ok_or(FormatError::Forged)
+    }
+}
+
 impl Signed<Consent> {
     /// Whether `joiner` gave this consent to `sponsor`, and has a pairing key that may be enrolled.
     pub fn admits(&self, space: SpaceId, joiner: &Identity, sponsor: DeviceId) -> bool {
@@ -135,6 +172,10 @@ impl Signable for Consent {
 
 impl Signable for Welcome {
     const KIND: &'static str = "welcome";
+}
+
+impl Signable for ShortWelcome {
+    const KIND: &'static str = "short welcome";
 }
 
 impl Enrolment {

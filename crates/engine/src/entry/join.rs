@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use cranny_format::{
-    FormatError, Signed, SpaceId,
+    FormatError, Signed, SpaceId, StoreId,
     code::Invite,
-    enrolment::{Answer, Profile, Request, Welcome},
+    enrolment::{Answer, Profile, Request, ShortWelcome, Welcome},
     envelope::unwrap,
     former,
     keys::{DeviceKeys, Secret},
@@ -68,7 +68,7 @@ impl Space {
             return Ok(());
         }
         let (reach, place) = (Reach::new(env.clone(), &invite.homes, None), invite.request());
-        let homes = Vec::from_iter(invite.homes.iter().map(|home| home.id));
+        let homes = homes_of(invite);
         let open = |bytes| place.open::<Request>(bytes).ok();
         let waiting = reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?;
         match waiting.values.iter().all(|it| it.profile.tag == own.tag) {
@@ -123,7 +123,7 @@ impl Space {
             upgrade::initialise(&db, invite.space, &local, (welcome.epochs, wall))?;
         } else if fresh {
             let (Welcome { epochs, member_key, warden, seen, .. }, chain) =
-                open_welcome(invite, &keys, &answer)?;
+                open_welcome(&reach, invite, &keys, &answer).await?;
             let warden = warden.filter(|it| WardenKey::of(it) == epochs[0].settings.warden);
             let mut local = Local { floor: seen, ..Local::new(member_key, warden, wall) };
             local.pickup_postdates = chain.roster().revoked().collect();
@@ -154,7 +154,7 @@ async fn send_request(
         let (place, request) =
             (invite.request(), request(keys, profile, &anchor, Some(invite.sponsor)));
         let sealed = place.seal(&request, &mut env.runtime.rng());
-        let homes = Vec::from_iter(invite.homes.iter().map(|home| home.id));
+        let homes = homes_of(invite);
         reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, sealed).await?;
         env.disk.save_anchor(&anchor)?;
     }
@@ -163,8 +163,7 @@ async fn send_request(
 
 /// The sponsor's answer to this device, if there is one and the invite is still good.
 async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Result<Option<Answer>> {
-    let (place, homes) =
-        (invite.answer(), invite.homes.iter().map(|home| home.id).collect::<Vec<_>>());
+    let (place, homes) = (invite.answer(), homes_of(invite));
     let open = |bytes| {
         place.open::<Answer>(bytes).ok().filter(|answer| answer.sponsor.id() == invite.sponsor)
     };
@@ -187,9 +186,36 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
     }
 }
 
-fn open_welcome(invite: &Invite, keys: &DeviceKeys, answer: &Answer) -> Result<(Welcome, Proven)> {
+/// The welcome in an answer, with all of its chain.
+async fn read_welcome(
+    reach: &Reach,
+    invite: &Invite,
+    keys: &DeviceKeys,
+    answer: &Answer,
+) -> Result<Welcome> {
     let signed: Signed<Welcome> = unwrap(keys, invite.answer().name, &answer.welcome)?;
-    let welcome = signed.open(invite.space, &answer.sponsor)?;
+    if signed.verify(invite.space, &answer.sponsor).is_ok() {
+        return Ok(signed.unverified()?);
+    }
+    let signed: Signed<ShortWelcome> = unwrap(keys, invite.answer().name, &answer.welcome)?;
+    let ShortWelcome { mut welcome, preface } = signed.open(invite.space, &answer.sponsor)?;
+    let (homes, open) = (homes_of(invite), |bytes| preface.open(bytes).ok());
+    let found =
+        reach.find(&homes, preface.place.name, Need::Quorum, Traffic::Control, open).await?;
+    let records = found.values.into_iter().next().ok_or(Error::Waiting(
+        "the stores do not show all of the inviter's answer; if that lasts, ask for a new invite",
+    ))?;
+    welcome.history.records.splice(..0, records);
+    Ok(welcome)
+}
+
+async fn open_welcome(
+    reach: &Reach,
+    invite: &Invite,
+    keys: &DeviceKeys,
+    answer: &Answer,
+) -> Result<(Welcome, Proven)> {
+    let welcome = read_welcome(reach, invite, keys, answer).await?;
     let chain = Proven::new(invite.space, welcome.history.clone(), None)
         .map_err(|_| FormatError::Forged)?;
     let is_sound = welcome.to == keys.id()
@@ -213,8 +239,7 @@ fn open_former_welcome(
 /// Leaves only the fact that the invite is used. The sponsor deletes that when it expires, and
 /// all of it if this fails.
 async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
-    let (place, homes) =
-        (invite.answer(), invite.homes.iter().map(|home| home.id).collect::<Vec<_>>());
+    let (place, homes) = (invite.answer(), homes_of(&invite));
     let spent = place.seal(&Answer { welcome: bytes::Bytes::new(), ..answer }, &mut space.rng());
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
     let _ = space.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, spent).await;
@@ -224,4 +249,8 @@ async fn spend_invite(space: Space, invite: Invite, answer: Answer) {
     // The request's last copy may have landed after its deletion.
     space.clock().sleep(space.reach.lease_length()).await;
     let _ = space.reach.delete_all(&homes, invite.request().name, Traffic::Control).await;
+}
+
+fn homes_of(invite: &Invite) -> Vec<StoreId> {
+    invite.homes.iter().map(|home| home.id).collect()
 }

@@ -1,13 +1,15 @@
 //! Inviting and admitting devices.
 
+mod preface;
 mod unused;
 
 use std::{ops::RangeInclusive, time::Duration};
 
 use cranny_format::{
-    DeviceId, DeviceTag, Format, MemberId, Signed, StoreId,
+    DeviceId, DeviceTag, Format, Hash, MemberId, Signed, StoreId,
+    chain::History,
     code::Invite,
-    enrolment::{Answer, Profile, Request, Role, Welcome},
+    enrolment::{Answer, Preface, Profile, Request, Role, ShortWelcome, Welcome},
     envelope::wrap,
     keys::{MemberKey, Secret},
 };
@@ -556,10 +558,13 @@ impl Space {
         let admitted = enrolled.len();
         let mut enrolled = self.pass_gate(enrolled).await?;
         let is_held = enrolled.len() < admitted;
+        let preface = self.put_preface(&enrolled).await?;
         self.with(|state| enrolled.retain(|_| state.standing.is_clean()));
-        let answers =
-            concurrently(INVITES_AT_ONCE, enrolled.into_iter().map(|(it, _)| self.answer(it)))
-                .await;
+        let answers = concurrently(
+            INVITES_AT_ONCE,
+            enrolled.into_iter().map(|(it, _)| self.answer(it, preface.as_ref())),
+        )
+        .await;
         self.update(|_, update| {
             answers.iter().flatten().for_each(|offered| update.tx.put(offered.key(), offered));
             Ok(())
@@ -567,7 +572,11 @@ impl Space {
         answers.into_iter().try_for_each(|answer| answer.map(drop)).map(|()| is_held)
     }
 
-    async fn answer(&self, mut offered: Offered) -> Result<Offered> {
+    async fn answer(
+        &self,
+        mut offered: Offered,
+        preface: Option<&(Preface, Hash)>,
+    ) -> Result<Offered> {
         let Stage::Enrolled(request) = std::mem::replace(&mut offered.stage, Stage::Answered)
         else {
             return Ok(offered);
@@ -578,19 +587,32 @@ impl Space {
                 state.roster.devices.contains_key(&to) && !state.standing.revoked.contains(&to);
             // The chain proves no terms of a side that a reset has ended. The reset describes those.
             let proven = state.open_records().filter(|it| state.authority.own.chain.began(it));
-            admitted.then(|| Welcome {
+            let chain = &state.authority.own.chain;
+            // A reset may have ended the preface's side of a fork.
+            let preface =
+                preface.and_then(|(it, last)| Some((it, chain.chain().length_at(*last)?)));
+            let History { founding, records, signers } = chain.history();
+            let records = records[preface.map_or(0, |(_, length)| length)..].to_vec();
+            let welcome = Welcome {
                 to,
                 epochs: proven.map(|epoch| (**epoch).clone()).collect(),
-                history: state.authority.own.chain.history().clone(),
+                history: History { founding: founding.clone(), records, signers: signers.clone() },
                 member_key: offered.owner.clone(),
                 warden: state.local.warden.clone().filter(|_| state.role(to) == Role::Admin),
                 seen: state.chains.vector(),
-            })
+            };
+            admitted.then(|| (welcome, preface.map(|(preface, _)| preface.clone())))
         });
-        if let Some(welcome) = welcome {
+        if let Some((welcome, preface)) = welcome {
             let (place, mut rng) = (offered.invite.answer(), self.rng());
-            let signed = Signed::new(&welcome, self.space, &self.keys);
-            let welcome = wrap(&request.wrap_key, place.name, &signed, &mut rng)?;
+            let (key, space, keys) = (&request.wrap_key, self.space, &self.keys);
+            let welcome = match preface {
+                Some(preface) => {
+                    let signed = Signed::new(&ShortWelcome { welcome, preface }, space, keys);
+                    wrap(key, place.name, &signed, &mut rng)?
+                }
+                None => wrap(key, place.name, &Signed::new(&welcome, space, keys), &mut rng)?,
+            };
             let sealed = place
                 .seal(&Answer { sponsor: self.keys.identity(), admitted: to, welcome }, &mut rng);
             self.reach

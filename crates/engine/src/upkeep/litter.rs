@@ -38,6 +38,8 @@ pub(crate) enum When {
     Saved(u64),
     /// Once its epoch is emptied. Until then it may be a copy that counts.
     Emptied(EpochId),
+    /// At the first change after this wall time, in seconds.
+    After(u64),
 }
 
 /// Objects to delete once their new copies are on record, each with the stores that may hold it.
@@ -205,6 +207,7 @@ impl Space {
                     waits_for_save |= state.chains.saved < sequence;
                     state.chains.saved >= sequence
                 }
+                When::After(wall) => self.wall() > wall,
                 When::Emptied(epoch) => {
                     state.standing.emptied.contains(&epoch) && !self.hung_puts.is_swept(litter.name)
                 }

@@ -13,6 +13,9 @@ use crate::{host::protocol::Request, trace::DeviceNo};
 /// The most members that join at once on one machine.
 const JOINING_MAX: usize = 256;
 
+/// How many absent devices join at once in each process, where that makes more.
+const ABSENT_PER_HOST: usize = 64;
+
 /// The most devices that catch up at once, over all machines. Each opens dozens of connections to
 /// each home store, whose ports and descriptors would run out.
 const CATCHING_UP_MAX: usize = 96;
@@ -127,13 +130,15 @@ impl Rig {
 
     async fn enrol_absent(self: &Arc<Self>) -> Result<()> {
         let founder = self.trace.setup.founder();
-        let join = async |_| {
+        let hosts = self.hosts();
+        let join = async |number: u32| {
             let invite =
                 self.call(founder, Request::Invite { role: Role::Writer, mine: false }).await?;
-            self.call::<()>(founder, Request::JoinAbsent { invite }).await
+            let host = &hosts[number as usize % hosts.len()];
+            host.call::<()>(host.devices[0], Request::JoinAbsent { invite }).await
         };
         let joins = stream::iter(0..self.trace.setup.absent).map(join);
-        joins.buffer_unordered(JOINING_MAX).try_collect().await
+        joins.buffer_unordered((ABSENT_PER_HOST * hosts.len()).max(JOINING_MAX)).try_collect().await
     }
 
     pub(super) async fn invite(

@@ -1,5 +1,7 @@
 //! A device enters while one of three home stores is out.
 
+mod crowds;
+
 use cranny_engine::Stage;
 use cranny_format::{
     enrolment::Role::*,
