@@ -93,8 +93,13 @@ impl Epochs {
 
     /// Every epoch that `epoch` follows, directly or not.
     pub fn ancestors(&self, epoch: EpochId) -> BTreeSet<EpochId> {
+        self.ancestors_of_any([epoch])
+    }
+
+    /// Every epoch that one of these follows.
+    pub fn ancestors_of_any(&self, epochs: impl IntoIterator<Item = EpochId>) -> BTreeSet<EpochId> {
         let mut found = BTreeSet::new();
-        let mut next = vec![epoch];
+        let mut next = Vec::from_iter(epochs);
         while let Some(epoch) = next.pop() {
             let parents = self.strata.get(&epoch).into_iter().flat_map(|s| &s.parents);
             next.extend(parents.filter(|parent| found.insert(**parent)));

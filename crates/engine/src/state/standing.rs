@@ -89,7 +89,7 @@ impl Standing {
         let shunned = epochs.strata.keys().filter(|id| !read.contains(id)).copied().collect();
         let below = |all: &mut dyn Iterator<Item = EpochId>| -> BTreeSet<_> {
             // What was moved into a branch that is given up is still to be moved.
-            all.filter(|id| lineage.contains(id)).flat_map(|id| epochs.ancestors(id)).collect()
+            epochs.ancestors_of_any(all.filter(|id| lineage.contains(id)))
         };
         let closed = below(&mut archive.belows());
         let flagged = top.ancestors.iter().chain(epochs.strata.values().map(|it| &**it));
