@@ -12,7 +12,13 @@ use crate::{Result, state::State, tasks::try_concurrently};
 
 /// The most grants that one walk follows. It stops a rogue admin from keeping a device walking.
 const LEADS_MAX: usize = 20_000;
-const LEADS_AT_ONCE: usize = 32;
+const LEADS_AT_ONCE: usize = 128;
+
+/// A walk that has found this many grants is a sleeper's, and reads ahead.
+const SLEPT_THROUGH: usize = 3;
+/// It asks for this many times as many of an issuer's grants as it has found in a row, within bounds.
+const GROWTH: u32 = 4;
+const READ_AHEAD: [u32; 2] = [8, 256];
 
 /// A place where a grant may be.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +33,10 @@ impl Lead {
     pub fn after(issuer: Identity, rotations: &BTreeMap<DeviceId, u32>, homes: &[StoreId]) -> Self {
         let number = rotations.get(&issuer.id()).map_or(1, |count| count.saturating_add(1));
         Self { issuer, number, homes: homes.to_vec() }
+    }
+
+    fn later(&self, steps: u32) -> Self {
+        Self { number: self.number.saturating_add(steps), ..self.clone() }
     }
 }
 
@@ -44,20 +54,40 @@ pub(crate) struct Trail<T> {
 
 /// Reads the grants at each lead, and at those that they name, until none is left. The kit is an
 /// admin in every epoch.
+///
+/// A grant that was read ahead counts only if the walk leads to it, and an absence never does. So the
+/// result is that of asking for each in turn.
 pub(crate) async fn follow_leads<T, F: Future<Output = Result<Vec<Granted<T>>>>>(
     mut next: BTreeSet<Lead>,
     kit: Identity,
     read: impl Fn(Lead) -> F,
 ) -> Result<Trail<T>> {
     let mut trail = Trail { found: Vec::new(), wardens: Vec::new(), leads: next.clone() };
+    // For a lead, how many of its issuer's grants were found in a row just before it.
+    let mut runs = BTreeMap::<Lead, u32>::new();
     while !next.is_empty() && trail.leads.len() < LEADS_MAX {
-        let looks = std::mem::take(&mut next).into_iter().map(|lead| {
-            let grants = read(lead.clone());
-            async move { Ok((lead, grants.await?)) }
+        let mut wanted = std::mem::take(&mut next);
+        runs.retain(|lead, _| wanted.contains(lead));
+        for (lead, run) in runs.iter().filter(|_| trail.found.len() >= SLEPT_THROUGH) {
+            let ahead = 1..=(run * GROWTH).clamp(READ_AHEAD[0], READ_AHEAD[1]);
+            wanted.extend(ahead.map(|it| lead.later(it)).filter(|it| !trail.leads.contains(it)));
+        }
+        let looks = wanted.into_iter().map(|lead| {
+            let (grants, is_guess) = (read(lead.clone()), !trail.leads.contains(&lead));
+            async move {
+                let grants = grants.await;
+                Ok((lead, if is_guess { grants.unwrap_or_default() } else { grants? }))
+            }
         });
-        for (lead, grants) in try_concurrently(LEADS_AT_ONCE, looks).await? {
+        for (lead, grants) in BTreeMap::from_iter(try_concurrently(LEADS_AT_ONCE, looks).await?) {
+            let run = runs.remove(&lead).unwrap_or(0);
+            if grants.is_empty() || !(trail.leads.contains(&lead) || next.contains(&lead)) {
+                continue;
+            }
+            trail.leads.insert(lead.clone());
+            runs.insert(lead.later(1), run + 1);
+            next.insert(lead.later(1));
             for (offer, found) in grants {
-                next.insert(Lead { number: lead.number.saturating_add(1), ..lead.clone() });
                 trail.found.push(found);
                 let Some(offer) = offer else { continue };
                 let homes = Vec::from_iter(offer.homes.iter().map(|home| home.id));
