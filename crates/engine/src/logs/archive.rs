@@ -6,22 +6,21 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId, FormatError, Hash,
+    DeviceId, DocId, Hash,
     checkpoint::{Closing, Head, Layer, Page, Record},
     decode,
     document::UploadId,
     encode,
     epoch::EpochId,
-    limits::RECORD_BYTES_MAX,
     manifest::{Fact, Vector},
 };
+use futures::StreamExt;
 
-use super::Draft;
+use super::{Draft, layers::LAYER_BYTES};
 use crate::{
     Error, Obstacle, Result, Source, Space,
     blobs::Transfer,
-    content::{self, Item, Wanted},
-    save::Buffer,
+    content::{self, Item},
     state::{
         State, Update,
         chains::{ManifestRow, Withheld, is_report},
@@ -38,8 +37,6 @@ use crate::{
 const PAGE_BYTES: usize = 1 << 20;
 /// The most logs of emptied epochs whose lengths a closing repeats. Every device reads them.
 const EMPTIED_LOGS_MAX: usize = 2000;
-/// A layer is held in memory while it is written or read.
-const LAYER_BYTES: usize = 16 << 20;
 
 impl Space {
     /// Reads the pages that this device lacks of every closing that it has found.
@@ -118,11 +115,14 @@ impl Space {
         loop {
             let forks_before = forks();
             let mut comparison = self.with(|state| state.compare(&self.db, closing))?;
-            for layer in &closing.layers {
+            let wanted = closing.layers.iter().map(|layer| {
                 let needed =
                     |page: &&Page| self.with(|state| state.needs_page(&comparison, layer, page));
-                let pages: Vec<_> = layer.pages.iter().filter(needed).collect();
-                for page in self.fetch_pages(layer, &pages).await? {
+                (layer, layer.pages.iter().filter(needed).collect())
+            });
+            let mut layers = self.fetch_layers(wanted.collect());
+            while let Some((layer, pages)) = layers.next().await {
+                for page in pages? {
                     self.reach.rare("caught up from an archive page");
                     let records: Vec<Record> = decode(&page)?;
                     records.iter().for_each(|record| comparison.observe(record));
@@ -140,26 +140,6 @@ impl Space {
             }
             first = Some(comparison);
         }
-    }
-
-    #[boxed]
-    pub(super) async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
-        if pages.iter().map(|page| page.content.size()).sum::<u64>() > 2 * RECORD_BYTES_MAX as u64 {
-            return Err(FormatError::TooLarge.into());
-        }
-        let buffers: Vec<_> = pages.iter().map(|page| Buffer::new(page.content.size())).collect();
-        let wanted = pages.iter().zip(&buffers).map(|(page, buffer)| Wanted {
-            content: page.content.clone(),
-            have: None,
-            sink: buffer.clone(),
-        });
-        let (wanted, transfer) = (wanted.collect(), Transfer::of_archive(self, &layer.uploads));
-        let results = content::load(&self.runtime(), &self.content_key(), &transfer, wanted).await;
-        results
-            .into_iter()
-            .zip(buffers)
-            .map(|(result, buffer)| result.map(|()| buffer.take()))
-            .collect()
     }
 
     /// Archives every manifest that this device has applied, and publishes the closing of the

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cranny_format::checkpoint::Closing;
+use futures::StreamExt;
 
 use crate::{Error, Result, Space, state::State, upkeep::Next};
 
@@ -27,8 +28,11 @@ impl Space {
     /// Whether any page of these closings is gone.
     #[boxed]
     pub(super) async fn lacks_pages(&self, closings: &[Arc<Closing>]) -> Result<bool> {
-        for layer in closings.iter().flat_map(|closing| &closing.layers) {
-            match self.fetch_pages(layer, &Vec::from_iter(&layer.pages)).await {
+        let layers = closings.iter().flat_map(|closing| &closing.layers);
+        let mut layers =
+            self.fetch_layers(layers.map(|it| (it, it.pages.iter().collect())).collect());
+        while let Some((_, pages)) = layers.next().await {
+            match pages {
                 Err(Error::Missing | Error::Format(_)) => return Ok(true),
                 result => drop(result?),
             }

@@ -10,6 +10,7 @@ mod forgotten;
 mod forward;
 mod gaps;
 mod greeting;
+mod layers;
 mod leaderless;
 mod look;
 mod lost_closing;

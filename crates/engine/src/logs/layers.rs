@@ -1,0 +1,66 @@
+//! Fetching an archive's layers. Each closing adds one, so an old space has hundreds of small ones.
+
+use cranny_format::{
+    FormatError,
+    checkpoint::{Layer, Page},
+    limits::RECORD_BYTES_MAX,
+};
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, BoxStream, FuturesOrdered},
+};
+
+use crate::{
+    Result, Space,
+    blobs::Transfer,
+    content::{self, Wanted},
+    save::Buffer,
+};
+
+/// A layer is held in memory while it is written or read. Smaller ones are read together up to this size.
+pub(super) const LAYER_BYTES: usize = 16 << 20;
+const LAYERS_AT_ONCE: usize = 128;
+
+fn size_of(pages: &[&Page]) -> u64 {
+    pages.iter().map(|page| page.content.size()).sum()
+}
+
+impl Space {
+    /// Fetches some pages of each layer, and gives them in order.
+    pub(super) fn fetch_layers<'a>(
+        &'a self,
+        wanted: Vec<(&'a Layer, Vec<&'a Page>)>,
+    ) -> BoxStream<'a, (&'a Layer, Result<Vec<Vec<u8>>>)> {
+        let (mut batches, mut batch, mut bytes) = (Vec::new(), FuturesOrdered::new(), 0);
+        for (layer, pages) in wanted.into_iter().filter(|(_, pages)| !pages.is_empty()) {
+            bytes += size_of(&pages);
+            if bytes > LAYER_BYTES as u64 || batch.len() == LAYERS_AT_ONCE {
+                batches.push(std::mem::take(&mut batch));
+                bytes = size_of(&pages);
+            }
+            batch.push_back(async move { (layer, self.fetch_pages(layer, &pages).await) }.boxed());
+        }
+        batches.push(batch);
+        stream::iter(batches).flatten().boxed()
+    }
+
+    #[boxed]
+    pub(super) async fn fetch_pages(&self, layer: &Layer, pages: &[&Page]) -> Result<Vec<Vec<u8>>> {
+        if size_of(pages) > 2 * RECORD_BYTES_MAX as u64 {
+            return Err(FormatError::TooLarge.into());
+        }
+        let buffers: Vec<_> = pages.iter().map(|page| Buffer::new(page.content.size())).collect();
+        let wanted = pages.iter().zip(&buffers).map(|(page, buffer)| Wanted {
+            content: page.content.clone(),
+            have: None,
+            sink: buffer.clone(),
+        });
+        let (wanted, transfer) = (wanted.collect(), Transfer::of_archive(self, &layer.uploads));
+        let results = content::load(&self.runtime(), &self.content_key(), &transfer, wanted).await;
+        results
+            .into_iter()
+            .zip(buffers)
+            .map(|(result, buffer)| result.map(|()| buffer.take()))
+            .collect()
+    }
+}
