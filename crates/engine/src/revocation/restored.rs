@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    Name, StoreId,
+    DeviceId, Name, StoreId,
     epoch::{EpochId, Stratum},
     manifest::Job,
     pickup::read_quorum,
@@ -19,6 +19,8 @@ use crate::{
 };
 
 const REQUESTS_AT_ONCE: usize = 64;
+/// How many earlier revocations are looked at together on one store. `done` waits for all of them.
+const PAST_AT_ONCE: usize = 128;
 /// These are spread over every store, and `done` waits for them.
 const WITNESSES_AT_ONCE: usize = 1024;
 /// The most names of one emptied epoch that a thorough search asks one store for.
@@ -39,21 +41,25 @@ impl Space {
     /// Has the cut-offs repeated whose pickup shares a store serves again.
     #[boxed]
     pub(crate) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
-        for device in self.with(|state| state.local.cuts.keys().copied().collect::<Vec<_>>()) {
-            for ticket in self.tickets(device)?.1 {
-                let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
-                    continue;
-                };
-                let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
-                if self.reach.holds(store, ticket.share_name(index), Traffic::Repair).await? {
-                    self.reach.rare("a deleted pickup share came back");
-                    // One share alone opens nothing, unless another store may still have its own.
-                    let alone = was_clear && read_quorum(ticket.homes.len()) > 1;
-                    self.edit_local(|local| {
-                        let cut = local.cuts.entry(device).or_default();
-                        (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
-                    })?;
-                }
+        let devices = self.with(|state| Vec::from_iter(state.local.cuts.keys().copied()));
+        let looks = devices.into_iter().map(|device| self.withdraw_cut_if_undone(device, store));
+        try_concurrently(PAST_AT_ONCE, looks).await.map(drop)
+    }
+
+    async fn withdraw_cut_if_undone(&self, device: DeviceId, store: StoreId) -> Result<()> {
+        for ticket in self.tickets(device)?.1 {
+            let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
+                continue;
+            };
+            let was_clear = self.with(|state| state.cut_reaches(device, |cut| cut.everywhere));
+            if self.reach.holds(store, ticket.share_name(index), Traffic::Repair).await? {
+                self.reach.rare("a deleted pickup share came back");
+                // One share alone opens nothing, unless another store may still have its own.
+                let alone = was_clear && read_quorum(ticket.homes.len()) > 1;
+                self.edit_local(|local| {
+                    let cut = local.cuts.entry(device).or_default();
+                    (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
+                })?;
             }
         }
         Ok(())
@@ -93,7 +99,7 @@ impl Space {
             let stratum = self.stratum(epoch);
             Ok(self.has_come_back(&stratum, store, search).await?.then_some(stratum))
         });
-        let at_once = if search == Search::Markers { REQUESTS_AT_ONCE } else { 1 };
+        let at_once = if search == Search::Markers { PAST_AT_ONCE } else { 1 };
         for stratum in try_concurrently(at_once, looks).await?.into_iter().flatten() {
             self.sweep_again(&stratum, store, leaving).await?;
             has_swept = true;
