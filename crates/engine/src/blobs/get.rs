@@ -54,8 +54,15 @@ impl Space {
             self.reach.rare("a blob was not where it was expected");
             // A store that was stale once need not be again, so the second look comes at once.
             let pause = if look == 0 { Duration::ZERO } else { self.staleness() / 4 };
-            let pause = self.clock().sleep_until(visible.min(self.now() + pause));
-            let ready = async { tokio::join!(biased; pause, self.leases.recheck_epoch()).1 };
+            let next = visible.min(self.now() + pause);
+            // Most misses are stale answers, so only the last look is worth a search for newer keys.
+            let keys = async {
+                match next == visible {
+                    true => self.leases.recheck_epoch().await.map(drop),
+                    false => self.leases.hold_epoch_for(Duration::ZERO).await,
+                }
+            };
+            let ready = async { tokio::join!(biased; self.clock().sleep_until(next), keys).1 };
             match search.beside(ready).await {
                 ControlFlow::Break(plain) => return Ok(plain),
                 ControlFlow::Continue(lease) => drop(lease?),
