@@ -14,12 +14,13 @@ use cranny_format::{
     limits::FILE_BYTES_MAX,
     manifest::Fact,
 };
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use crate::{
     Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
     blobs::{Transfer, blobs_of},
-    content::{self, Item, Wanted},
+    content::{self, Item, SMALL_SHIFT, Wanted},
     logs::{Draft, SEAT_TAKEN},
     state::{
         State, Update,
@@ -91,8 +92,11 @@ impl Space {
             plans.push(plan);
         }
         let (runtime, key) = (self.runtime(), self.content_key());
+        let size: u64 = items.iter().map(|item| item.source.size()).sum();
+        let is_brief = (1..=1 << SMALL_SHIFT).contains(&size) && self.claims.has_spare();
+        let prepared = OptionFuture::from(is_brief.then(|| self.prepare_put()));
         let stored = content::store(&runtime, &key, &transfer, items);
-        let stored = tokio::join!(biased; stored, self.look_ahead()).0?;
+        let stored = tokio::join!(biased; stored, self.look_ahead(), prepared).0?;
 
         let uploaded = !stored.uploads.is_empty();
         let (mut contents, mut ready) = (stored.contents.into_iter(), Vec::new());

@@ -77,16 +77,23 @@ impl Space {
         if !is_loud(manifest) || !self.keeps(Safeguard::Bell) {
             return self.leases.while_current(lease, put).await;
         }
-        self.herald(lease).await?;
-        if !self.is_covered(lease, RING_MARGIN) {
-            self.ring(lease).await?;
-        }
+        self.announce(lease).await?;
         let result = self.leases.while_current(lease, put).await?;
         if !self.is_covered(lease, Duration::ZERO) && self.leases.landed_in_time(lease).await? {
             self.reach.rare("a put outlasted its ring");
             self.ring(&self.leases.hold_epoch().await?).await?;
         }
         Ok(result)
+    }
+
+    /// Has readers watch for a put that is about to be sent.
+    #[boxed]
+    pub(super) async fn announce(&self, lease: &EpochLease) -> Result<()> {
+        self.herald(lease).await?;
+        if !self.is_covered(lease, RING_MARGIN) {
+            self.ring(lease).await?;
+        }
+        Ok(())
     }
 
     /// Whether a known ring covers a put that takes `margin` more.

@@ -18,6 +18,7 @@ mod members;
 mod mend;
 mod omissions;
 mod parts;
+mod prepare;
 mod publish;
 mod pull;
 mod report;
