@@ -36,7 +36,7 @@ impl Holder for Space {
     }
 
     fn reading_lease_length(&self) -> Duration {
-        self.with(|state| state.standing.epoch_lease).max(self.put_lease_length())
+        self.with(|state| state.standing.reading_lease).max(self.put_lease_length())
     }
 
     fn is_contested(&self) -> bool {

@@ -40,13 +40,6 @@ pub(super) enum Way {
 type Known = BTreeMap<DeviceId, BTreeSet<EpochId>>;
 
 impl State {
-    fn is_of_format_3(&self, epoch: EpochId) -> bool {
-        let (chain, mark) = (self.authority.own.chain.chain(), Epoch::of_format_3());
-        let later = chain.records().rev().filter_map(|record| record.change.rotation());
-        let newest_first = later.chain([&chain.founding().rotation]);
-        newest_first.skip_while(|it| it.epoch != epoch).any(|it| it.lasting.contains(&mark))
-    }
-
     /// The admins of those epochs of format 1 that a device is known to have had. No record tells of them.
     fn former_admins(&self, device: DeviceId, known: &BTreeSet<EpochId>) -> BTreeSet<DeviceId> {
         let first = self.roster.devices.get(&device).map(|it| &it.epoch);
@@ -89,7 +82,7 @@ impl State {
         let at = earshot.reach(device, known, &former, |_| false).epoch;
         let mut since = roster.epochs().skip_while(|it| *it != at);
         let homes = |epoch| self.epochs.strata.get(&epoch).map(|it| &it.homes);
-        let asks = self.is_of_format_3(at)
+        let asks = self.authority.is_of_format_3(at)
             && since.all(|epoch| homes(epoch) == homes(at))
             && known.iter().all(|epoch| roster.epochs().any(|it| it == *epoch));
         let mut asked = earshot.asked_by(device, known);

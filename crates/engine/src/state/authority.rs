@@ -96,6 +96,14 @@ impl Branch {
 }
 
 impl Authority {
+    /// Whether an epoch of this chain is closed to programs that know only earlier formats.
+    pub fn is_of_format_3(&self, epoch: EpochId) -> bool {
+        let (chain, mark) = (self.own.chain.chain(), Epoch::of_format_3());
+        let later = chain.records().rev().filter_map(|record| record.change.rotation());
+        let newest_first = later.chain([&chain.founding().rotation]);
+        newest_first.skip_while(|it| it.epoch != epoch).any(|it| it.lasting.contains(&mark))
+    }
+
     pub fn new(own: Branch, notes: Notes) -> Self {
         let (granted, told, misgivings, sought, heard) = Default::default();
         Self {

@@ -2,7 +2,18 @@
 
 use std::time::Duration;
 
-use super::{State, standing::Standing};
+use cranny_format::{enrolment::Role, epoch::EpochId};
+
+use super::{
+    State,
+    authority::Authority,
+    epochs::Epochs,
+    roster::Roster,
+    standing::{SMALL_SPACE_DEVICES, Standing},
+};
+
+/// With more, looks for grants weigh on the home stores, and a move outlasts a longer lease anyway.
+const CROWD_DEVICES: usize = 500;
 
 /// The shortest epoch lease for puts.
 const PUT_LEASE_MIN: Duration = Duration::from_secs(4);
@@ -15,6 +26,39 @@ pub(crate) fn put_lease(read_lease: Duration) -> Duration {
 /// The part of an epoch lease within which an acknowledgement needs no further look.
 pub(crate) fn sure_part(lease: Duration) -> Duration {
     lease / 4
+}
+
+/// Renewing costs a request per admin, so the lease grows with the space. It depends only on
+/// counts that never fall: an admin that has read every log knows the longest lease in use.
+fn lease_by_size(roster: &Roster) -> Duration {
+    let admins = roster.devices.values().filter(|device| device.first_role == Role::Admin).count();
+    Duration::from_secs(match (roster.devices.len(), admins) {
+        (..=SMALL_SPACE_DEVICES, _) => 4,
+        (..=CROWD_DEVICES, ..=6) => 8,
+        // Any longer would hold `done` back.
+        (_, ..=6) => 12,
+        _ => 16,
+    })
+}
+
+/// The epoch lease for reading in an epoch. `done` waits for it, and its other waits hide 2S and a
+/// lease for puts.
+///
+/// S is the least that the space has had, so the lease never grows from one epoch to the next. A stolen
+/// admin could otherwise lengthen it on a fork that the revoker does not know.
+pub(super) fn reading_lease(
+    epoch: EpochId,
+    authority: &Authority,
+    epochs: &Epochs,
+    roster: &Roster,
+) -> Duration {
+    let usual = lease_by_size(roster);
+    if usual == PUT_LEASE_MIN || !authority.is_of_format_3(epoch) {
+        return usual;
+    }
+    let past = epochs.ancestors(epoch).into_iter().chain([epoch]);
+    let bounds = past.filter_map(|id| Some(epochs.strata.get(&id)?.staleness));
+    bounds.map(|bound| 2 * bound + PUT_LEASE_MIN).fold(usual, Duration::min)
 }
 
 impl State {

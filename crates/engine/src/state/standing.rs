@@ -21,6 +21,7 @@ use super::{
     authority::Authority,
     epochs::Epochs,
     jobs::Jobs,
+    lease_lengths::reading_lease,
     local::Local,
     roster::{Descendants, Roster},
     store_terms::staleness,
@@ -30,9 +31,6 @@ use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
-
-/// With more, looks for grants weigh on the home stores, and a move outlasts a longer lease anyway.
-const CROWD_DEVICES: usize = 500;
 
 /// Why nothing is written while no chain stands in for all the others.
 pub(crate) const FORKED: Error = Obstacle::Forked.error();
@@ -63,7 +61,9 @@ pub(crate) struct Standing {
     pub stores: BTreeMap<StoreId, StoreSpec>,
     /// The largest staleness bound of any open epoch.
     pub staleness: Duration,
-    /// The epoch lease of a device on an ordinary link.
+    /// The epoch lease for reading of a device on an ordinary link, in the epoch to write in.
+    pub reading_lease: Duration,
+    /// The longest that such a device can hold in any epoch that is not emptied.
     pub epoch_lease: Duration,
 }
 
@@ -116,12 +116,17 @@ impl Standing {
         asked.retain(|id, _| *id != top.settings.kit.0.id() && (is_known(id) || !is_chain_whole));
         let revoked = &(&family.put_out_by_records(&revocations) | &family.put_out(&asked)) | &gone;
         accumulate(&mut revocations, &asked);
+        let lease_in = |id: &EpochId| reading_lease(*id, authority, epochs, roster);
+        let live = &lineage - &emptied;
+        let oldest =
+            live.iter().filter(|id| !epochs.strata[*id].parents.iter().any(|it| live.contains(it)));
         Self {
             is_clean: !authority.is_forked
                 && authority.former.as_ref().is_none_or(|former| former.tips().count() == 1)
                 && chain.epoch() == top.id()
                 && revoked.is_subset(&top.stratum.excluded),
-            epoch_lease: epoch_lease(roster),
+            reading_lease: lease_in(&top.id()),
+            epoch_lease: oldest.chain([&top.id()]).map(lease_in).max().unwrap_or_default(),
             staleness: staleness(&top, local, open.iter().map(|id| &*epochs.strata[id])),
             stores: top.stores.iter().map(|store| (store.id, store.clone())).collect(),
             top,
@@ -146,19 +151,6 @@ impl Standing {
     pub fn is_settled(&self) -> bool {
         self.is_clean() && self.open.len() == 1
     }
-}
-
-/// Renewing costs a request per admin, so the lease grows with the space. It depends only on
-/// counts that never fall: an admin that has read every log knows the longest lease in use.
-fn epoch_lease(roster: &Roster) -> Duration {
-    let admins = roster.devices.values().filter(|device| device.first_role == Role::Admin).count();
-    Duration::from_secs(match (roster.devices.len(), admins) {
-        (..=SMALL_SPACE_DEVICES, _) => 4,
-        (..=CROWD_DEVICES, ..=6) => 8,
-        // Any longer would hold `done` back.
-        (_, ..=6) => 12,
-        _ => 16,
-    })
 }
 
 impl State {
