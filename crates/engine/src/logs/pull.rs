@@ -10,7 +10,7 @@ use cranny_format::{
     pickup::read_quorum,
 };
 
-use super::scan::Lengths;
+use super::scan::{BULKY_BYTES, Bulky, Lengths};
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     placement::{Placement, Site},
@@ -280,7 +280,8 @@ impl Space {
         let (epoch, admins) =
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
         for admin in admins {
-            let (entries, _) = self.read_log((epoch, admin), None, Need::Quorum).await?;
+            let (entries, _) =
+                self.read_log((epoch, admin), None, Need::Quorum, &Bulky::default()).await?;
             self.leases.hold_epoch().await?;
             self.update(|state, update| {
                 entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
@@ -296,6 +297,7 @@ impl Space {
         log: Log,
         length: Option<u64>,
         need: Need,
+        bulky: &Bulky,
     ) -> Result<(Vec<Verified>, bool)> {
         let start = self.with(|state| state.chains.cursor(log.0, log.1));
         // Without its high-water mark, a reader believes whichever entry of another device's a store
@@ -334,6 +336,9 @@ impl Space {
                 (bytes, largest) = (bytes + size, largest.max(size));
                 entries.extend(values);
                 next += 1;
+            }
+            if bytes >= BULKY_BYTES {
+                bulky.change(|logs| logs.insert(log));
             }
         }
         self.reader.largest_entries.lock().insert(log, largest);

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     time::Duration,
 };
 
@@ -9,10 +10,22 @@ use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
 use super::Log;
-use crate::{Result, Space, reach::Need, state::chains::Verified};
+use crate::{
+    Result, Space,
+    reach::Need,
+    state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
+    tasks::Signal,
+};
 
 /// How long some logs are said to be.
 pub(crate) type Lengths = BTreeMap<Log, u64>;
+
+/// The logs of which a scan has read [`BULKY_BYTES`] without coming to their ends.
+pub(super) type Bulky = Signal<BTreeSet<Log>>;
+
+pub(super) const BULKY_BYTES: usize = 64 << 10;
+/// How often the other logs are read while a scan lasts for the sake of bulky ones.
+const MEANWHILE_PAUSE: Duration = Duration::from_secs(3);
 
 /// Each read in flight needs a connection, so a scan has only enough to finish in about this many
 /// rounds, within these bounds.
@@ -37,6 +50,52 @@ impl Space {
     #[boxed]
     pub(super) async fn scan_with(
         &self,
+        logs: BTreeSet<Log>,
+        lengths: &Lengths,
+        need: Need,
+        guarded: bool,
+    ) -> Result<()> {
+        self.scan_beside(&Bulky::default(), logs, lengths, need, guarded).await
+    }
+
+    #[boxed]
+    async fn scan_beside(
+        &self,
+        busy: &Bulky,
+        logs: BTreeSet<Log>,
+        lengths: &Lengths,
+        need: Need,
+        guarded: bool,
+    ) -> Result<()> {
+        let is_poll = guarded && need != Need::All && self.is_resident() && self.is_caught_up();
+        let known = busy.get().len();
+        tokio::select! {
+            biased;
+            result = self.scan_to_ends(busy, logs, lengths, need, guarded) => result,
+            never = self.read_others_meanwhile(busy, known), if is_poll => match never {},
+        }
+    }
+
+    /// Goes on reading the other logs once more than `known` are bulky, so that one device's import
+    /// holds up nobody else's note. In a large space that would cost too many requests.
+    async fn read_others_meanwhile(&self, bulky: &Bulky, known: usize) -> Infallible {
+        bulky.wait_for(|logs| logs.len() > known).await;
+        loop {
+            self.clock().sleep(MEANWHILE_PAUSE).await;
+            if self.with(|state| state.active().count()) <= SMALL_SPACE_DEVICES
+                && !self.reach.are_homes_short()
+            {
+                let mut others = &self.with(State::open_logs) - &bulky.get();
+                others.retain(|(_, device)| *device != self.me);
+                // What fails here is read by the next poll.
+                let _ = self.scan_beside(bulky, others, &Lengths::new(), Need::Quorum, true).await;
+            }
+        }
+    }
+
+    async fn scan_to_ends(
+        &self,
+        bulky: &Bulky,
         mut logs: BTreeSet<Log>,
         lengths: &Lengths,
         need: Need,
@@ -49,7 +108,7 @@ impl Space {
             // place in the store's queue, in front of the requests that accepting makes.
             let (read, (unfinished, accepted)) = tokio::join!(
                 biased;
-                self.read_logs(logs, lengths, need, sender),
+                self.read_logs(logs, lengths, need, bulky, sender),
                 self.accept_as_read(receiver, guarded),
             );
             (logs, result) = (unfinished, result.and(accepted).and(read));
@@ -62,6 +121,7 @@ impl Space {
         logs: BTreeSet<Log>,
         lengths: &Lengths,
         need: Need,
+        bulky: &Bulky,
         sender: mpsc::Sender<Read>,
     ) -> Result<()> {
         // Only a closing asks every store, and `done` waits for it.
@@ -69,7 +129,8 @@ impl Space {
         let at_once = (logs.len() / rounds).clamp(LOGS_AT_ONCE[0], LOGS_AT_ONCE[1]);
         let sender = &sender;
         let read = |log| async move {
-            let (entries, may_go_on) = self.read_log(log, lengths.get(&log).copied(), need).await?;
+            let (entries, may_go_on) =
+                self.read_log(log, lengths.get(&log).copied(), need, bulky).await?;
             if !entries.is_empty() {
                 // The receiver outlives the sender.
                 let _ = sender.send(Read { log, entries, may_go_on }).await;
