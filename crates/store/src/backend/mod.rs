@@ -17,7 +17,7 @@ use cranny_format::Name;
 use futures::future::BoxFuture;
 
 pub(crate) use mount::staleness_of;
-pub(crate) use plain::LABEL_HEADER;
+pub(crate) use plain::{FRESH_HEADER, LABEL_HEADER};
 
 use crate::{address::Location, http::Dialer, trouble::timed_out};
 
@@ -41,6 +41,11 @@ pub(crate) trait Backend: Send + Sync {
     /// a place that has gone missing can come back with all that it held.
     async fn make_place(&self) -> Result<(), StoreError> {
         Ok(())
+    }
+
+    /// Whether a get of `key` is answered by the server itself, and that says it is never stale.
+    async fn vouches_for(&self, _key: &str) -> bool {
+        false
     }
 
     /// Every way in which the store might grant `power`. It does if any of them succeeds.

@@ -12,6 +12,10 @@ use super::{
 /// Carries a test's label for the device, then a space and the kind of traffic.
 pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab");
 
+/// A server whose gets see every finished put and delete repeats this header's value in its answer.
+/// A cache on the way would give an earlier value, or none.
+pub(crate) const FRESH_HEADER: HeaderName = HeaderName::from_static("cranny-fresh");
+
 pub(super) struct Plain {
     endpoint: Endpoint,
     labels: [Option<HeaderValue>; 5],
@@ -55,6 +59,18 @@ impl Backend for Plain {
             (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
             _ => Err(web::failure(&reply)),
         }
+    }
+
+    async fn vouches_for(&self, key: &str) -> bool {
+        let (verb, nonce) =
+            (Verb::Get { limit: 1 << 10 }, HeaderValue::from(rand::random::<u64>()));
+        let Ok(mut request) = self.endpoint.request_for(key, &verb) else { return false };
+        request.headers_mut().insert(FRESH_HEADER, nonce.clone());
+        let reply = self.endpoint.client.send(request, verb.terms()).await;
+        reply.is_ok_and(|reply| {
+            matches!(reply.status.as_u16(), 200 | 403 | 404)
+                && reply.headers.get(FRESH_HEADER) == Some(&nonce)
+        })
     }
 
     fn may_limit_size(&self) -> bool {

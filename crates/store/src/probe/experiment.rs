@@ -54,6 +54,8 @@ const TRAFFIC: Traffic = Traffic::Content;
 pub(super) struct Findings {
     /// The oldest answer, or `None` if the store never settled.
     pub staleness: Option<Duration>,
+    /// Whether the server said of every sample that it is never stale, with no cache in between.
+    pub is_vouched: bool,
     pub round_trip: Duration,
     /// What the store grants, or did not clearly refuse.
     pub powers: Vec<Power>,
@@ -98,6 +100,12 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
 
     let findings = async {
         let (staleness, round_trip) = watch(client, &watched).await?;
+        // These have been read often, so a cache would have them by now.
+        let vouches = watched.iter().map(|sample| async move {
+            client.backend().vouches_for(&sample.name.to_string()).await
+        });
+        let is_vouched =
+            staleness == Some(Duration::ZERO) && !join_all(vouches).await.contains(&false);
         // The watch repeats its own deletes, so only an object that was deleted once can tell.
         let survivor = persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
         // Doubt counts as "can": a wrong yes costs a change of credential, and a wrong no a leak.
@@ -110,6 +118,7 @@ pub(super) async fn run(client: &Client) -> Result<Findings, StoreError> {
         persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
         Ok(Findings {
             staleness,
+            is_vouched,
             round_trip,
             powers,
             throttled: client.throttlings() > throttlings,

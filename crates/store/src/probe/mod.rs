@@ -169,7 +169,9 @@ pub async fn examine(
         flaws.push(Flaw::WritesInPlace);
     }
 
-    let assumed = declared_staleness.unwrap_or(provider.staleness());
+    let is_consistent = provider.is_strongly_consistent() || seen.is_vouched;
+    let usual = if is_consistent { Duration::ZERO } else { STALENESS_DEFAULT };
+    let assumed = declared_staleness.unwrap_or(usual);
     spec.staleness = match staleness_seen > assumed || declared_staleness.is_none() {
         // A short probe sees only part of the worst case.
         true => assumed.max(whole_seconds(staleness_seen * 2)),
@@ -197,6 +199,7 @@ pub async fn examine(
         spec,
         round_trip: seen.round_trip,
         staleness_seen,
+        is_consistent,
         declared_staleness,
         throttled: seen.throttled,
         ignores_early_deletes,

@@ -1,10 +1,8 @@
 //! What providers document about themselves, for what a probe cannot see.
 
-use std::time::Duration;
-
 use serde_json::json;
 
-use crate::address::{Address, Location, STALENESS_DEFAULT, is_amazon_s3};
+use crate::address::{Address, Location, is_amazon_s3};
 
 /// Who runs a store, as far as its URL tells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,11 +42,6 @@ impl Provider {
     /// Whether it documents that a read sees every finished put and delete.
     pub fn is_strongly_consistent(self) -> bool {
         matches!(self, Self::Amazon | Self::Cloudflare | Self::Google)
-    }
-
-    /// The staleness to assume when the user declares none.
-    pub fn staleness(self) -> Duration {
-        if self.is_strongly_consistent() { Duration::ZERO } else { STALENESS_DEFAULT }
     }
 
     /// What a user should know that no probe shows.

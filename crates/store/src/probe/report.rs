@@ -29,6 +29,8 @@ pub struct Report {
     pub flaws: Vec<Flaw>,
     /// How long this device's mount of it keeps answers.
     pub(super) cached: Duration,
+    /// Whether its provider or its server says that it is never stale.
+    pub(super) is_consistent: bool,
     pub(super) declared_staleness: Option<Duration>,
     pub(super) provider: Provider,
     /// The same for stores that fail together.
@@ -65,7 +67,12 @@ impl Report {
             )
         } else if seen > 0.0 {
             format!("It gave answers up to {seen:.1}s old. Cranny allows for {bound}.")
-        } else if self.declared_staleness.is_some() || self.provider.is_strongly_consistent() {
+        } else if self.is_consistent && !self.spec.staleness.is_zero() {
+            format!(
+                "Every answer was up to date. Cranny allows for answers {bound} old, but this store \
+                 never gives old ones, so --staleness 0s is faster."
+            )
+        } else if self.declared_staleness.is_some() || self.is_consistent {
             format!("Every answer was up to date. Cranny allows for answers {bound} old.")
         } else {
             format!(

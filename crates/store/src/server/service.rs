@@ -27,7 +27,7 @@ use super::{
     objects::Objects,
 };
 use crate::{
-    backend::LABEL_HEADER,
+    backend::{FRESH_HEADER, LABEL_HEADER, staleness_of},
     directory::{Object, blocking, is_full},
 };
 
@@ -57,6 +57,8 @@ pub(super) struct Service {
     tokens: RwLock<Option<Vec<String>>>,
     log: Option<Log>,
     logs_every_get: bool,
+    /// Whether its directory is on no mount that keeps answers, and its faults are not about to change.
+    may_vouch: bool,
     rng: Mutex<SmallRng>,
     started: Instant,
     /// The present second of uptime, and the requests in it.
@@ -72,6 +74,7 @@ impl Service {
         let log = options.log.as_ref().map(|path| Log::open(path).map_err(|e| about(path, &e)));
         Ok(Self {
             objects,
+            may_vouch: !faults.faults_on_stdin && staleness_of(&options.dir) == Ok(Duration::ZERO),
             rng: Mutex::new(SmallRng::seed_from_u64(faults.seed.unwrap_or_else(rand::random))),
             faults: RwLock::new(Arc::new(faults)),
             tokens: RwLock::new(tokens),
@@ -113,6 +116,8 @@ impl Service {
             }
             _ => None,
         });
+        let is_fresh =
+            self.may_vouch && faults.stale.is_zero() && faults.ignore_deletes_within.is_zero();
         let breakage = self.breakage(&line.who);
         let answer = if faults.is_out(self.started.elapsed()) || breakage.is_some() {
             None
@@ -140,6 +145,8 @@ impl Service {
         let (status, body) = answer.ok_or(io::ErrorKind::ConnectionAborted)?;
         let mut response = respond(status, body);
         response.headers_mut().extend(retry_after.map(|wait| (header::RETRY_AFTER, wait.into())));
+        let nonce = head.headers.get(FRESH_HEADER).filter(|_| is_fresh);
+        response.headers_mut().extend(nonce.map(|nonce| (FRESH_HEADER, nonce.clone())));
         Ok(response)
     }
 
