@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
-    epoch::{Epoch, EpochId, Report},
+    epoch::{EpochId, Report},
     manifest::Vector,
 };
 use cranny_protocol::earshot::{Earshot, Reach};

@@ -44,6 +44,7 @@ mod removed_stores;
 mod restores;
 mod rogue;
 mod rotations;
+mod round_trips;
 mod script;
 mod seats;
 mod seeds;

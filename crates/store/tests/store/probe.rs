@@ -25,7 +25,15 @@ async fn a_faithful_store_keeps_its_declaration_and_is_left_clean() {
     assert_eq!(report.spec.staleness, Duration::ZERO);
     assert!(!report.needs_attention(), "{report}");
     assert_eq!(store.folder().read_dir().unwrap().count(), 0);
-    assert!(probed(Faults::default(), None).await.spec.staleness > Duration::ZERO);
+}
+
+#[tokio::test]
+async fn a_store_that_was_never_seen_stale_is_trusted_only_if_it_vouches_for_itself() {
+    assert_eq!(probed(Faults::default(), None).await.spec.staleness, Duration::ZERO);
+    let seldom =
+        probed(Faults { stale: SECOND, stale_chance: 0.0, ..Faults::default() }, None).await;
+    assert_eq!((seldom.staleness_seen, seldom.spec.staleness), (Duration::ZERO, 5 * SECOND));
+    assert_eq!(probed(Faults::default(), Some(SECOND)).await.spec.staleness, SECOND);
 }
 
 #[tokio::test]
