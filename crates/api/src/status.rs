@@ -141,4 +141,25 @@ pub struct Store {
     pub url: Text,
     pub is_home: bool,
     pub trouble: Option<Text>,
+    /// Only `cranny run` counts it.
+    pub usage: Option<Usage>,
+}
+
+/// This device's requests to a store in the last hour at most, for all its spaces. Dollars are at the usual
+/// prices of an S3 bucket, for requests alone.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub minutes: Vec<Minute>,
+    pub requests_a_second: f64,
+    /// `None` in the first minutes.
+    pub dollars_a_month: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Minute {
+    pub at: u64,
+    pub gets: u64,
+    pub puts: u64,
+    pub deletes: u64,
+    pub dollars: f64,
 }

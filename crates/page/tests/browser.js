@@ -95,7 +95,7 @@ export class Tab {
    */
   async finish(text) {
     await this.sees(text);
-    if ((await this.page.locator("dialog").getByText(text).count()) > 0) await this.press("Done");
+    if ((await this.page.locator("dialog").getByText(text).count()) > 0) await this.press("OK");
   }
 
   /** @param {string} state As `cranny status --json` spells it. */

@@ -57,7 +57,7 @@ test("files are paged, found, freed, fetched, restored and shared", async (t) =>
   await tab.press("Share: harbour/Draft.md");
   await tab.press("Make the link");
   const link = await tab.code();
-  await tab.press("Done");
+  await tab.press("OK");
   await ana.json("open", link, "opened");
   assert.equal(ana.read("../opened"), "first\n");
   await tab.press("Links");

@@ -38,13 +38,13 @@ test("a space is made, joined, and recovered with its kit", async (t) => {
   const kit = await desk.code();
   await desk.sees(desk.page.locator(".qr path"));
   await desk.inspect("kit");
-  await desk.press("Done");
+  await desk.press("OK");
   for (const _ of [1, 2, 3]) await desk.page.keyboard.press("Escape");
   await ana.json("lock");
   await desk.sees("Cranny is locked");
   assert.equal(await desk.code(), kit, "the kit stays until the user has it");
   await desk.enter({ "I have printed": true });
-  await desk.press("Done");
+  await desk.press("OK");
   await desk.press("Unlock");
   await desk.press("Newsroom Safe");
   await desk.isIn("in-sync");
@@ -54,7 +54,7 @@ test("a space is made, joined, and recovered with its kit", async (t) => {
   await desk.press("Make the invite");
   const invite = await desk.code();
   await desk.inspect("invite");
-  await desk.press("Done");
+  await desk.press("OK");
   await desk.sees("Writer, from ana/desk");
   const [ben, laptop] = await setUp(t, "ben", "laptop");
   await laptop.press("Join with an invite");

@@ -24,6 +24,8 @@ test("work is unsaved while the store is out, and a mass deletion waits for an a
   await tab.inspect("queued");
   await tab.press("Stores");
   await tab.sees("Failing");
+  await tab.sees(tab.page.getByRole("img", { name: /^Requests in a minute: at most [1-9]/ }));
+  await tab.sees(/^\$0\.0+[1-9]\d? so far/);
   await tab.inspect("stores");
   await tab.press("Overview");
   store.setFaults();
@@ -111,7 +113,7 @@ test("an invite is made with the keyboard alone, in a narrow window", async (t) 
     await tab.page.keyboard.press("Enter");
   };
   await tab.page.setViewportSize({ width: 360, height: 640 });
-  for (const name of ["Menu", "Travel", "Menu", "NewsroomSafe", "People", "Invite…", "Make the invite", "Done"])
+  for (const name of ["Menu", "Travel", "Menu", "NewsroomSafe", "People", "Invite…", "Make the invite", "OK"])
     await choose(name);
   assert.equal((await ana.json("invite", ana.space, "--list")).length, 1);
   await tab.sees(tab.page.locator(":focus", { hasText: /^Invite…$/ }));

@@ -6,6 +6,7 @@
 
 mod codes;
 mod context;
+mod cost;
 mod describe;
 mod events;
 mod failure;

@@ -97,6 +97,7 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         url: Text::of(&it.url),
         is_home: it.home,
         trouble: it.trouble.clone().map(Text),
+        usage: None,
     });
     Details {
         role: describe::role(status.role),

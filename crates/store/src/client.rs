@@ -27,6 +27,7 @@ use crate::{
     pacing::{Pacer, Slot, jitter},
     silence::Silence,
     trouble::{seems_full, timed_out, too_large, unreachable},
+    usage::{self, Tally},
     witness::Witness,
 };
 
@@ -68,6 +69,7 @@ pub(crate) struct Client {
     witness: Witness,
     fullness: Fullness,
     pub silence: Silence,
+    pub tally: Tally,
     /// Whether the store was last seen to answer "forbidden" for a name that has no object.
     forbids_absent: AtomicBool,
     settle: Option<Duration>,
@@ -98,6 +100,7 @@ impl Client {
             witness: Witness::default(),
             fullness: Fullness::default(),
             silence: Silence::default(),
+            tally: Tally::default(),
             forbids_absent: AtomicBool::new(false),
             settle: address.settle,
             get_times: Default::default(),
@@ -250,6 +253,7 @@ impl Client {
             self.pacer.admit(traffic, sent + wanted, patience).await.map_err(Failure::last)?;
         let sent_at = self.logins.admit().map_err(Failure::last)?;
         let asking = self.silence.ask(traffic);
+        self.tally.note(verb, usage::wall());
         let outcome = match verb {
             Verb::Put(_, lease) => self.send_put(key, verb, lease, &slot, traffic).await,
             _ => self.backend.send(key, verb, traffic).await,

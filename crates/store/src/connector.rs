@@ -21,6 +21,7 @@ use crate::{
     descriptors::Budget,
     http::Dialer,
     trouble::unreachable,
+    usage::{self, Usage},
 };
 
 /// A device that has just started asks for about this many log entries at once.
@@ -39,6 +40,8 @@ pub struct Connector {
     accounts: Mutex<HashMap<(String, String), Arc<Allowance>>>,
     /// What the requests to all stores may use at once.
     descriptors: Budget,
+    /// From 1970.
+    made_at: Duration,
 }
 
 /// A URL, a credential, and for a directory the bound that its mount must keep.
@@ -91,6 +94,13 @@ impl Connector {
         of_it.map(|(_, client)| client.silence.length()).max().unwrap_or_default()
     }
 
+    /// The latest requests to the store at this URL.
+    pub fn usage(&self, url: &str) -> Usage {
+        let clients = self.clients.lock();
+        let of_it = clients.iter().filter(|((known, ..), _)| known == url);
+        Usage::of(of_it.map(|(_, client)| &client.tally), self.made_at, usage::wall())
+    }
+
     /// Whether any store has answered in the last `span`.
     pub fn has_heard_within(&self, span: Duration) -> bool {
         let clients = self.clients.lock();
@@ -105,6 +115,7 @@ impl Connector {
             clients: Mutex::default(),
             accounts: Mutex::default(),
             descriptors: Budget::default(),
+            made_at: usage::wall(),
         }
     }
 

@@ -45,9 +45,11 @@ mod pacing;
 mod silence;
 mod spec;
 mod trouble;
+mod usage;
 mod witness;
 
 pub use address::{AddressError, changed_option, directory_of, id_of};
 pub use connector::Connector;
 pub use http::proxy_settings;
 pub use spec::{spec, spec_from_env, spec_from_vars};
+pub use usage::{Counts, Usage};

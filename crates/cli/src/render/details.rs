@@ -26,7 +26,15 @@ pub fn json(open: Option<&Details>) -> Value {
     let skipped = |(path, why): &(Text, Reason)| json!({"path": path, "why": why.text});
     let waiting =
         |(path, why): &(Text, Reason)| json!({"path": path, "cause": why.code, "why": why.text});
-    let store = |it: &Store| json!({"url": it.url, "home": it.is_home, "trouble": it.trouble});
+    let store = |it: &Store| {
+        json!({
+            "url": it.url,
+            "home": it.is_home,
+            "trouble": it.trouble,
+            "requests_s": it.usage.as_ref().map(|it| it.requests_a_second),
+            "dollars_a_month": it.usage.as_ref().and_then(|it| it.dollars_a_month),
+        })
+    };
     let fields = [
         ("role", value(&|it| json!(it.role.to_string()))),
         ("format", value(&|it| json!(it.format))),
@@ -117,6 +125,15 @@ fn link_line(link: &Link) -> String {
     format!("Shared by link: {}{remark}", link.path)
 }
 
+fn cost_line(stores: &[Store]) -> Option<String> {
+    let usages = || stores.iter().map(|it| it.usage.as_ref());
+    let rate = usages().map(|it| Some(it?.requests_a_second)).sum::<Option<f64>>()?;
+    let dollars = usages().map(|it| it?.dollars_a_month).sum::<Option<f64>>()?;
+    Some(format!(
+        "This device sends those stores {rate:.1} requests a second: ${dollars:.2} a month at S3's prices."
+    ))
+}
+
 /// What needs the user.
 pub fn problems(it: &Details) -> Vec<String> {
     let queued =
@@ -176,6 +193,7 @@ pub fn background(it: &Details) -> Vec<String> {
         .stores
         .iter()
         .filter_map(|it| Some(format!("Store {}: {}.", it.url, it.trouble.as_ref()?)))));
+    lines.extend(cost_line(&it.stores));
     lines.extend(few(it.links.iter().map(link_line)));
     lines.extend(it.moving.iter().map(|moving| words::sentence(&moving.to_string())));
     lines.extend(few(it.revocations.iter().filter(|it| it.stage == Stage::Done).map(|it| {

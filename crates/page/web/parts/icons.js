@@ -6,6 +6,7 @@ const CIRCLE = "M12 3a9 9 0 1 0 0 18 9 9 0 0 0 0-18z";
 
 const PATHS = {
   alert: "M12 4 2.5 20h19zM12 10v4.5M12 17.3v.2",
+  card: "M3 6h18v12.5H3zM6.5 10h4v4.5h-4zM14 10.5h3.5M14 14h3.5",
   check: "m5 12.5 4.5 4.5L19 7.5",
   clock: `${CIRCLE}M12 7v5l3 2`,
   close: "m6 6 12 12M18 6 6 18",
@@ -30,4 +31,8 @@ const PATHS = {
 
 /** @type {(name: Icon) => SVGElement} */
 export const icon = (name) =>
-  svg("svg", { class: `icon ${name}`, viewBox: "0 0 24 24", "aria-hidden": "true" }, svg("path", { d: PATHS[name] }));
+  svg(
+    "svg",
+    { class: `icon icon-${name}`, viewBox: "0 0 24 24", "aria-hidden": "true" },
+    svg("path", { d: PATHS[name] }),
+  );

@@ -99,6 +99,9 @@ class Sheet {
       if (!this.lines.has(shown) && this.lines.add(shown).size <= LINES_MAX) this.log.append(p(shown));
     } else if (shown) {
       this.open();
+      // News of a subject takes the place of what was said of it before.
+      const subject = shown instanceof HTMLElement && shown.dataset.subject;
+      if (subject) this.log.querySelector(`[data-subject="${CSS.escape(subject)}"]`)?.remove();
       this.log.append(shown);
     }
   }
@@ -115,7 +118,7 @@ class Sheet {
     if (lines.length > LINES_MAX) this.log.append(bullets(lines.slice(LINES_MAX)));
     fill(this.question);
     fill(this.state, trouble);
-    fill(this.leave, trouble ? "Close" : "Done");
+    fill(this.leave, trouble ? "Close" : "OK");
     this.leave.classList.toggle("primary", !trouble);
     this.leave.focus({ preventScroll: true });
     if (this.element?.open) await new Promise((closed) => this.element?.addEventListener("close", closed));

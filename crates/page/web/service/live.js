@@ -9,7 +9,7 @@ import { only } from "../lib/variants.js";
 import { BROKEN_OFF, call } from "./call.js";
 import { stayConnected } from "./connection.js";
 
-/** @import { Failure, desktop, events, status } from "#api" */
+/** @import { Failure, cards, desktop, events, status } from "#api" */
 /** @import { Child } from "../lib/dom.js" */
 /** @typedef {{ folder: string, event: events.FileEvent, path: string, time: number }} Happening */
 
@@ -25,6 +25,8 @@ const nothing = () => ({
   about: undefined,
   /** @type {status.Reply[]} */
   status: [],
+  /** @type {cards.Reply[]} */
+  cards: [],
   /** @type {Failure | null} */
   failure: null,
   /** @type {Happening[]} */
@@ -116,7 +118,7 @@ const change = (news) => {
 const poll = async () => {
   const began = Date.now();
   const age = Math.abs(began - answeredAt);
-  if (age > AGE_MS_MAX && live.status.length > 0) change({ status: [] });
+  if (age > AGE_MS_MAX && live.status.length > 0) change({ status: [], cards: [] });
   if (isAsking || performance.now() < restUntil || (!hasNews && age < POLL_MS)) return;
   if (document.hidden && live.about) return;
   [hasNews, isAsking] = [false, true];
@@ -138,7 +140,11 @@ const askStatus = async () => {
     : { replies: [], failure: null };
   if (failure === BROKEN_OFF || number < answered) return;
   [answered, answeredAt] = [number, Date.now()];
-  change({ status: only(replies, "Status"), failure: failure?.kind === "Revoked" ? null : failure });
+  change({
+    status: only(replies, "Status"),
+    cards: only(replies, "Cards"),
+    failure: failure?.kind === "Revoked" ? null : failure,
+  });
 };
 
 /** @type {(reply: events.Reply) => void} */

@@ -11,6 +11,7 @@ import { reportOf, spaces, thisDevice, watch } from "../service/live.js";
 import { verdict } from "../words/verdict.js";
 import { addSpace } from "./add-space.js";
 import { needs } from "./attention.js";
+import { cards } from "./cards.js";
 import { deleted } from "./deleted.js";
 import { device } from "./device.js";
 import { files } from "./files.js";
@@ -39,6 +40,7 @@ const TABS = {
 const PAGES = {
   add: ["Add a space", addSpace, "plus"],
   taken: ["A device was taken", taken, "shield"],
+  cards: ["Cards", cards, "card"],
   travel: ["Travel", travel, "suitcase"],
   device: ["This device", device, "laptop"],
 };
@@ -109,7 +111,7 @@ const sideBar = () => {
   });
   return [
     h("div", {}, h("p", {}, "Spaces"), rows, page("add")),
-    h("div", {}, page("taken"), page("travel"), page("device")),
+    h("div", {}, page("taken"), page("cards"), page("travel"), page("device")),
   ];
 };
 

@@ -1,11 +1,12 @@
 // The screens that stand before a device's spaces.
 
 import { h } from "../lib/dom.js";
-import { aside, prose, spinner, stack } from "../parts/blocks.js";
+import { aside, button, prose, spinner, stack } from "../parts/blocks.js";
 import { field, form, input } from "../parts/form.js";
 import { task } from "../parts/task.js";
 import { live, watch } from "../service/live.js";
 import { showFailure } from "../words/failure.js";
+import { useCard } from "./cards.js";
 
 /** @type {(title: string, ...children: import("../lib/dom.js").Child[]) => HTMLElement} */
 const gate = (title, ...children) => {
@@ -55,6 +56,7 @@ export const setUp = () => {
       "Continue",
       () => task("Setting up", { Init: { device: device.value, member: member.value } }),
     ),
+    cardOffer(),
   );
 };
 
@@ -75,5 +77,15 @@ export const locked = () => {
       "Unlock",
       unlock,
     ),
+    cardOffer(),
   );
 };
+
+/** A card needs no device, and no key of this one. */
+const cardOffer = () =>
+  h(
+    "div",
+    { class: "heading offer" },
+    aside("Was a device taken?"),
+    button("Use a card…", useCard, { class: "quiet" }),
+  );

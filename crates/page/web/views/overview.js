@@ -49,6 +49,10 @@ export const overview = (folder) => [
     }),
     ({ failure, all }) => [failure && showFailure(failure), all.map((it) => showReply({ Status: it }))],
   ),
+  watch(
+    () => live.cards,
+    (all) => all.map((it) => showReply({ Cards: it })),
+  ),
   attention(folder),
   watch(
     () => figures(detailsOf(folder)),

@@ -5,7 +5,7 @@ import { ago, count, deviceName, duration, moment, ROLES, safe } from "../lib/fo
 import { only } from "../lib/variants.js";
 import { aside, badge, button, longList, row, section, stack } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
-import { field, searchBox, select, tick } from "../parts/form.js";
+import { field, folded, input, searchBox, select, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { STAGES } from "../parts/stages.js";
 import { task } from "../parts/task.js";
@@ -131,10 +131,12 @@ const changeRole = (folder, device, reload) => {
 /** @type {(folder: string, reload: () => unknown) => void} */
 const invite = (folder, reload) => {
   const [role, hours] = [select(ROLES, "Writer"), select({ h1: "An hour", h24: "A day", h168: "A week" }, "h24")];
+  const member = input({ required: false });
+  const forMember = folded("It is for a member’s new device", field("That member’s name", member));
   const mine = tick("It is for another device of my own");
   formDialog(
     "Invite",
-    [field("Role", role, ROLES_HINT), field("Valid for", hours), mine.element],
+    [field("Role", role, ROLES_HINT), field("Valid for", hours), mine.element, forMember],
     "Make the invite",
     () =>
       task("Your invite", {
@@ -142,6 +144,7 @@ const invite = (folder, reload) => {
           folder,
           role: role.value,
           mine: mine.box.checked,
+          member: member.value.trim() || null,
           valid_for: duration(3600 * Number(hours.value.slice(1))),
         },
       }).finally(reload),

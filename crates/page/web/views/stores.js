@@ -9,6 +9,7 @@ import { query } from "../parts/query.js";
 import { credentialFields, storeFields } from "../parts/store-fields.js";
 import { task } from "../parts/task.js";
 import { whileShown } from "../service/live.js";
+import { usage } from "./usage.js";
 
 /** @import * as api from "#api" */
 
@@ -29,7 +30,10 @@ export const stores = (folder) => {
   );
   whileShown(listing.element, listing.freshen);
   const test = () => task("Testing the stores", { CheckStores: { urls: [], folders: [folder], staleness: null } });
-  return [section("Stores", [button("Test them", test), button("Add a store…", () => add(folder))], listing.element)];
+  return [
+    section("Stores", [button("Test them", test), button("Add a store…", () => add(folder))], listing.element),
+    usage(folder),
+  ];
 };
 
 /** @type {(url: string) => void} */

@@ -14,6 +14,7 @@ export const SECRETS = {
   Present: "Present passphrase",
   New: "New passphrase (five or more random words)",
   NewAgain: "The same again",
+  CheckInWords: "Your five check-in words",
 };
 
 /** @type {(yes: string, ...text: Asked["text"]) => Asked} */
@@ -74,6 +75,11 @@ export const confirmation = (what) =>
         "Make it a lender",
         "Other devices will then open older files that they do not hold only while a lender runs, and revocations will need one to finish. If every lender and the recovery kit are lost, so are those files.",
       ),
+    MakeCard: () => ({
+      ...plain("Make a card", "Some spaces stay on this device. Print a card that cuts it off if it is taken?"),
+      no: "Not now",
+    }),
+    OutdateCards: () => grave("Go ahead", "Those cards must then be made again."),
     Pair: ({ device, offers }) =>
       plain(
         "It is mine, and the words match",
@@ -124,4 +130,6 @@ export const confirmation = (what) =>
         "Upgrade for good",
         `${folder} has ${count(others, "other device")}. Any with an older Cranny will stop syncing, and cannot revoke, until it gets this version.`,
       ),
+    UseCards: (devices) =>
+      grave("Revoke for good", "This revokes in every space, and cannot be undone:", bullets(devices)),
   });

@@ -2,6 +2,7 @@
 // asks for has neither, since that view draws it.
 
 import { match } from "../lib/variants.js";
+import { cards } from "./cards.js";
 import { device, invites, pairing, spaces } from "./entering.js";
 import { files, links, past } from "./files.js";
 import { people } from "./people.js";
@@ -20,6 +21,7 @@ import { travel } from "./travel.js";
 export const showReply = (reply) =>
   match(reply, {
     Browse: (it) => ("Settled" in it ? `The conflict in ${it.Settled} is settled.` : null),
+    Cards: (it) => match(it, cards),
     Desktop: () => null,
     Device: (it) => match(it, device),
     Events: () => null,

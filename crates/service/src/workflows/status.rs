@@ -13,6 +13,7 @@ use futures::future::join_all;
 use super::card;
 use crate::{
     context::Context,
+    cost,
     failure::{Failure, Kind},
     report, words,
 };
@@ -33,7 +34,11 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
     cx.device().compare_rosters();
     let looks = slots.iter().filter_map(|it| Some(look(cx, it, opened.remove(&it.id)?, args.look)));
     let (reports, failures): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().unzip();
-    for report in reports {
+    for mut report in reports {
+        for store in report.open.iter_mut().flat_map(|open| &mut open.stores) {
+            store.usage =
+                cx.is_running().then(|| cost::of(cx.shared().connector.usage(&store.url.0)));
+        }
         cx.reply(Reply::Status(report));
     }
     warn_of_requests(cx)?;
