@@ -148,8 +148,7 @@ impl Space {
         if !self.is_resident() && homes.iter().flatten().any(is_left) {
             warnings.push(Warning::PickupLeftBehind);
         }
-        let pleading = state.pleas.heard.keys().filter(|id| !state.standing.revoked.contains(id));
-        warnings.extend(pleading.map(|id| Warning::CardUsed(state.full_name(*id))));
+        warnings.extend(state.unheeded_pleas().map(|id| Warning::CardUsed(state.full_name(id))));
         if self.sponsor.awaits_elsewhere() {
             warnings.push(Warning::JoinerHeld);
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     Name, StoreId,
-    card::{Flaw, Sheet, Trail},
+    card::{Card, Flaw, Sheet, Trail},
     keys::PairSecret,
     pickup::{Notice, Ticket, write_quorum},
 };
@@ -113,9 +113,8 @@ impl<'a> Cut<'a> {
             let (is_all, undeletes) =
                 futures::join!(self.wait_out(deleted), can_undelete(&reach, stores));
             if is_all? {
-                let doubt = self.doubt.take().or(undeletes?.then_some(Doubt::Flaw(Flaw::Undelete)));
-                let is_lost = !has_left && !self.has_found_present();
-                return doubt.or(is_lost.then_some(Doubt::LostTrack)).map_or(Ok(()), Err);
+                self.verdict(has_left)?;
+                return if undeletes? { Err(Doubt::Flaw(Flaw::Undelete)) } else { Ok(()) };
             }
         }
     }
@@ -230,6 +229,11 @@ impl<'a> Cut<'a> {
         Ok(!self.homes(ticket).copies(ticket.forward_name()).await?.is_empty())
     }
 
+    fn verdict(&self, has_left: bool) -> Result<(), Doubt> {
+        let is_lost = !has_left && !self.has_found_present();
+        self.doubt.clone().or(is_lost.then_some(Doubt::LostTrack)).map_or(Ok(()), Err)
+    }
+
     fn has_found_present(&self) -> bool {
         self.pickups.iter().any(|it| it.may_be_present && self.was_seen(&it.ticket))
     }
@@ -253,9 +257,9 @@ impl<'a> Cut<'a> {
 }
 
 impl Outside {
-    /// Fails if a card could not cut off this entry of its device. It touches nothing of the space.
+    /// Fails if a card could not cut off this entry of its device. It changes nothing of the space.
     #[boxed]
-    pub async fn try_entry(&self, entry: &Sheet) -> Result<(), Doubt> {
+    pub async fn try_entry(&self, card: &Card, entry: &Sheet) -> Result<(), Doubt> {
         let (reach, ticket) = (self.reach(&entry.stores), &entry.present);
         let is_withheld = is_withheld(ticket, |store| reach.spec(store).is_some());
         entry
@@ -273,7 +277,11 @@ impl Outside {
         let mut trials = join_all(Vec::from_iter(trials)).await;
         // A cut-off does without a store that is out, but would meet one that undeletes.
         trials.sort_by_key(|trial| (matches!(trial, Err(Doubt::Trouble(_))), trial.is_ok()));
-        trials.into_iter().take(write_quorum(ticket.homes.len())).collect()
+        trials.into_iter().take(write_quorum(ticket.homes.len())).collect::<Result<(), _>>()?;
+        let seen = Mutex::default();
+        let mut cut = Cut::new(reach, card.keys().pair(&entry.device), entry, &seen);
+        Result::<()>::from_iter(cut.look().await)?;
+        cut.verdict(false)
     }
 }
 

@@ -46,12 +46,12 @@ impl CardLog {
         }
     }
 
-    /// The latest sheet of each entry that the device has had, by folder.
+    /// The latest sheet of each entry that the device has had, by folder and then oldest first.
     pub fn entries(&self) -> Vec<&Sheet> {
-        let latest = BTreeMap::from_iter(self.sheets().map(|(_, it)| (it.device, it)));
+        let latest = BTreeMap::from_iter(self.sheets().map(|(at, it)| (it.device, (at, it))));
         let mut latest = Vec::from_iter(latest.into_values());
-        latest.sort_by_key(|sheet| &sheet.folder);
-        latest
+        latest.sort_by_key(|(at, sheet)| (&sheet.folder, *at));
+        latest.into_iter().map(|(_, sheet)| sheet).collect()
     }
 
     /// Whether the device has said that it tells this card nothing more.

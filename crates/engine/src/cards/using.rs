@@ -133,7 +133,11 @@ impl CardUse {
     ) {
         let Sheet { space, folder, .. } = &entries[0];
         let is_over = |(sheets, it): &(_, CardOutcome)| sheets == entries && it.trouble().is_none();
-        if self.outcomes.lock().get(space).is_some_and(is_over) {
+        // Its user may stop waiting, and must learn of this space even so.
+        let doubt = Some(Error::Waiting("its stores have not answered yet").into());
+        let begun =
+            CardOutcome { space: *space, folder: folder.clone(), doubt, told: Told::Nobody };
+        if is_over(self.outcomes.lock().entry(*space).or_insert((Vec::new(), begun))) {
             return;
         }
         let pleas = Vec::from_iter(entries.iter().map(|entry| {
@@ -154,12 +158,8 @@ impl CardUse {
                 Ok(_) => cuts.into_iter().find_map(Result::err),
                 Err(error) => Some(error.into()),
             };
-            let told = told.into_iter().min_by_key(|told| match told {
-                Told::Failed(_) => 0,
-                Told::Nobody => 1,
-                Told::Admins(count) => 2 + count,
-            });
-            let told = told.unwrap_or(Told::Nobody);
+            let failed = told.iter().find(|told| matches!(told, Told::Failed(_)));
+            let told = failed.or(told.last()).cloned().unwrap_or(Told::Nobody);
             let outcome = CardOutcome { space: *space, folder: folder.clone(), doubt, told };
             tell(&outcome);
             self.outcomes.lock().insert(*space, (entries.to_vec(), outcome));

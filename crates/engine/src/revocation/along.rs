@@ -138,6 +138,11 @@ impl State {
     pub fn strangers(&self, lost: DeviceId) -> Vec<DeviceId> {
         let met =
             self.standing.descendants.get(&lost).filter(|it| !it.self_vouched.contains(&self.me));
+        // That admin may only have heeded a card.
+        let met = met.filter(|met| {
+            let is_answered = || self.is_answered_by(lost, |by| !met.suspects.contains(&by));
+            !met.has_admins_word || self.first_card(lost).is_some() && !is_answered()
+        });
         let met = met.into_iter().flat_map(|it| &it.strangers);
         met.filter(|id| !self.standing.revoked.contains(id)).copied().collect()
     }
@@ -149,15 +154,19 @@ impl State {
 
     /// The devices that `lost` enrolled lately, and that the user has said nothing about.
     pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
-        if self.must_decide(lost) && !self.local.intents.contains_key(&lost) {
+        let is_unasked =
+            || !self.local.intents.contains_key(&lost) || self.first_card(lost).is_some();
+        if self.must_decide(lost) && is_unasked() {
             return self.strangers(lost);
         }
         let Some(intent) = self.local.intents.get(&lost) else { return Vec::new() };
         let from = match (intent.since, self.pleas.heard.get(&lost).and_then(|it| it.since)) {
             _ if self.is_plea_answered(lost) => return Vec::new(),
             // Its card gave a moment that reaches further than a card may.
-            (taken, Some(pleaded)) if taken.is_none_or(|taken| pleaded < taken) => pleaded,
-            (None, _) => intent.asked_at.saturating_sub(RECENT_SECONDS),
+            (Some(taken), Some(pleaded)) if pleaded < taken => pleaded,
+            (None, pleaded) => {
+                intent.asked_at.saturating_sub(RECENT_SECONDS).min(pleaded.unwrap_or(u64::MAX))
+            }
             (Some(_), _) => return Vec::new(),
         };
         let forebears = self.forebears(self.me);

@@ -68,11 +68,14 @@ impl Space {
                         // Whom that takes along depends on all that the device has let in.
                         self.read_saved().await?;
                     }
+                    if !self.with(State::is_acting_admin) {
+                        break;
+                    }
                     self.reach.rare("an admin heeded a card");
                     let since = heard.since.filter(|it| self.is_within_a_cards_reach(device, *it));
                     self.ask_to_revoke(&[device], since, |state, update, device| {
-                        // An earlier moment may have been heard meanwhile.
-                        if state.pleas.heard[&device].since == heard.since {
+                        // Another plea, or a person's word, may have come meanwhile.
+                        if state.pleas.heard[&device] == heard {
                             state.pleas.advance(update, device, PleaStage::Heeded);
                         }
                     })?;

@@ -9,7 +9,7 @@ use crate::{
     logs::Draft,
     promise::PROMISE,
     reach::Need,
-    state::{State, Update, local::Intent, pleas::PleaStage, roster::accumulate},
+    state::{State, Update, local::Intent, roster::accumulate},
     upkeep::Next,
 };
 
@@ -21,9 +21,7 @@ impl Space {
     /// Any later time than the present means now, and `None` that the user has not said.
     pub fn revoke(&self, devices: &[DeviceId], since: Option<u64>) -> Result<()> {
         self.ask_to_revoke(devices, since, |state, update, device| {
-            if since.is_some() {
-                state.pleas.advance(update, device, PleaStage::Answered);
-            }
+            state.overrule_cards(update, device, since);
         })
     }
 

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use cranny_format::{
     DeviceId,
     card::{Answered, Issued, Plea, Withdrawn},
+    enrolment::Role,
     keys::Identity,
 };
 use serde::{Deserialize, Serialize};
@@ -31,7 +32,7 @@ pub(crate) struct Pleas {
 }
 
 /// What a device's cards have asked for.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Heard {
     /// The earliest moment that any of them gave.
     pub since: Option<u64>,
@@ -109,20 +110,48 @@ impl State {
         is_new
     }
 
-    /// Whether a person at any admin has said who goes with `lost`.
+    /// Notes that a person at this admin revokes a device. A thief can make a card too, and have it spare an
+    /// accomplice, so no moment that a card gave stands in for that person's.
+    pub fn overrule_cards(&mut self, update: &mut Update, lost: DeviceId, since: Option<u64>) {
+        if self.role(self.me) < Role::Admin || self.first_card(lost).is_none() {
+            return;
+        }
+        let heard = self.pleas.heard.get(&lost).copied();
+        if let Some(since) = since {
+            let since = Some(heard.and_then(|it| it.since).map_or(since, |it| it.min(since)));
+            self.pleas.heard.insert(lost, Heard { since, stage: PleaStage::Answered });
+            self.pleas.store(update);
+        } else if heard.is_some_and(|it| it.stage == PleaStage::Heeded) {
+            self.edit_local(update, |local| {
+                _ = local.intents.entry(lost).and_modify(|it| it.since = None)
+            });
+        }
+    }
+
+    /// Whether a person at any admin has said who goes with `lost`, which has a card.
     pub fn is_plea_answered(&self, lost: DeviceId) -> bool {
         // A thief may have let in any admin that came after the device's first card.
-        let cards = || self.remarks.all::<Issued>().filter(|it| it.author == lost);
-        let is_suspect = |by| {
-            self.roster.lineage().put_out(&[(lost, [].into())].into()).contains(&by)
-                && cards()
-                    .min_by_key(|it| it.sequence)
-                    .is_none_or(|it| !it.value.admins.contains(&by))
-        };
-        let mut answers = self.remarks.about::<Answered>(&lost).map(|it| it.author);
-        self.pleas.heard.get(&lost).is_some_and(|heard| {
-            heard.stage == PleaStage::Answered
-                || answers.any(|by| !self.standing.revoked.contains(&by) && !is_suspect(by))
+        self.is_answered_by(lost, |by| {
+            self.first_card(lost).is_some_and(|it| it.admins.contains(&by))
+                || !self.roster.lineage().put_out(&[(lost, [].into())].into()).contains(&by)
         })
+    }
+
+    /// Whether a person has said so here, or at an admin that `is_trusted`.
+    pub fn is_answered_by(&self, lost: DeviceId, is_trusted: impl Fn(DeviceId) -> bool) -> bool {
+        let mut answers = self.remarks.about::<Answered>(&lost).map(|it| it.author);
+        self.pleas.heard.get(&lost).is_some_and(|heard| heard.stage == PleaStage::Answered)
+            || answers.any(|by| !self.standing.revoked.contains(&by) && is_trusted(by))
+    }
+
+    pub fn first_card(&self, device: DeviceId) -> Option<Issued> {
+        let cards = self.remarks.all::<Issued>().filter(|it| it.author == device);
+        cards.min_by_key(|it| it.sequence).map(|it| it.value)
+    }
+
+    /// The devices whose cards have been used, and that nobody has asked to revoke yet.
+    pub fn unheeded_pleas(&self) -> impl Iterator<Item = DeviceId> {
+        let new = self.pleas.heard.iter().filter(|(_, heard)| heard.stage == PleaStage::New);
+        new.map(|(device, _)| *device).filter(|device| !self.standing.revoked.contains(device))
     }
 }

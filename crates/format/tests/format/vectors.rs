@@ -390,3 +390,22 @@ fn codes() {
     assert_eq!(mail.parse(), Ok(kit.clone()));
     assert!(matches!(kit.to_string().parse::<Invite>(), Err(FormatError::Code(_))));
 }
+
+/// A card on paper outlives the program that printed it.
+#[test]
+fn a_card_names_the_same_places() {
+    let card = cranny_format::card::Card { secret: [7; 32].into(), stores: vec![store()] };
+    assert_eq!(frozen("card", &card.to_string()).parse(), Ok(card.clone()));
+    let (mut log, tie, keys) = (card.log(), card.tie(), card.keys());
+    let pair = keys.pair(&keys.identity());
+    let places = [
+        log.advance(),
+        log.advance(),
+        tie.notice(),
+        tie.receipt(1),
+        pair.plea(keys.id()),
+        pair.trail(&ticket(), 1),
+    ];
+    let names = places.map(|place| place.name.to_string()).join("\n");
+    assert_eq!(frozen("card-places", &names), names);
+}

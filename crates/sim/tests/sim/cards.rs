@@ -259,3 +259,39 @@ fn a_card_alone_opens_nothing() {
         assert!(!report.served.is_empty() && !report.pickup_opened && report.titles.is_empty());
     });
 }
+
+#[test]
+fn a_thiefs_own_card_does_not_speak_for_a_person_on_who_stays() {
+    for is_asked_by_owner in [true, false] {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Admin]).await;
+            let phone = cluster.join_mine(&laptop, Writer).await;
+            let accomplice = cluster.join(&laptop, Writer).await;
+            let card = card_apart(cluster, &laptop).await;
+            laptop.use_card(&card, NOW).await.unwrap();
+            admin.reach(&laptop, Stage::Done).await;
+            let (asker, since) = if is_asked_by_owner { (&phone, Some(0)) } else { (&admin, None) };
+            asker.space().revoke(&[laptop.id()], since).unwrap();
+            cluster.world().sleep(secs(60)).await;
+            assert_eq!(asker.stage(&laptop), Some(Stage::CutOff));
+            assert!(
+                admin.space().revocation(laptop.id()).unwrap().undecided.contains(&accomplice.id())
+            );
+            revoke(&admin, &laptop).await;
+            phone.reach(&laptop, Stage::Done).await;
+        });
+    }
+}
+
+#[test]
+fn a_silent_home_hardly_delays_a_card() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let card = laptop.make_card(&[]).await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let (_silence, began) =
+            (cluster.world().rule(Action::Hold, |it| it.store == 1), cluster.world().now());
+        assert_eq!(doubt(&laptop, &card).await, None);
+        assert!(cluster.world().now() - began <= STALENESS + setup().lease + secs(2));
+    });
+}

@@ -41,8 +41,10 @@ pub(crate) struct Descendants {
     pub named: BTreeSet<DeviceId>,
     /// Other people's. They stay, although a thief may have enrolled them.
     pub strangers: BTreeSet<DeviceId>,
+    /// Whether an admin has named the same device, and so said who stays.
+    pub has_admins_word: bool,
     /// The target and all that an admin's request would take along.
-    suspects: BTreeSet<DeviceId>,
+    pub suspects: BTreeSet<DeviceId>,
     /// Those of them that have said who stays. Only they believe it.
     pub self_vouched: BTreeSet<DeviceId>,
 }
@@ -120,7 +122,7 @@ impl Roster {
                     Some(met) if met.suspects.contains(author) => {
                         _ = met.self_vouched.insert(*author)
                     }
-                    Some(met) => met.strangers.clear(),
+                    Some(met) => met.has_admins_word = true,
                     None => {}
                 }
             }

@@ -54,7 +54,16 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     if device.replace_card(Some(stub)).await? {
         cx.reply(Reply::Cancelled);
     }
-    tell_spaces(cx).await
+    tell_spaces(cx).await?;
+    for session in &sessions {
+        if let Some((why, cure)) = crate::workflows::travel::other_entries(session, cx).await? {
+            cx.reply(Reply::Uncovered {
+                folder: session.root().into(),
+                why: Text(format!("{why}. {cure}")),
+            });
+        }
+    }
+    Ok(())
 }
 
 pub async fn cancel(cx: &Context) -> Result<()> {

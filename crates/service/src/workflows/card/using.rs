@@ -41,14 +41,15 @@ pub fn require_sound(log: &CardLog) -> Result<(), Failure> {
 }
 
 pub async fn check(args: CheckCard, cx: &Context) -> Result<()> {
-    let (_, log) = read(args.card, cx).await?;
+    let (card, log) = read(args.card, cx).await?;
     if let Some((member, device)) = log.owner() {
         cx.reply(Reply::For { device: Text(format!("{member}/{device}")) });
     }
     require_sound(&log)?;
     let (outside, mut entries) = (cx.device().options().outside(), log.entries());
     entries.retain(|entry| !log.has_left(entry));
-    let trials = join_all(Vec::from_iter(entries.iter().map(|entry| outside.try_entry(entry))));
+    let trials =
+        join_all(Vec::from_iter(entries.iter().map(|entry| outside.try_entry(&card, entry))));
     let trials = cx.showing(|| Progress::TryingStores, trials).await;
     for (entry, trial) in entries.iter().zip(&trials) {
         let (doubt, audience) = (trial.as_ref().err().map(Text::of), entry.audience.as_ref());
@@ -60,11 +61,14 @@ pub async fn check(args: CheckCard, cx: &Context) -> Result<()> {
     }
     match trials.iter().filter(|trial| trial.is_err()).count() {
         0 => Ok(()),
-        count => {
-            Err(Failure::error(format!("the card does not cover {}", words::count(count, "space")))
-                .hint("`cranny status` on its device says what to do.")
-                .into())
-        }
+        count => Err(Failure::error(format!(
+            "the card does not cover {}",
+            words::count(count, "space")
+        ))
+        .hint(
+            "Mend the cause and run `cranny sync` on its device, or else `cranny card new` there.",
+        )
+        .into()),
     }
 }
 
@@ -116,7 +120,9 @@ async fn use_one(
             },
         });
     };
-    cx.retry(|| using.attempt(&tell)).await.map_err(|failure| failure.hint(ASK_AN_ADMIN))?;
+    let attempts = cx.retry(|| using.attempt(&tell)).await;
+    using.outcomes().iter().for_each(tell);
+    attempts.map_err(|failure| failure.hint(ASK_AN_ADMIN))?;
     match using.outcomes().iter().filter(|outcome| outcome.doubt.is_some()).count() {
         0 => Ok(()),
         count => {
