@@ -84,17 +84,10 @@ impl<'a> Cut<'a> {
             may_be_present: *ticket == sheet.present,
         });
         let latest = (sheet.is_latest.then(|| sheet.present.clone()), sheet.announced);
-        Self {
-            reach,
-            pair,
-            pickups: pickups.collect(),
-            seen,
-            latest,
-            doubt: sheet.flaw.map(Doubt::Flaw),
-        }
+        Self { reach, pair, pickups: pickups.collect(), seen, latest, doubt: None }
     }
 
-    /// Destroys every pickup that it can, and succeeds only if the device is then cut off.
+    /// Destroys every pickup that it can, and succeeds only if the device is then cut off, but for its sheet's flaw.
     #[boxed]
     pub async fn run(&mut self, has_left: bool) -> Result<(), Doubt> {
         loop {

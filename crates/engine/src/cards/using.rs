@@ -25,6 +25,8 @@ pub struct CardUse {
     homes: Homes,
     since: Option<u64>,
     seen: Mutex<BTreeSet<Name>>,
+    /// The sheets whose pickups are destroyed. A later one may differ only in whom to tell.
+    destroyed: Mutex<Vec<Sheet>>,
     /// The longest bound that an attempt has had to raise a store to.
     staleness_seen: Mutex<Duration>,
     /// Each space's latest outcome, and the sheets that it rests on.
@@ -59,8 +61,8 @@ impl CardUse {
     /// `since` is when the device went missing, in seconds from 1970.
     pub fn new(outside: Outside, card: Card, since: Option<u64>) -> Self {
         let (keys, homes) = (card.keys(), outside.homes(&card.stores));
-        let (seen, staleness_seen, outcomes) = Default::default();
-        Self { outside, card, keys, homes, since, seen, staleness_seen, outcomes }
+        let (seen, destroyed, staleness_seen, outcomes) = Default::default();
+        Self { outside, card, keys, homes, since, seen, destroyed, staleness_seen, outcomes }
     }
 
     /// Each space's latest outcome.
@@ -161,13 +163,29 @@ impl CardUse {
             let failed = told.iter().find(|told| matches!(told, Told::Failed(_)));
             let told = failed.or(told.last()).cloned().unwrap_or(Told::Nobody);
             let outcome = CardOutcome { space: *space, folder: folder.clone(), doubt, told };
-            tell(&outcome);
+            // The next round follows at once.
+            if outcome.doubt != Some(Doubt::Overtaken) {
+                tell(&outcome);
+            }
             self.outcomes.lock().insert(*space, (entries.to_vec(), outcome));
         };
         futures::join!(judged, join_all(elsewhere));
     }
 
     async fn cut(&self, entry: &Sheet, has_left: bool) -> Result<(), Doubt> {
+        let is_alike =
+            |it: &Sheet| it.announced == entry.announced && it.tickets().eq(entry.tickets());
+        if !self.destroyed.lock().iter().any(is_alike) {
+            match self.destroy(entry, has_left).await {
+                Ok(()) => self.destroyed.lock().push(entry.clone()),
+                Err(trouble @ Doubt::Trouble(_)) => return Err(trouble),
+                Err(doubt) => return Err(entry.flaw.map_or(doubt, Doubt::Flaw)),
+            }
+        }
+        entry.flaw.map_or(Ok(()), |flaw| Err(Doubt::Flaw(flaw)))
+    }
+
+    async fn destroy(&self, entry: &Sheet, has_left: bool) -> Result<(), Doubt> {
         let (reach, pair) = (self.outside.reach(&entry.stores), self.keys.pair(&entry.device));
         let staleness = *self.staleness_seen.lock();
         entry.stores.iter().for_each(|store| reach.raise_staleness(store.id, staleness));

@@ -53,6 +53,8 @@ fn a_card_cuts_off_with_no_device_online_and_an_admin_then_finishes_unasked() {
 fn a_running_admin_begins_within_a_minute() {
     play(setup(), async |cluster| {
         let (admin, [one, two]) = team(cluster, [Writer, ReadOnly]).await;
+        // The space is idle by then.
+        cluster.world().sleep(secs(600)).await;
         let cards = [card_apart(cluster, &one).await, card_apart(cluster, &two).await];
         let minute = cluster.world().sleep(secs(60));
         // One alarm replaces the other.
@@ -281,6 +283,24 @@ fn a_thiefs_own_card_does_not_speak_for_a_person_on_who_stays() {
             phone.reach(&laptop, Stage::Done).await;
         });
     }
+}
+
+#[test]
+fn a_record_that_shows_late_and_names_no_new_pickup_costs_no_second_wait() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let card = card_apart(cluster, &laptop).await;
+        let silence = silence(cluster, &laptop, &card);
+        cluster.join(&admin, Admin).await;
+        agree(cluster, &admin, &laptop).await;
+        silence.release();
+        let _stale = all_stale(cluster);
+        laptop.call(async |space| space.keep_card().await).await.unwrap();
+        let began = cluster.world().now();
+        let outcome = laptop.use_card(&card, NOW).await.unwrap();
+        assert_eq!((outcome.doubt, outcome.told), (None, Told::Admins(2)));
+        assert!(cluster.world().now() - began <= STALENESS + setup().lease + secs(2));
+    });
 }
 
 #[test]

@@ -183,7 +183,7 @@ async fn use_card(stage: &Stage, room: &Newsroom, narrator: &Narrator) -> Result
     ensure!(!expect_nothing(&disk, &mut Vec::new()).await?.pickup_opened, "his disk still opens");
     narrator.say("  The cracker gets nothing from a copy of his disk.");
 
-    room.desk.run(&["sync"]).await?;
+    let _syncing = room.desk.start(&["sync"])?;
     let is_done = |line: &Value| line["device"] == room.ben.name && line["state"] == "revoked";
     while !room.desk.run(&["devices"]).await?.iter().any(is_done) {
         tokio::time::sleep(SAVE_INTERVAL).await;

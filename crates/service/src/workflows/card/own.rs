@@ -55,6 +55,9 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
         cx.reply(Reply::Cancelled);
     }
     tell_spaces(cx).await?;
+    // From here on, a use finds every record at its first look.
+    cx.within(tokio::time::sleep(stores.iter().map(|it| it.staleness).max().unwrap_or_default()))
+        .await;
     for session in &sessions {
         if let Some((why, cure)) = crate::workflows::travel::other_entries(session, cx).await? {
             cx.reply(Reply::Uncovered {
