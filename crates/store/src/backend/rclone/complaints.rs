@@ -16,27 +16,48 @@ const THROTTLING: [&str; 6] =
 /// For how long such a complaint explains a failure.
 const RELEVANCE: Duration = Duration::from_secs(5);
 
-/// When one rclone last said that it was throttled.
+/// The longest pause that is waited out. Dropbox asks for five minutes.
+const PAUSE_MAX: Duration = Duration::from_secs(600);
+
+/// How rclone tells of a `Retry-After`. For a get it does so only in its debugging output.
+const PAUSING: &str = ": trying again in ";
+
+/// When one rclone last said that it was throttled, and that it was asked to pause.
 #[derive(Clone, Default)]
-pub(super) struct Complaints(Arc<Mutex<Option<Instant>>>);
+pub(super) struct Complaints {
+    throttled_at: Arc<Mutex<Option<Instant>>>,
+    paused_at: Arc<Mutex<Option<Instant>>>,
+}
 
 impl Complaints {
     /// Reads `output` until it ends. Nothing of it is kept, since it names objects.
     pub fn listen(output: ChildStderr) -> Self {
         let complaints = Self::default();
-        let (latest, mut lines) = (complaints.0.clone(), BufReader::new(output).split(b'\n'));
+        let (latest, mut lines) = (complaints.clone(), BufReader::new(output).split(b'\n'));
         tokio::spawn(async move {
             while let Ok(Some(line)) = lines.next_segment().await {
-                if tells_of_throttling(&String::from_utf8_lossy(&line)) {
-                    *latest.lock() = Some(Instant::now());
+                let line = String::from_utf8_lossy(&line);
+                if line.contains(PAUSING) {
+                    *latest.paused_at.lock() = Some(Instant::now());
+                }
+                // Its pacer calls any failure a rate limit.
+                if tells_of_throttling(&line) && !line.contains("pacer") {
+                    *latest.throttled_at.lock() = Some(Instant::now());
                 }
             }
         });
         complaints
     }
 
+    /// Whether rclone may be sitting out a pause that its drive asked for, given its latest success.
+    pub fn explain_silence(&self, served_at: Instant) -> bool {
+        self.paused_at
+            .lock()
+            .is_some_and(|at| served_at < at + RELEVANCE && at.elapsed() < PAUSE_MAX)
+    }
+
     pub fn is_throttled(&self) -> bool {
-        self.0.lock().is_some_and(|at| at.elapsed() < RELEVANCE)
+        self.throttled_at.lock().is_some_and(|at| at.elapsed() < RELEVANCE)
     }
 }
 

@@ -35,7 +35,7 @@ use crate::{
     trouble::{explain, time_allowed, timed_out, unreachable},
 };
 
-const ARGUMENTS: [&str; 5] = [
+const ARGUMENTS: [&str; 6] = [
     "serve",
     "restic",
     "--stdio",
@@ -43,6 +43,7 @@ const ARGUMENTS: [&str; 5] = [
     "--cache-objects=false",
     // A put must not be sent again once it may have landed.
     "--low-level-retries=1",
+    "--log-level=DEBUG",
 ];
 
 /// rclone answers 500 to whatever a drive says, and that is mostly that it wants fewer requests.
@@ -63,12 +64,20 @@ struct Process {
     sender: http2::SendRequest<Full<Bytes>>,
     /// When the first request since its latest answer was sent.
     asked_at: parking_lot::Mutex<Option<Instant>>,
+    /// When it started, or last served a request.
+    served_at: parking_lot::Mutex<Instant>,
     complaints: Complaints,
 }
 
 impl Process {
     fn is_of_use(&self) -> bool {
-        !self.sender.is_closed() && self.asked_at.lock().is_none_or(|at| at.elapsed() < SILENCE_MAX)
+        let is_silent = self.asked_at.lock().is_some_and(|at| at.elapsed() >= SILENCE_MAX);
+        !self.sender.is_closed() && (!is_silent || self.is_pausing())
+    }
+
+    /// Only this process knows how long its drive has asked it to stay away.
+    fn is_pausing(&self) -> bool {
+        self.complaints.explain_silence(*self.served_at.lock())
     }
 }
 
@@ -131,7 +140,12 @@ impl Rclone {
             let _ = connection.await;
             drop(child);
         });
-        Ok(Process { sender, asked_at: Default::default(), complaints })
+        Ok(Process {
+            sender,
+            asked_at: Default::default(),
+            served_at: Instant::now().into(),
+            complaints,
+        })
     }
 
     fn stopped(&self) -> StoreError {
@@ -159,11 +173,15 @@ impl Rclone {
                 }
             };
             process.asked_at.lock().take();
-            http::read(response.map_err(|_| self.stopped())?, &terms).await
+            let response = response.map_err(|_| self.stopped())?;
+            if response.status().is_success() {
+                *process.served_at.lock() = Instant::now();
+            }
+            http::read(response, &terms).await
         };
         let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
         let is_throttled = asked.as_ref().is_some_and(|it| it.complaints.is_throttled());
-        if let Some(process) = asked.filter(|_| reply.is_err()) {
+        if let Some(process) = asked.filter(|it| reply.is_err() && !it.is_pausing()) {
             // Some of its connections may answer, and others never.
             self.running.lock().await.take_if(|running| Arc::ptr_eq(running, &process));
         }

@@ -28,8 +28,8 @@ const FOR_DELETES: [(&str, &str, &str); 10] = [
 /// A remote's own ways to turn on what makes rclone skip a put that it acknowledges.
 pub(super) const SKIPPING: [&str; 2] = ["global.dry_run", "global.interactive"];
 
-/// These make rclone skip a put that it acknowledges, or divert one of its standard streams.
-const UNWANTED_VARIABLES: [&str; 8] = [
+/// These make rclone skip a put that it acknowledges, divert one of its standard streams or refuse a log level.
+const UNWANTED_VARIABLES: [&str; 10] = [
     "JOURNAL_STREAM",
     "RCLONE_DRY_RUN",
     "RCLONE_INTERACTIVE",
@@ -37,7 +37,9 @@ const UNWANTED_VARIABLES: [&str; 8] = [
     "RCLONE_LOG_LEVEL",
     "RCLONE_LOG_SYSTEMD",
     "RCLONE_PROGRESS",
+    "RCLONE_QUIET",
     "RCLONE_SYSLOG",
+    "RCLONE_VERBOSE",
 ];
 
 /// Overrides the settings of every remote, wrapped ones included.
