@@ -86,6 +86,7 @@ pub enum Request {
     LenderOff(upkeep::LenderOff),
     LenderOn(upkeep::LenderOn),
     Limit(upkeep::Limit),
+    Pause(upkeep::Pause),
     Upgrade(upkeep::Upgrade),
 }
 
@@ -106,8 +107,8 @@ impl Request {
     pub fn manner(&self) -> Manner {
         use Request::*;
         match self {
-            Init(_) | Ls(_) | Limit(_) | Status(_) | Passphrase(_) | Forget(_) | Travel(_)
-            | CheckKit(_) | Recover(_) | Attach(_) | Create(_) | CancelInvite(_)
+            Init(_) | Ls(_) | Limit(_) | Pause(_) | Status(_) | Passphrase(_) | Forget(_)
+            | Travel(_) | CheckKit(_) | Recover(_) | Attach(_) | Create(_) | CancelInvite(_)
             | ListInvites(_) | Invite(_) | Pair(_) | Devices(_) | Undo(_) | Restore(_)
             | Deletions(_) => Manner::Once,
             Events(_) | Evict(_) | History(_) | SetRole(_) | Signpost(_) | Check(_)

@@ -25,11 +25,20 @@ pub struct Upgrade {
     pub folder: LocalPath,
 }
 
-/// Tells how fast this device moves old data, after any change to that.
+/// Tells how fast this device moves old data, sends files and fetches them, after any change to that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Limit {
     pub folder: LocalPath,
     pub rate: Option<Rate>,
+    pub up: Option<Rate>,
+    pub down: Option<Rate>,
+}
+
+/// Stops saving and fetching files in one space or all, or goes on with that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pause {
+    pub folder: Option<LocalPath>,
+    pub is_paused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -72,6 +81,12 @@ pub enum Reply {
     },
     Limit {
         bytes_per_second: Option<NonZeroU64>,
+        up: Option<NonZeroU64>,
+        down: Option<NonZeroU64>,
+    },
+    Paused {
+        folder: LocalPath,
+        is_paused: bool,
     },
     /// This device vaults what is older than `after`, or does not lend.
     Lending {

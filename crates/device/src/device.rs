@@ -327,6 +327,8 @@ impl Device {
         let session = Session::new(slot, space, folder, disk);
         // A database that cannot be read fails the session's first use, with a better message.
         session.space.limit_moves(session.move_limit().unwrap_or_default());
+        let [up, down] = session.file_limits().unwrap_or_default();
+        session.space.limit_files(up, down);
         // These record how things stood before any news is read.
         let _ = session.note_roster(&session.space.devices());
         let _ = session.signpost_owed();

@@ -41,6 +41,8 @@ pub(crate) enum Note {
     Predecessors = 0xF7,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
+    /// The bandwidth limits on files.
+    FileLimits = 0xFC,
 }
 
 /// An open space. Clones refer to the same one.
@@ -189,6 +191,18 @@ impl Session {
     pub fn set_move_limit(&self, limit: Option<NonZeroU64>) -> Result<()> {
         self.set_note(Note::MoveLimit, &limit, true)?;
         self.space.limit_moves(limit);
+        Ok(())
+    }
+
+    /// The most bytes a second of files that this device sends, and fetches.
+    pub fn file_limits(&self) -> Result<[Option<NonZeroU64>; 2]> {
+        Ok(self.note(Note::FileLimits)?.unwrap_or_default())
+    }
+
+    /// Changes those limits, now and for later runs.
+    pub fn set_file_limits(&self, limits: [Option<NonZeroU64>; 2]) -> Result<()> {
+        self.set_note(Note::FileLimits, &limits, true)?;
+        self.space.limit_files(limits[0], limits[1]);
         Ok(())
     }
 

@@ -170,6 +170,17 @@ pub trait Source: Send + Sync {
         None
     }
 
+    /// Whether a save that has gone on for long may leave this out, with [`Error::DEFERRED`](crate::Error::DEFERRED).
+    fn may_wait(&self) -> bool {
+        false
+    }
+
+    /// Asked before each blob of a large file is put. If not, the save ends with
+    /// [`Error::UNWANTED`](crate::Error::UNWANTED).
+    fn is_wanted(&self) -> bool {
+        true
+    }
+
     /// Called after the last read. An error, as when the file changed meanwhile, drops this one
     /// change.
     fn finish(&self) -> io::Result<()> {
@@ -209,6 +220,11 @@ pub trait Sink: Send + Sync {
     /// write those that are right again.
     fn read_left_at(&self, _offset: u64, _buffer: &mut [u8]) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Asked before each blob is fetched. If not, this one file fails. It must not block.
+    fn is_wanted(&self) -> bool {
+        true
     }
 
     /// Called once, after every chunk was written. It is not called if the fetch fails.

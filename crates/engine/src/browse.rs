@@ -16,6 +16,13 @@ use crate::{
     tables::{self, Key, Table},
 };
 
+impl VersionRef {
+    /// Is the same for the documents that one save has made, since those get consecutive ids.
+    pub fn batch(self) -> [u8; 8] {
+        std::array::from_fn(|at| self.doc.0[at])
+    }
+}
+
 impl Space {
     /// Changes whenever a device enters, gets another role or is revoked. It costs next to nothing,
     /// where [`Self::devices`] takes milliseconds in a large space.
@@ -151,6 +158,13 @@ impl Space {
     pub fn compressed_size(&self, version: VersionRef) -> Result<u64> {
         let row = self.version_row(version)?;
         Ok(row.content().iter().flat_map(|it| &it.chunks).map(|it| u64::from(it.stored)).sum())
+    }
+
+    /// The bytes of a version in chunks that compress to next to nothing, as a sparse file's holes do.
+    pub fn blank_size(&self, version: VersionRef) -> Result<u64> {
+        let row = self.version_row(version)?;
+        let chunks = row.content().into_iter().flat_map(|it| &it.chunks);
+        Ok(chunks.filter(|it| it.stored < it.size / 1000).map(|it| u64::from(it.size)).sum())
     }
 
     /// Every kept version, grouped by document.

@@ -161,7 +161,7 @@ impl Shared {
         if is_of_one_age && dating.copied_at_ns.is_none() {
             return Ok(());
         }
-        if !self.state.lock().jobs.is_empty() {
+        if !self.state.lock().transfers.is_empty() {
             return Err(age::replaced());
         }
         ignores::put_back(&self.index, &self.root)?;

@@ -1,6 +1,6 @@
 //! Gathering the facts about one path.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cranny_engine::{Entry, VersionRef};
 use cranny_format::{DocPath, Hash};
@@ -20,7 +20,7 @@ use crate::{
     lookup::{Known, Lookup},
     plan::{Facts, Step, plan},
     remnant::{self, Verdict},
-    setbacks::Trial,
+    transfers::Trial,
     workers::map_all,
 };
 
@@ -34,6 +34,8 @@ pub struct Examiner<'a> {
     /// Whether large files are left to jobs of their own to hash.
     pub acting: bool,
     pub past: Past,
+    /// When the round began.
+    pub now: Duration,
 }
 
 /// One path's facts and next step.
@@ -237,6 +239,9 @@ impl Examiner<'_> {
         let copy_of = self.copy_of(path, &facts, doubt == Some(WaitReason::OldCopy))?;
         // A database waits for its program instead, and never goes without its other parts.
         let upload = facts.stamp().filter(|_| step == Step::Save && database.is_none());
+        if upload.is_some_and(|stamp| doubt.is_none() && self.is_restless(path, &facts, stamp)) {
+            return Ok(Finding::Trouble(path.clone(), Trouble::Changed));
+        }
         if let Some(finding) = self.put_off(path, upload) {
             return Ok(finding);
         }
@@ -267,14 +272,25 @@ impl Examiner<'_> {
         Ok(Finding::Case(Box::new(case)))
     }
 
+    /// Whether a plain edit waits for more, since its file never rests. Nothing else may wait with it.
+    fn is_restless(&self, path: &DocPath, facts: &Facts, stamp: Stamp) -> bool {
+        facts.copy().filter(|_| self.acting && !facts.has_news() && !facts.outdated).is_some_and(
+            |copy| {
+                let mut state = self.shared.state.lock();
+                state.shuffles.place_of(&copy.stamp).or(state.shuffles.origin_of(&stamp)).is_none()
+                    && state.transfers.cadence.holds_back(path, stamp, self.now)
+            },
+        )
+    }
+
     /// What keeps a file from being uploaded now, if its last upload was in vain.
     fn put_off(&self, path: &DocPath, upload: Option<Stamp>) -> Option<Finding> {
         let mut state = self.shared.state.lock();
         let Some(stamp) = upload.filter(|stamp| stamp.size > SMALL_FILE_BYTES_MAX) else {
-            state.setbacks.end(path);
+            state.transfers.setbacks.end(path);
             return None;
         };
-        let trial = state.setbacks.trial(path, stamp, self.shared.runtime.now());
+        let trial = state.transfers.setbacks.trial(path, stamp, self.now);
         drop(state);
         match trial.filter(|_| self.acting)? {
             Trial::HoldStill => Some(Finding::Trouble(path.clone(), Trouble::Changed)),

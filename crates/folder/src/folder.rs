@@ -99,7 +99,9 @@ impl Folder {
         let index = Index(space.db());
         let selection = index.selection()?.ok_or(Error::NotAttached)?;
         let stranded = index.intents()?;
-        let hindsight = Hindsight::new(index.deletions()?);
+        let mut state = State::new(selection, stranded.clone());
+        state.hindsight = Hindsight::new(index.deletions()?);
+        state.transfers.is_paused = index.is_paused()?;
         let (path, owner) = (root.to_owned(), owner(&space));
         space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner), 0).ok()?)));
         let shared = Arc::new(Shared {
@@ -108,7 +110,7 @@ impl Folder {
             root: root.to_owned(),
             news: Arc::new(Mutex::new(space.subscribe())),
             next_intent: stranded.iter().max().map_or(0, |last| last + 1).into(),
-            state: Mutex::new(State { hindsight, ..State::new(selection, stranded) }),
+            state: Mutex::new(state),
             wake: Notify::new(),
             run: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos(),
             aging: Mutex::default(),

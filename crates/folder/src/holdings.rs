@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DocId, DocPath, Hash};
 
-use crate::{Conflict, ConflictKind, Selection, clashes::Clashes, index::Record};
+use crate::{
+    Conflict, ConflictKind, Selection, clashes::Clashes, index::Record, limits::COPIED_BYTES_MIN,
+};
 
 /// A summary of the records.
 #[derive(Default)]
@@ -19,11 +21,14 @@ pub struct Holdings {
     pub clashes: Clashes,
     /// The recorded conflict copies of each path.
     copies: BTreeMap<DocPath, BTreeSet<DocPath>>,
+    /// The files that are worth copying, by their bytes. The `None` is only for searching.
+    contents: BTreeSet<(Hash, Option<DocPath>)>,
 }
 
 impl Holdings {
     pub fn add(&mut self, path: &DocPath, record: &Record, selection: &Selection) {
         self.files += u64::from(record.file.is_some());
+        self.contents.extend(content(path, record));
         if !selection.contains(path) {
             self.unfollowed.insert(path.clone());
         }
@@ -38,6 +43,7 @@ impl Holdings {
     pub fn remove(&mut self, path: &DocPath, record: &Record) {
         self.files = self.files.saturating_sub(record.file.is_some().into());
         self.unfollowed.remove(path);
+        content(path, record).iter().for_each(|it| _ = self.contents.remove(it));
         if let Some(origin) = &record.conflict_of
             && let Some(copies) = self.copies.get_mut(origin)
             && copies.remove(path)
@@ -52,6 +58,11 @@ impl Holdings {
         self.unfollowed.contains(path) || self.copies.contains_key(path)
     }
 
+    /// The recorded files with these bytes.
+    pub fn with_hash(&self, hash: Hash) -> impl Iterator<Item = &DocPath> {
+        self.contents.range((hash, None)..).take_while(move |it| it.0 == hash).flat_map(|it| &it.1)
+    }
+
     pub fn copies_of(&self, path: &DocPath) -> Vec<DocPath> {
         self.copies.get(path).into_iter().flatten().cloned().collect()
     }
@@ -64,6 +75,11 @@ impl Holdings {
         let all = copies.chain(revived).map(|(path, kind)| Conflict { path: path.clone(), kind });
         all.chain(self.clashes.conflicts()).collect()
     }
+}
+
+fn content(path: &DocPath, record: &Record) -> Option<(Hash, Option<DocPath>)> {
+    let info = record.file?.info;
+    (info.size >= COPIED_BYTES_MIN).then(|| (info.hash, Some(path.clone())))
 }
 
 impl Record {

@@ -405,6 +405,15 @@ impl Index {
         Ok(self.0.write([(vec![SELECTION, 1], Some(encode(cursor)))].into(), true)?)
     }
 
+    /// Whether the user has paused the folder.
+    pub fn is_paused(&self) -> Result<bool> {
+        Ok(self.0.get(&[SELECTION, 2])?.is_some())
+    }
+
+    pub fn set_paused(&self, is_paused: bool) -> Result<()> {
+        Ok(self.0.write([(vec![SELECTION, 2], is_paused.then(|| encode(&true)))].into(), true)?)
+    }
+
     pub fn selection(&self) -> Result<Option<Selection>> {
         self.get(&[SELECTION])
     }

@@ -1,7 +1,7 @@
 //! Units of work that run side by side, and what they report.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::HashSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -11,35 +11,20 @@ use std::{
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Error, Event, Item, Progress,
+    Error, Event, Item,
     disk::{Displaced, FileSource, Stamp, Tree, Trouble},
     folder::Shared,
     halves::Comparison,
     index::Edit,
-    limits::{JOB_BYTES_MAX, SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
-    loans::Loan,
     pull::{self, Incoming},
     push::{self, Outgoing},
     resolve,
+    transfers::{LIGHT_JOBS_MAX, Loan},
     workers::offload,
 };
 
-/// How many light, middling and huge jobs may run at once in each direction. So a large transfer
-/// never keeps a smaller one waiting, and saves that cannot finish keep no file from arriving.
-const RUNNING_MAX: [usize; 3] = [8, 4, 4];
-
 /// How many jobs share a round's merges. Each saves its part in few manifests.
-pub const RESOLVERS_MAX: usize = RUNNING_MAX[0];
-
-/// The jobs that share places.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Lane {
-    is_incoming: bool,
-    /// No change of the user's waits behind merges.
-    is_resolving: bool,
-    /// Which of [`RUNNING_MAX`] applies.
-    weight: usize,
-}
+pub const RESOLVERS_MAX: usize = LIGHT_JOBS_MAX;
 
 /// Work on paths that nothing else touches meanwhile.
 pub struct Job {
@@ -76,6 +61,8 @@ pub struct Report {
     pub settled: Vec<DocPath>,
     /// Paths to look at again now.
     pub again: Vec<DocPath>,
+    /// Files that it has left for a later job, with their sizes.
+    pub later: Vec<(DocPath, u64)>,
     pub troubles: Vec<(DocPath, Trouble)>,
     /// Paths to try again later, and why.
     pub failed: Option<(Vec<DocPath>, Error)>,
@@ -95,6 +82,13 @@ impl Work {
 }
 
 impl Report {
+    /// What gives back the `claimed` paths. If the work failed as a whole, it did for each.
+    pub fn of(done: crate::Result<Self>, claimed: Vec<DocPath>) -> Self {
+        let failed = |error| Self { failed: Some((claimed.clone(), error)), ..Self::default() };
+        let report = done.unwrap_or_else(failed);
+        Self { claimed, ..report }
+    }
+
     /// Adds what a later stage of the same job did to the folder.
     pub fn absorb(&mut self, mut later: Self) {
         self.edits.append(&mut later.edits);
@@ -131,88 +125,12 @@ impl Job {
             Work::Compare(comparison) => comparison.run(shared, tree).await,
             Work::Resolve(docs) => resolve::run(shared, tree, docs).await,
         };
-        let mut report = done.unwrap_or_else(|error| {
-            let mut report = Report::default();
-            report.fail(claimed.clone(), error);
-            report
-        });
         let mut state = shared.state.lock();
-        loans.iter().for_each(|loan| state.loans.end(loan));
-        let recalled = loans.iter().filter(|loan| loan.is_recalled());
-        let recalled: HashSet<_> = recalled.flat_map(|loan| loan.paths()).collect();
-        claimed.retain(|path| !recalled.contains(path));
-        (report.claimed, report.resolved) = (claimed, resolved);
-        report
-    }
-
-    pub fn lane(&self) -> Lane {
-        let weight = match self.bytes {
-            ..=SMALL_FILE_BYTES_MAX if self.claimed.len() <= URGENT_PATHS_MAX => 0,
-            ..=JOB_BYTES_MAX => 1,
-            _ => 2,
-        };
-        let is_resolving = matches!(self.work, Work::Resolve(_));
-        Lane { is_incoming: matches!(self.work, Work::Pull(_)), is_resolving, weight }
-    }
-
-    /// How many files it transfers.
-    pub fn files(&self) -> u64 {
-        match &self.work {
-            Work::Push(changes) => changes.len() as u64,
-            Work::Pull(changes) => changes.len() as u64,
-            Work::Hash(..) | Work::Compare(_) | Work::Resolve(_) => 0,
-        }
-    }
-}
-
-/// The jobs that wait for a place, and a count of those that run.
-#[derive(Default)]
-pub struct Jobs {
-    ready: Vec<Job>,
-    running: HashMap<Lane, usize>,
-    progress: Progress,
-}
-
-impl Jobs {
-    pub fn add(&mut self, job: Job, meter: &Meter) {
-        if self.is_empty() {
-            self.progress = Progress::default();
-            meter.0.iter().for_each(|bytes| bytes.store(0, Relaxed));
-        }
-        self.progress.files_total += job.files();
-        self.progress.bytes_total += job.bytes;
-        self.ready.push(job);
-    }
-
-    /// Takes the oldest job that has a place.
-    pub fn start(&mut self) -> Option<Job> {
-        let has_place = |job: &Job| {
-            self.running
-                .get(&job.lane())
-                .is_none_or(|count| *count < RUNNING_MAX[job.lane().weight])
-        };
-        let job = self.ready.remove(self.ready.iter().position(has_place)?);
-        *self.running.entry(job.lane()).or_default() += 1;
-        Some(job)
-    }
-
-    /// Frees the place of a job in this lane, with this many files.
-    pub fn end(&mut self, lane: Lane, files: u64) {
-        self.running.entry(lane).and_modify(|count| *count -= 1);
-        self.progress.files_done += files;
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.ready.is_empty() && self.running.values().all(|count| *count == 0)
-    }
-
-    pub fn progress(&self, meter: &Meter) -> Progress {
-        let bytes = meter.0.as_ref().map_or(0, |bytes| bytes.load(Relaxed));
-        let total = self.progress.bytes_total;
-        Progress {
-            bytes_done: if self.is_empty() { total } else { bytes.min(total) },
-            ..self.progress
-        }
+        loans.iter().for_each(|loan| state.transfers.loans.end(loan));
+        let closed = loans.iter().filter(|loan| loan.fate().is_some());
+        let closed: HashSet<_> = closed.flat_map(|loan| loan.paths()).collect();
+        claimed.retain(|path| !closed.contains(path));
+        Report { resolved, ..Report::of(done, claimed) }
     }
 }
 
@@ -223,6 +141,14 @@ pub struct Meter(Option<Arc<AtomicU64>>);
 impl Meter {
     pub fn counting() -> Self {
         Self(Some(Arc::default()))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.0.as_ref().map_or(0, |bytes| bytes.load(Relaxed))
+    }
+
+    pub fn reset(&self) {
+        self.0.iter().for_each(|bytes| bytes.store(0, Relaxed));
     }
 
     pub fn add(&self, bytes: usize) {

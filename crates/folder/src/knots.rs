@@ -41,7 +41,8 @@ pub fn pack<T>(knots: Vec<Vec<T>>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64
     let sized = knots.into_iter().map(|knot| (knot.iter().map(&size).sum(), knot));
     let (mut rest, mut classes): (Vec<(u64, _)>, _) = (sized.collect(), Vec::new());
     // A job ends with its last byte, so the largest are taken out for as long as it would be long.
-    for limit in [SMALL_FILE_BYTES_MAX, PROMPT_FILE_BYTES_MAX, NOTE_BYTES_MAX] {
+    let larger = [16, 4].map(|factor| factor * SMALL_FILE_BYTES_MAX).into_iter();
+    for limit in larger.chain([SMALL_FILE_BYTES_MAX, PROMPT_FILE_BYTES_MAX, NOTE_BYTES_MAX]) {
         let is_long = rest.iter().map(|(bytes, _)| bytes).sum::<u64>() > SMALL_FILE_BYTES_MAX;
         let staying = rest.iter().filter(|(bytes, _)| *bytes <= limit).count();
         if is_long && (limit > NOTE_BYTES_MAX || staying <= NOTES_MAX) {

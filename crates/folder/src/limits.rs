@@ -23,8 +23,11 @@ pub const PROMPT_FILE_BYTES_MAX: u64 = 1 << 20;
 pub const NOTE_BYTES_MAX: u64 = 128 << 10;
 pub const NOTES_MAX: usize = 32;
 
-/// The most bytes in a job of several files. It bounds the work that an outage wastes.
+/// The most bytes in a job of several files. A slow link ends an upload sooner.
 pub const JOB_BYTES_MAX: u64 = 256 << 20;
+
+/// From this size a file is copied from another with the same bytes. Knowing each takes memory.
+pub const COPIED_BYTES_MIN: u64 = 16 << 10;
 
 /// Up to this many files are flushed one by one. Beyond it, flushing the whole disk is faster.
 pub const SINGLE_FLUSHES_MAX: usize = 32;

@@ -1,5 +1,5 @@
 //! Ignore rules that arrive while a job is under way. They count until its manifest is signed, or its
-//! files are placed.
+//! files are placed. So does a pause.
 
 use std::{pin::pin, sync::Arc};
 
@@ -28,7 +28,7 @@ impl Planned {
     /// So do rules that cannot be read. It does not call the space.
     pub fn is_overruled(&self, shared: &Shared) -> bool {
         let counted = shared.state.lock().ignores.clone();
-        if self.yields_to(&counted) {
+        if self.yields_to(&counted) || shared.state.lock().transfers.is_paused {
             return true;
         }
         let written = self.rules.changed_for(&shared.root, self.paths.iter().map(|(path, _)| path));
@@ -48,7 +48,8 @@ impl Planned {
             let mut woken = pin!(shared.wake.notified());
             woken.as_mut().enable();
             let now = shared.state.lock().ignores.clone();
-            if !Arc::ptr_eq(&now, &seen) && self.yields_to(&now) {
+            let is_paused = shared.state.lock().transfers.is_paused;
+            if is_paused || !Arc::ptr_eq(&now, &seen) && self.yields_to(&now) {
                 return;
             }
             seen = now;

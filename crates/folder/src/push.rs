@@ -1,9 +1,10 @@
 //! Saving local changes.
 
-use std::{pin::pin, sync::Arc};
+use std::{path::Path, pin::pin, sync::Arc};
 
 use cranny_engine::{Batch, Change, Outcome, Target, Written};
 use cranny_format::{DocPath, enrolment::Role};
+use cranny_platform::directory::as_text;
 use futures::future::{Either, select};
 
 use crate::{
@@ -14,8 +15,10 @@ use crate::{
     index::{Edit, Index, LocalCopy, Record},
     job::Report,
     knots,
+    limits::PROMPT_FILE_BYTES_MAX,
     overruling::{OVERRULED, Planned},
     plan::Step,
+    transfers::Load,
     turns::Purpose,
     workers::offload,
 };
@@ -49,6 +52,17 @@ impl Outgoing {
     /// The bytes to read.
     pub fn size(&self) -> u64 {
         self.case.facts.stamp().filter(|_| !self.deletes()).map_or(0, |stamp| stamp.size)
+    }
+
+    /// What it sends, if that is worth waiting for, and whether it could wait.
+    pub fn load(&self) -> Option<(&DocPath, Load, bool)> {
+        let stamp = self.case.facts.stamp().filter(|_| self.size() > PROMPT_FILE_BYTES_MAX)?;
+        Some((&self.case.path, Load::Up(stamp.id()), self.is_plain()))
+    }
+
+    /// Whether a later round would plan the same from its path alone.
+    fn is_plain(&self) -> bool {
+        self.moved_from.is_none() && !self.is_newcomer && self.case.database.is_none()
     }
 
     fn deletes(&self) -> bool {
@@ -129,7 +143,12 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
     let source = |change: &Outgoing| {
         let stamp = change.case.facts.stamp().filter(|_| !change.deletes())?;
         let path = change.case.path.clone();
-        Some(Arc::new(FileSource::new(tree.clone(), path, stamp, shared.meter.clone())))
+        let (source, folder) =
+            (FileSource::new(tree.clone(), path, stamp, shared.meter.clone()), shared.clone());
+        Some(Arc::new(match change.is_plain() {
+            true => source.in_transit(move |place| folder.path_that_syncs(place)),
+            false => source,
+        }))
     };
     let sources: Vec<_> = all.iter().map(source).collect();
     let changes = all
@@ -168,7 +187,9 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             report.edits = edits;
             (outcomes, saved.err())
         }
-        (_, Err(error)) if error == OVERRULED => return Ok(Report { again: paths, ..report }),
+        (_, Err(error)) if [OVERRULED, cranny_engine::Error::UNWANTED].contains(&error) => {
+            return Ok(Report { again: paths, ..report });
+        }
         // The device was demoted after the round had planned this.
         (_, Err(cranny_engine::Error::Forbidden(_)))
             if shared.space.status().role < Role::Writer =>
@@ -181,7 +202,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
     for ((change, outcome), source) in all.iter().zip(outcomes).zip(sources) {
         match outcome {
             Ok(written) => {
-                shared.state.lock().setbacks.end(&change.case.path);
+                let (is_edit, now) = (change.case.facts.copy().is_some(), shared.runtime.now());
+                shared.state.lock().transfers.note_saved(&change.case.path, is_edit, now);
                 items.push(change.item(&written));
                 moved.extend(
                     change.moved_from.iter().map(|it| (written.version.doc, it.path.clone())),
@@ -195,12 +217,15 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
                     shared.state.lock().disputed.entry(written.version.doc).or_default();
                 }
             }
+            Err(error) if error == cranny_engine::Error::DEFERRED => {
+                report.later.push((change.case.path.clone(), change.size()));
+            }
             Err(error) => {
                 let trouble = source.and_then(|source| source.trouble());
                 if let Some(trouble) = &trouble {
                     let (path, took) = (&change.case.path, shared.runtime.now() - began);
                     let mut state = shared.state.lock();
-                    state.setbacks.add(path, trouble, took);
+                    state.transfers.setbacks.add(path, trouble, took);
                     state.hashes.remove(path);
                 }
                 let trouble = trouble.unwrap_or_else(|| match error {
@@ -229,6 +254,14 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
 }
 
 impl Shared {
+    /// The path of a place on the disk, if that is in the folder and not ignored.
+    fn path_that_syncs(&self, place: &Path) -> Option<DocPath> {
+        let inside = place.strip_prefix(self.root.canonicalize().ok()?).ok()?;
+        let path = DocPath::new(&as_text(inside.as_os_str())).ok()?;
+        let is_ignored = self.state.lock().ignores.covers(path.as_str(), false);
+        (!is_ignored).then_some(path)
+    }
+
     /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
     #[boxed]
     pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {

@@ -8,7 +8,10 @@ use std::{
 
 use cranny_format::DocPath;
 
-use crate::limits::{CLAIMED_PATHS_MAX, POSTPONE_MAX, QUIET, ROUND_PATHS_MAX, URGENT_PATHS_MAX};
+use crate::{
+    limits::{CLAIMED_PATHS_MAX, POSTPONE_MAX, QUIET, ROUND_PATHS_MAX, URGENT_PATHS_MAX},
+    transfers::stragglers,
+};
 
 /// The paths that may need work.
 #[derive(Default)]
@@ -24,10 +27,32 @@ pub struct Queue {
 impl Queue {
     /// Asks for a look at some paths.
     pub fn mark(&mut self, paths: impl IntoIterator<Item = DocPath>) {
-        let paths = self.unclaimed(paths);
-        let lane =
-            if paths.len() <= URGENT_PATHS_MAX { &mut self.urgent } else { &mut self.backlog };
-        lane.extend(paths);
+        match self.unclaimed(paths) {
+            paths if paths.len() <= URGENT_PATHS_MAX => self.urgent.extend(paths),
+            paths => self.add_batch(paths),
+        }
+    }
+
+    /// Returns paths to the backlog, however few they are.
+    pub fn put_back(&mut self, paths: impl IntoIterator<Item = DocPath>) {
+        for path in self.unclaimed(paths) {
+            self.urgent.remove(&path);
+            self.backlog.insert(path);
+        }
+    }
+
+    /// The paths that are a person's work, if the next round takes others too.
+    pub fn fresh(&self) -> BTreeSet<DocPath> {
+        let are_few = self.urgent.len() <= URGENT_PATHS_MAX && self.urgent.len() < self.waiting();
+        if are_few { self.urgent.clone() } else { BTreeSet::new() }
+    }
+
+    fn add_batch(&mut self, mut paths: Vec<DocPath>) {
+        paths.sort_unstable();
+        let apart =
+            if self.recorded.is_empty() { stragglers::by_place(&paths) } else { Vec::new() };
+        self.backlog.extend(paths);
+        self.hurry(apart);
     }
 
     /// Asks for a look at some recorded paths, and after those at some others.
@@ -37,7 +62,7 @@ impl Queue {
         }
         let (recorded, others) = (self.unclaimed(recorded), self.unclaimed(others));
         self.recorded.extend(recorded);
-        self.backlog.extend(others);
+        self.add_batch(others);
     }
 
     /// Asks for another look at the claimed paths in a subtree.

@@ -11,7 +11,7 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    Event, Item, Result, SkipReason,
+    Error, Event, Item, Result, SkipReason,
     adoption::Adoption,
     backup, copied,
     disk::Tree,
@@ -25,6 +25,7 @@ use crate::{
     state::State,
     survey::{Differences, Survey},
     tally,
+    transfers::{Fate, PAUSED},
     workers::map_all,
 };
 
@@ -33,6 +34,9 @@ const RULE_SURVEYS_MAX: usize = 5;
 
 /// Opens the folder, and marks what differs in these subtrees.
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
+    if shared.state.lock().transfers.is_paused {
+        return Err(Error::Paused(PAUSED.into()));
+    }
     let tree = Arc::new(shared.open_tree()?);
     shared.adopt_if_of_other_age(&tree)?;
     let (resumed, loaded, stranded, looks_again) = {
@@ -282,11 +286,11 @@ fn survey_some(
 fn recall_changed(shared: &Shared, tree: &Tree, found: &Differences) {
     let paths = found.changed.iter().map(|(path, _)| path).chain(&found.new);
     let lent: Vec<_> = {
-        let loans = &shared.state.lock().loans;
+        let loans = &shared.state.lock().transfers.loans;
         paths.filter_map(|path| Some((path, loans.expected(path)?.clone()))).collect()
     };
     for (path, _) in lent.into_iter().filter(|(path, expected)| tree.look(path) != *expected) {
-        shared.state.lock().recall(path);
+        shared.state.lock().recall(path, Fate::Recalled);
     }
 }
 
@@ -340,7 +344,7 @@ fn count_changes(
     for (path, held_file) in changed.iter().cloned().chain(new.iter().map(|p| (p.clone(), false))) {
         if !state.queue.is_claimed(&path) {
             state.queued.insert(path, held_file);
-        } else if state.loans.expected(&path).is_none() {
+        } else if state.transfers.loans.expected(&path).is_none() {
             state.doubted.insert(path);
         }
     }

@@ -18,12 +18,12 @@ use crate::{
     index::Record,
     job::{Job, RESOLVERS_MAX, Report, Work},
     knots,
-    limits::ROUND_PATHS_MAX,
-    loans::Loan,
+    limits::{PROMPT_FILE_BYTES_MAX, ROUND_PATHS_MAX},
     plan::{Step, Wish},
     pull::{self, Incoming},
     push::Outgoing,
     shuffles,
+    transfers::{Load, Loan},
     vanished::{Arrival, Gone},
 };
 
@@ -37,6 +37,8 @@ struct Round<'a> {
     room: Option<u64>,
     /// The paths that the round has claimed and not handed to a job.
     claimed: HashSet<DocPath>,
+    /// Those that are a person's work, among those of a backlog.
+    fresh: BTreeSet<DocPath>,
     report: Report,
     jobs: Vec<Job>,
 }
@@ -44,10 +46,10 @@ struct Round<'a> {
 /// Looks at the next marked paths. Unless `acting`, it changes nothing and only counts.
 pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let status = shared.space.status();
-    let (paths, is_last, selection, ignores) = {
+    let (fresh, paths, is_last, selection, ignores) = {
         let mut state = shared.state.lock();
-        let paths = state.queue.take();
-        (paths, state.queue.waiting() == 0, state.selection.clone(), state.ignores.clone())
+        let (fresh, paths) = (state.queue.fresh(), state.queue.take());
+        (fresh, paths, state.queue.waiting() == 0, state.selection.clone(), state.ignores.clone())
     };
     let writable = status.role >= Role::Writer;
     let mut round = Round {
@@ -59,11 +61,13 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
             writable,
             acting,
             past: Past::default(),
+            now: shared.runtime.now(),
         },
         shared,
         saved: status.saved,
         room: (!acting).then(|| tree.room()).flatten(),
         claimed: paths.iter().cloned().collect(),
+        fresh,
         report: Report::default(),
         jobs: Vec::new(),
     };
@@ -91,10 +95,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
             state.queued.entry(path.clone()).or_default();
         }
     }
-    for job in jobs {
-        job.loans.iter().for_each(|loan| state.loans.lend(loan));
-        state.jobs.add(job, &shared.meter);
-    }
+    jobs.into_iter().for_each(|job| state.transfers.add(job, &shared.meter));
     state.finish(report, shared.runtime.now());
     drop(state);
     // Nothing passes for this, and a full disk must not keep the changes from being counted.
@@ -314,7 +315,8 @@ impl Round<'_> {
         for knot in &mut pushes {
             self.report.settled.extend(database::add_outgoing_logs(knot, self.shared.device));
         }
-        for (changes, bytes) in knots::pack(pushes, Outgoing::size) {
+        self.leave_to_carriers(&mut pushes, Outgoing::load);
+        for (changes, bytes) in self.pack(pushes, |one| &one.case, Outgoing::size) {
             let paths = changes.iter().flat_map(Outgoing::paths).collect();
             self.shared.state.lock().shuffles.note_saving(&changes);
             self.hand_over(Work::Push(changes), paths, vec![], bytes);
@@ -341,18 +343,47 @@ impl Round<'_> {
         let mut pulls = pull::pair_up(self.examiner.tree, pulls);
         self.postpone_dependents(&mut pulls, is_last);
         database::add_incoming_logs(&mut pulls);
+        pulls.iter_mut().try_for_each(|one| one.find_twin(self.shared, self.examiner.tree))?;
+        let mut pulls = pull::tie(self.examiner.tree, pulls);
+        pulls.iter_mut().for_each(|knot| knot[0].is_alone = knot.len() == 1);
+        self.leave_to_carriers(&mut pulls, Incoming::load);
         // What may wait for a lender has jobs of its own, so that it holds up no recent file.
         let needs_loan = |knot: &Vec<Incoming>| knot.iter().any(|one| one.needs_loan(self.shared));
-        let (lent, common): (Vec<_>, _) =
-            pull::tie(self.examiner.tree, pulls).into_iter().partition(needs_loan);
-        let group = |knots| knots::pack(knots, Incoming::size);
-        for (changes, bytes) in [common, lent].into_iter().flat_map(group) {
+        let (lent, common): (Vec<_>, _) = pulls.into_iter().partition(needs_loan);
+        let jobs = [common, lent].map(|knots| self.pack(knots, |one| &one.case, Incoming::size));
+        for (changes, bytes) in jobs.into_iter().flatten() {
             let paths = changes.iter().flat_map(Incoming::paths).collect();
             let loans = changes.iter().map(|change| change.loan.clone()).collect();
             self.hand_over(Work::Pull(changes), paths, loans, bytes);
         }
         self.shared.store_brakes()?;
         self.shared.record(self.examiner.tree, &self.report.edits, None)
+    }
+
+    /// Takes out the changes whose bytes are on their way already. They come up again with that transfer's end.
+    fn leave_to_carriers<T>(
+        &self,
+        knots: &mut Vec<Vec<T>>,
+        load: impl Fn(&T) -> Option<(&DocPath, Load, bool)>,
+    ) {
+        let cargo = &mut self.shared.state.lock().transfers.cargo;
+        knots.retain(|knot| {
+            let mut loads = knot.iter().filter_map(&load);
+            loads.all(|(path, load, may_wait)| cargo.carry(path, load, may_wait && knot.len() == 1))
+        });
+    }
+
+    /// Packs knots into jobs, a person's work apart from the backlog.
+    fn pack<T>(
+        &self,
+        knots: Vec<Vec<T>>,
+        case: impl Fn(&T) -> &Case,
+        size: fn(&T) -> u64,
+    ) -> Vec<(Vec<T>, u64)> {
+        let is_long = knots.iter().flatten().map(size).sum::<u64>() > PROMPT_FILE_BYTES_MAX;
+        let is_fresh = |knot: &Vec<T>| is_long && self.fresh.contains(&case(&knot[0]).path);
+        let (fresh, backlog) = knots.into_iter().partition(is_fresh);
+        [fresh, backlog].into_iter().flat_map(|knots| knots::pack(knots, size)).collect()
     }
 
     fn expect_arrivals(&self, cases: &[Box<Case>]) {

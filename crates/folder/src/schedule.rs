@@ -26,6 +26,7 @@ use crate::{
     review, round,
     state::State,
     tally,
+    transfers::Place,
     workers::{map_all, offload},
 };
 
@@ -147,6 +148,7 @@ impl Shared {
             || state.looks_again
             || state.displaced.front().is_some_and(|(due, ..)| is_due(due))
             || acting && !state.disputed.is_empty()
+            || acting && !state.transfers.news.is_empty()
             || acting && state.contests.deadline().is_some_and(|at| is_due(&at))
             || acting && state.vanished.has_ripe() && state.queue.waiting() == 0;
         let mut tasks = Vec::new();
@@ -155,8 +157,8 @@ impl Shared {
             state.round = Some(!scopes.is_empty() || state.looks_again);
             tasks.push(Box::pin(self.clone().round(scopes, acting)) as BoxFuture<()>);
         }
-        while let Some(job) = acting.then(|| state.jobs.start()).flatten() {
-            tasks.push(Box::pin(self.clone().job(job)));
+        while let Some((place, job)) = acting.then(|| state.transfers.start()).flatten() {
+            tasks.push(Box::pin(self.clone().job(place, job)));
         }
         let untallied = match state.unsaved.is_empty() {
             true => std::mem::take(&mut state.untallied),
@@ -168,6 +170,7 @@ impl Shared {
             state.shuffles.deadline,
             state.contests.deadline().filter(|_| acting),
             state.merges.deadline(),
+            state.transfers.cadence.deadline(),
             state.outage.deadline,
             state.restless.deadline,
             state.troubled.deadline,
@@ -197,6 +200,7 @@ impl Shared {
             shared.discard_displaced(Some(shared.runtime.now()));
             let tree = review::run(&shared, &scopes, acting)?;
             if acting {
+                shared.reconsider_transfers()?;
                 shared.show_contested()?;
             }
             round::run(&shared, &tree, acting);
@@ -230,11 +234,10 @@ impl Shared {
         self.wake.notify_waiters();
     }
 
-    async fn job(self: Arc<Self>, job: Job) {
-        let (lane, files) = (job.lane(), job.files());
+    async fn job(self: Arc<Self>, place: Place, job: Job) {
         let report = job.run(&self).await;
         let mut state = self.state.lock();
-        state.jobs.end(lane, files);
+        state.transfers.end(place, &report.later);
         state.finish(report, self.runtime.now());
         drop(state);
         self.wake.notify_waiters();
@@ -255,6 +258,7 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
     }
     state.queue.mark(state.shuffles.take_due(now));
     state.queue.mark(state.merges.take_overdue(now));
+    state.queue.mark(state.transfers.cadence.take_due(now));
     state.end_contests();
     state.retry(Some(now));
     if state.is_idle() {

@@ -25,17 +25,16 @@ use crate::{
     holdings::Holdings,
     ignores::Ignores,
     index::{Edit, Failure},
-    job::{Jobs, Report},
-    limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT},
-    loans::Loans,
+    job::Report,
+    limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT, URGENT_PATHS_MAX},
     overwrites::Overwrites,
     plan::Wish,
     queue::{Queue, Retry, Touches},
     rereading::Rereading,
-    setbacks::Setbacks,
     shuffles::Shuffles,
     succession::Arrivals,
     tally::{self, Fingerprint},
+    transfers::{Transfers, stragglers},
     vanished::Vanished,
 };
 
@@ -65,7 +64,6 @@ pub struct State {
     pub looks_again: bool,
     pub touches: Touches,
     pub queue: Queue,
-    pub loans: Loans,
     pub vanished: Vanished,
     pub hindsight: Hindsight,
     pub shuffles: Shuffles,
@@ -98,7 +96,7 @@ pub struct State {
     pub contests: Contests,
     /// Paths whose next own news tells nothing new.
     pub foreseen: HashSet<DocPath>,
-    pub jobs: Jobs,
+    pub transfers: Transfers,
     /// Whether a round is under way, and if so whether it surveys.
     pub round: Option<bool>,
     /// Intents whose jobs did not get to end them.
@@ -114,7 +112,6 @@ pub struct State {
     pub restless: Retry,
     pub troubled: Retry,
     pub patient: Retry,
-    pub setbacks: Setbacks,
     pub rereading: Rereading,
 
     /// Local changes that are not in the chain yet, each with whether a synced file was there.
@@ -162,7 +159,6 @@ impl State {
             looks_again: false,
             touches: Touches::default(),
             queue: Queue::default(),
-            loans: Loans::default(),
             vanished: Vanished::default(),
             hindsight: Hindsight::default(),
             shuffles: Shuffles::default(),
@@ -184,7 +180,7 @@ impl State {
             merges: Merges::default(),
             contests: Contests::default(),
             foreseen: HashSet::new(),
-            jobs: Jobs::default(),
+            transfers: Transfers::default(),
             round: None,
             stranded,
             displaced: VecDeque::new(),
@@ -194,7 +190,6 @@ impl State {
             restless: Retry::new(RESTLESS_WAIT_MAX),
             troubled: Retry::new(SKIPPED_WAIT_MAX),
             patient: Retry::new(PATIENT_WAIT_MAX),
-            setbacks: Setbacks::default(),
             rereading: Rereading::default(),
             queued: BTreeMap::new(),
             doubted: HashSet::new(),
@@ -250,12 +245,19 @@ impl State {
             }
             let foreseen = own && self.foreseen.remove(path);
             // A survey cannot see a file that is being fetched and that the space no longer shows.
-            let surveyed = survey_follows && !self.queue.is_claimed(path);
+            let is_claimed = self.queue.is_claimed(path);
+            if is_claimed && !foreseen && !self.queued.contains_key(path) {
+                self.transfers.news.paths.insert(path.clone());
+            }
+            let surveyed = survey_follows && !is_claimed;
             if !foreseen && !surveyed && self.is_concerned_with(path) {
                 marked.push(path.clone());
             }
         }
         let concerned = !marked.is_empty() || !self.disputed.is_empty();
+        if marked.len() > URGENT_PATHS_MAX {
+            self.transfers.news.stragglers.extend(stragglers::by_making(versions));
+        }
         self.queue.mark(marked);
         concerned
     }
@@ -288,6 +290,7 @@ impl State {
             self.hashes.remove(path);
             self.overwrites.settle(path);
             self.arrivals.end(path);
+            self.transfers.news.restarted.remove(path);
             for retry in self.retries() {
                 retry.paths.remove(path);
             }
@@ -340,7 +343,9 @@ impl State {
             self.vanished.reconsider();
         }
         self.queue.release(&report.claimed);
+        self.queue.hurry(self.transfers.cargo.land(&report.claimed));
         self.queue.mark(report.again);
+        self.queue.put_back(report.later.into_iter().map(|(path, _)| path));
         self.queue.hurry(report.claimed.into_iter().filter(|path| self.doubted.contains(path)));
         for path in &report.settled {
             // A request to get a path may have come after the look that settled it.
@@ -374,7 +379,7 @@ impl State {
     /// Marks the failed paths whose wait is over, or with `None` all of them.
     pub fn retry(&mut self, now: Option<Duration>) {
         if now.is_none() {
-            self.setbacks.excuse();
+            self.transfers.excuse();
         }
         let is_due = |deadline| now.is_none_or(|now| deadline <= now);
         let due =
@@ -393,7 +398,7 @@ impl State {
             && self.surveys.is_empty()
             && !self.looks_again
             && self.queue.len() == 0
-            && self.jobs.is_empty()
+            && self.transfers.is_empty()
     }
 
     pub fn skip(&mut self, skipped: Skipped) {
@@ -410,13 +415,6 @@ impl State {
     /// Counts a path as a local change that is not in the chain yet.
     pub fn queue_change(&mut self, case: &Case) {
         self.queued.insert(case.path.clone(), case.facts.copy().is_some());
-    }
-
-    /// Takes a path back from the job that borrowed it, if one has.
-    pub fn recall(&mut self, path: &DocPath) {
-        let Some(loan) = self.loans.recall(path) else { return };
-        self.queue.release(loan.paths());
-        self.queue.hurry(loan.paths().cloned());
     }
 
     /// Whether a path may hold a change that is not counted as queued.

@@ -70,7 +70,7 @@ impl State {
     }
 
     pub fn progress(&self, meter: &Meter) -> Progress {
-        let progress = self.jobs.progress(meter);
+        let progress = self.transfers.progress(meter);
         Progress { files_total: progress.files_total + self.queue.waiting() as u64, ..progress }
     }
 

@@ -6,7 +6,7 @@ use cranny_api::Cure;
 pub use cranny_api::Kind;
 use cranny_device::Error as DeviceError;
 use cranny_engine::{Error as EngineError, StoreErrorKind};
-use cranny_folder::Error as FolderError;
+use cranny_folder::{Error as FolderError, PAUSED};
 use cranny_store::probe::ProbeError;
 
 /// A [`cranny_api::Failure`] that errors can turn into.
@@ -122,6 +122,7 @@ impl From<&DeviceError> for Failure {
             DeviceError::Folder(FolderError::NotFound(_)) => failure
                 .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),
             DeviceError::Folder(FolderError::Waiting(_)) => Self::unfinished(error),
+            DeviceError::Folder(FolderError::Paused(why)) if why == PAUSED => Self::unfinished(error),
             DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),
             _ => failure,
         }

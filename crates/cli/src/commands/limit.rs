@@ -8,17 +8,23 @@ use cranny_api::{
 
 use crate::words;
 
-/// Limit how fast this device moves a space's old data after a revocation
+/// Limit how fast this device sends and fetches files, or moves old data after a revocation
 ///
-/// The limit covers both directions together, and lasts until it is changed. Saving and fetching
-/// files are not limited. Other devices take over work that this one is slow to do.
+/// A rate is in bytes a second, such as 500kB or 10MB, or `off`. It is an average over pieces of up to
+/// 8 MB, and lasts until it is changed. With none, this shows the limits.
 #[derive(clap::Args)]
 pub struct Args {
     /// The space
     folder: PathBuf,
-    /// Bytes a second, such as 500kB or 10MB, or `off`. Without it, shows the limit
+    /// For moving old data, both directions together. Other devices take over what this one is slow to do
     #[arg(value_parser = rate)]
     rate: Option<Rate>,
+    /// For sending files, counting every copy
+    #[arg(long, value_parser = rate, value_name = "RATE")]
+    up: Option<Rate>,
+    /// For fetching files
+    #[arg(long, value_parser = rate, value_name = "RATE")]
+    down: Option<Rate>,
 }
 
 fn rate(text: &str) -> Result<Rate, String> {
@@ -34,6 +40,11 @@ fn rate(text: &str) -> Result<Rate, String> {
 
 impl Args {
     pub fn request(self) -> Request {
-        Request::Limit(Limit { folder: self.folder.into(), rate: self.rate })
+        Request::Limit(Limit {
+            folder: self.folder.into(),
+            rate: self.rate,
+            up: self.up,
+            down: self.down,
+        })
     }
 }

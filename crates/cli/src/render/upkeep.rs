@@ -23,12 +23,29 @@ pub fn show(reply: Reply, out: &mut Printer) {
             let folder = folder.to_string_lossy();
             out.say(json!({"folder": folder, "format": format, "upgraded": is_new}), text);
         }
-        Reply::Limit { bytes_per_second } => {
-            let text = match bytes_per_second {
-                Some(limit) => format!("Old data moves at up to {} a second.", size(limit.get())),
-                None => "Old data moves as fast as the link allows.".to_owned(),
+        Reply::Limit { bytes_per_second, up, down } => {
+            let limits = [
+                ("Old data moves", bytes_per_second),
+                ("Files are sent", up),
+                ("Files are fetched", down),
+            ];
+            let lines = limits.map(|(what, limit)| match limit {
+                Some(limit) => format!("{what} at up to {} a second.", size(limit.get())),
+                None => format!("{what} as fast as the link allows."),
+            });
+            out.say(
+                json!({"bytes_per_second": bytes_per_second, "up": up, "down": down}),
+                lines.join("\n"),
+            );
+        }
+        Reply::Paused { folder, is_paused } => {
+            let text = match is_paused {
+                true => format!(
+                    "{folder} is paused. Your changes there are not saved until `cranny resume`."
+                ),
+                false => format!("{folder} is not paused."),
             };
-            out.say(json!({"bytes_per_second": bytes_per_second}), text);
+            out.say(json!({"folder": folder.to_string_lossy(), "paused": is_paused}), text);
         }
         Reply::Lending { folder, after, vault, is_running } => {
             let mut line = json!({"folder": folder.to_string_lossy()});

@@ -6,6 +6,7 @@ mod claims;
 mod clearance;
 mod escrow;
 mod get;
+mod line;
 mod local;
 mod losses;
 mod put;
@@ -13,7 +14,7 @@ mod receipts;
 mod resume;
 mod throttle;
 mod transfer;
-mod uplink;
+mod way;
 
 use std::sync::Arc;
 
@@ -54,7 +55,11 @@ pub(crate) struct Freight {
     pub budget: Budget,
     lender: Mutex<Option<Arc<Lender>>>,
     throttle: throttle::Throttle,
-    uplink: uplink::Uplink,
+    up: line::Line,
+    down: line::Line,
+    small_saves: way::SmallSaves,
+    /// The turn to put a piece again. There is one, as the first put may only be slow.
+    repeat: Arc<tokio::sync::Mutex<()>>,
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
     escrow: escrow::Escrow,
@@ -62,12 +67,15 @@ pub(crate) struct Freight {
 
 impl Default for Freight {
     fn default() -> Self {
-        let (budget, lender, throttle, uplink, receipts, escrow) = Default::default();
+        let (budget, lender, throttle, up, down, repeat, receipts, escrow) = Default::default();
         Self {
             budget,
             lender,
             throttle,
-            uplink,
+            up,
+            down,
+            small_saves: Default::default(),
+            repeat,
             hedges: Semaphore::new(HEDGES_MAX),
             receipts,
             escrow,

@@ -359,7 +359,7 @@ impl Spread {
             }
         };
         let mut ready = FuturesUnordered::from_iter(self.repeats.iter().flatten().map(ready));
-        let turn = self.space.freight.uplink.repeat.clone();
+        let turn = self.space.freight.repeat.clone();
         async move {
             let Some(rank) = ready.next().await else { return pending().await };
             drop(ready);

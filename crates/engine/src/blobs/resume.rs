@@ -68,7 +68,7 @@ pub(crate) struct Put {
 /// A file that has an upload to itself, while it is being saved.
 pub(crate) struct LargeFile {
     path: Arc<DocPath>,
-    source: Arc<dyn Source>,
+    pub source: Arc<dyn Source>,
     recipe: Option<Hash>,
     doc: DocId,
     /// It is there once the upload is reserved.

@@ -23,13 +23,14 @@ use parking_lot::Mutex;
 
 use super::{
     Clearance,
+    line::{Lane, Pass},
     receipts::Receipts,
     resume::{LargeFile, Put},
-    uplink::Lane,
+    way::{self, SmallSave},
 };
 use crate::{
     Error, Event, Result, Space, Traffic,
-    content::{Blobs, Budget, Item, LARGE_FILE_BYTES, Reservation, SMALL_SHIFT},
+    content::{Blobs, Budget, Item, LARGE_FILE_BYTES, Reservation, SMALL_SHIFT, offload},
     state::uploads::{UploadRow, unfinished_blobs},
     tables::{self, Table},
 };
@@ -56,6 +57,10 @@ pub(crate) struct Transfer {
     /// The files that have uploads to themselves, by their positions among the items.
     large: BTreeMap<usize, Arc<LargeFile>>,
     lane: Lane,
+    /// A save counts as small until it is known to be large.
+    small_save: Mutex<Option<SmallSave>>,
+    /// The room on the link for blobs that are about to be fetched.
+    passes: Mutex<BTreeMap<BlobId, Pass>>,
     /// The record of the upload last fetched from. A large file's is long to read for each blob.
     latest_row: Mutex<Option<Arc<UploadRow>>>,
 }
@@ -69,6 +74,7 @@ impl Transfer {
     pub fn to_save(space: &Space) -> Self {
         let mut transfer = Self::new(space);
         transfer.loose = Some(Mutex::default());
+        transfer.small_save = Some(space.freight.small_saves.add(space.now())).into();
         transfer
     }
 
@@ -80,7 +86,7 @@ impl Transfer {
     }
 
     pub fn of_archive(space: &Space, uploads: &[Upload]) -> Self {
-        let (reserved, receipts, large, lane, latest_row) = Default::default();
+        let (reserved, receipts, large, lane, passes, latest_row) = Default::default();
         let (space, described) = (space.clone(), uploads.to_vec());
         Self {
             clearance: space.clearance(),
@@ -91,6 +97,8 @@ impl Transfer {
             receipts,
             large,
             lane,
+            small_save: Mutex::default(),
+            passes,
             latest_row,
         }
     }
@@ -173,6 +181,12 @@ impl Transfer {
         });
         space.publish(facts.collect::<Vec<_>>()).await?;
         Ok(uploads)
+    }
+
+    /// What counts under the user's limit: every copy and shard of her files, and nothing else.
+    fn cost_of_put(&self, blob: BlobId, size: u64) -> u64 {
+        let scheme = Scheme::of(self.space.top().stratum.stores.len(), blob.upload.shift);
+        if self.loose.is_some() { size * scheme.kept as u64 / scheme.needed as u64 } else { 0 }
     }
 
     fn large_file(&self, upload: UploadId) -> Option<&Arc<LargeFile>> {
@@ -260,14 +274,22 @@ impl Blobs for Transfer {
         {
             return Ok(epoch);
         }
-        let pass = self.space.freight.uplink.admit(&self.lane, size.into()).await;
+        let cost = self.cost_of_put(blob, size.into());
+        let pass = self.space.freight.up.admit(&self.space, &self.lane, size.into(), cost).await;
+        if self.loose.is_some() && !self.lane.is_prompt() {
+            way::give(&self.space).await;
+        }
+        if let Some(source) = file.map(|file| file.source.clone())
+            && !offload(&self.space.runtime(), move || source.is_wanted()).await
+        {
+            return self.give_up(blob.upload).and(Err(Error::UNWANTED));
+        }
         if let Some(loose) = &self.loose {
             loose
                 .lock()
                 .entry(blob.upload)
                 .and_modify(|blobs| *blobs = (*blobs).max(blob.index + 1));
         }
-        let began = self.space.now();
         let (space, receipts) = (self.space.clone(), self.receipts.clone());
         let clearance = self.clearance.clone();
         let work = async move {
@@ -288,7 +310,7 @@ impl Blobs for Transfer {
             Ok(epoch)
         };
         let epoch = self.space.reach.apart(work).await?;
-        pass.arrived(self.space.now() - began);
+        pass.arrived(&self.space);
         if !self.receipts.still_hold(&self.space).await {
             self.large.values().try_for_each(|file| file.doubt(&self.space))?;
             return Err(Error::Waiting("a store has lost part of an upload, which is put again"));
@@ -297,18 +319,47 @@ impl Blobs for Transfer {
         Ok(epoch)
     }
 
+    fn note_size(&self, bytes: u64) {
+        self.lane.bytes.get_or_init(|| bytes);
+        self.small_save.lock().take_if(|_| !self.lane.is_prompt());
+    }
+
+    fn window(&self) -> u64 {
+        self.space.freight.up.window()
+    }
+
+    async fn admit(&self, blob: BlobId) {
+        // A revocation may wait for an archive, so no file goes before that.
+        if self.described.is_empty() {
+            let size = self.row(blob.upload).ok().and_then(|row| row.blob_size(blob.index));
+            let size = size.unwrap_or(blob.upload.blob_size() as u64);
+            let pass = self.space.freight.down.admit(&self.space, &self.lane, size, size).await;
+            self.passes.lock().insert(blob, pass);
+        }
+    }
+
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
-        let (space, row) = (self.space.clone(), self.row(blob.upload)?);
+        let pass = self.passes.lock().remove(&blob);
+        let row = self.row(blob.upload)?;
         // An archive is never vaulted, and its reader cannot stop to read the news.
         let is_archive = !self.described.is_empty();
-        let get = async move {
-            if is_archive {
-                space.get_blob(&row, blob).await
-            } else {
-                space.get_anywhere(row, blob).await
-            }
+        let get = || {
+            let (space, row) = (self.space.clone(), row.clone());
+            self.space.reach.apart(async move {
+                if is_archive {
+                    space.get_blob(&row, blob).await
+                } else {
+                    space.get_anywhere(row, blob).await
+                }
+            })
         };
-        let plain = self.space.reach.apart(get).await?;
+        let plain = match is_archive || self.lane.is_prompt() {
+            true => get().await,
+            false => way::get_politely(&self.space, get).await,
+        };
+        let end = if plain.is_ok() { Pass::arrived } else { Pass::failed };
+        pass.into_iter().for_each(|pass| end(pass, &self.space));
+        let plain = plain?;
         self.space.reach.emit(Event::Transferred { up: 0, down: plain.len() as u64, moved: 0 });
         Ok(plain)
     }

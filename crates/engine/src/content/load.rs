@@ -20,7 +20,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Blobs, Wanted, codec::Decoder, local_error, offload, window::BLOBS_AT_ONCE};
-use crate::{Result, Runtime, Sink};
+use crate::{Error, Result, Runtime, Sink};
 
 /// Chunks being copied from local files at once.
 const LOCAL_STEPS: usize = 16;
@@ -37,8 +37,11 @@ pub(crate) async fn load(
     for (file, Wanted { content, have, sink }) in wanted.into_iter().enumerate() {
         let old: BTreeMap<Hash, u64> =
             have.iter().flat_map(placed).map(|(offset, chunk)| (chunk.id, offset)).collect();
+        // Each document is cut at places of its own.
+        let is_copy = have.is_some_and(|have| have.hash == content.hash);
         for (offset, chunk) in placed(&content) {
-            needs.push((Need { file, offset, chunk }, old.get(&chunk.id).copied()));
+            let old_offset = if is_copy { Some(offset) } else { old.get(&chunk.id).copied() };
+            needs.push((Need { file, offset, chunk }, old_offset));
         }
         let missing = Mutex::new(Ok(content.chunks.len()));
         files.push(File { sink, missing, is_resumed: AtomicBool::new(false) });
@@ -114,6 +117,9 @@ impl File {
     }
 
     fn has_failed(&self) -> bool {
+        if !self.sink.is_wanted() {
+            self.record(Err(Error::UNWANTED));
+        }
         self.missing.lock().is_err()
     }
 }
@@ -161,14 +167,19 @@ async fn copy_local(
 async fn fetch(runtime: &Arc<dyn Runtime>, job: &Arc<Job>, blobs: &dyn Blobs, needs: Vec<Need>) {
     let bytes = needs.iter().map(|need| u64::from(need.chunk.stored)).sum();
     let window = &blobs.budget().for_blobs(bytes);
+    blobs.note_size(bytes);
     stream::iter(uses_by_blob(needs))
-        .then(|(blob, uses)| async move { (window.admit_blob(blob).await, blob, uses) })
-        .boxed()
-        .map(|(room, blob, uses): (_, _, Uses)| async move {
+        .filter_map(|(blob, uses)| async move {
             // A blob that only failed files would use is not worth fetching.
             if uses.needs().all(|need| job.files[need.file].has_failed()) {
-                return;
+                return None;
             }
+            let room = window.admit_blob(blob).await;
+            blobs.admit(blob).await;
+            Some((room, blob, uses))
+        })
+        .boxed()
+        .map(|(room, blob, uses): (_, _, Uses)| async move {
             let (bytes, job) = (blobs.get(blob).await, job.clone());
             offload(runtime, move || {
                 job.unpack(blob, bytes, uses);

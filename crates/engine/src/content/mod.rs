@@ -8,6 +8,7 @@ mod load;
 mod pack;
 mod plan;
 mod rebuild;
+mod slice;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -40,6 +41,14 @@ use crate::{DiskError, Error, Result, Runtime, Sink, Source};
 /// Small files share blobs of `1 << SMALL_SHIFT` bytes, which is what fetching one of them costs.
 pub(crate) const SMALL_SHIFT: u8 = 20;
 
+impl Error {
+    /// The outcome of a change that a save has left for the next.
+    pub const DEFERRED: Self = Self::Waiting("it is left for the next save");
+
+    /// Why a transfer has ended that its caller no longer wants.
+    pub const UNWANTED: Self = Self::Waiting("the file is no longer wanted");
+}
+
 /// Where blobs are kept.
 #[async_trait]
 pub(crate) trait Blobs: Send + Sync {
@@ -51,6 +60,17 @@ pub(crate) trait Blobs: Send + Sync {
 
     /// Seals a blob that has this hash, and returns once enough stores hold it.
     async fn put(&self, blob: BlobId, plain: Bytes, hash: Hash) -> Result<EpochId>;
+
+    /// Learns about how many bytes are to be moved, before any is.
+    fn note_size(&self, _bytes: u64) {}
+
+    /// About how many bytes the link sends in a few seconds.
+    fn window(&self) -> u64 {
+        u64::MAX
+    }
+
+    /// Waits until the link has room for a blob, and keeps that for its [`Self::get`].
+    async fn admit(&self, _blob: BlobId) {}
 
     /// A blob's plain bytes, checked against its upload's record.
     async fn get(&self, blob: BlobId) -> Result<Bytes>;

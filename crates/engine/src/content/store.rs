@@ -3,7 +3,13 @@
 //! All five stages run at once. Cutting and packing need the order of the bytes, and do little
 //! work; the other three run many steps in parallel.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -24,9 +30,10 @@ use super::{
     local_error, offload,
     pack::{Packed, Packer},
     plan::{self, Group, Span},
+    slice::Slice,
     window::{BLOBS_AT_ONCE, Room, Window},
 };
-use crate::{Error, Result, Runtime};
+use crate::{Error, Result, Runtime, tasks::Signal};
 
 /// The most steps in one stage. Their bytes are bounded by the budget.
 const STEPS_AT_ONCE: usize = 16;
@@ -47,14 +54,20 @@ pub(crate) async fn store(
         sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()),
         blobs.large_shift(),
     );
-    let job = Arc::new(Job { key: key.clone(), items, cutting: Mutex::default() });
+    let job =
+        Arc::new(Job { key: key.clone(), items, cutting: Mutex::default(), is_over: false.into() });
 
     let (sender, receiver) = mpsc::unbounded_channel();
-    let out = Outlet { window: blobs.budget().for_blobs(bytes), sender };
+    let backlog = Signal::new((0, false));
+    blobs.note_size(bytes);
+    let out = Outlet { window: blobs.budget().for_blobs(bytes), sender, backlog: &backlog };
     let window = blobs.budget().for_steps(bytes);
-    let packing = pack(blobs, &groups, job.encoded(runtime, &groups, &window), contents, out);
-    let ((contents, reserved), puts) =
-        futures::try_join!(packing.boxed(), put_all(runtime, key, blobs, receiver).boxed())?;
+    let steps = job.clone().encoded(runtime, &groups, &window);
+    let packing = job.pack(blobs, &groups, steps, contents, Slice::new(runtime, &backlog), out);
+    let ((contents, reserved), puts) = futures::try_join!(
+        packing.boxed(),
+        put_all(runtime, key, blobs, receiver, &backlog).boxed()
+    )?;
     Ok(Stored { contents, uploads: reserved.into_iter().map(|id| record(id, &puts)).collect() })
 }
 
@@ -65,6 +78,8 @@ struct Job {
     items: Vec<Item>,
     /// The file in the middle of being cut, with its segments' hashes so far.
     cutting: Mutex<Option<(Cutter, Vec<SegmentHash>)>>,
+    /// Whether the slice has ended, so that the items which may wait are left out.
+    is_over: AtomicBool,
 }
 
 /// One step's segments, each at some stage or failed.
@@ -142,6 +157,9 @@ impl Job {
 
     fn read(&self, span: Span) -> Result<Segment> {
         let item = &self.items[span.item];
+        if self.is_over.load(Relaxed) && item.source.may_wait() {
+            return Err(Error::DEFERRED);
+        }
         let mut bytes = vec![0; span.length];
         item.source.read_at(span.offset, &mut bytes).map_err(local_error)?;
         if !span.is_whole() {
@@ -204,68 +222,85 @@ fn blank_content(size: u64) -> Result<Content> {
     Ok(Content { hash: Hash::default(), chunks: Vec::new() })
 }
 
-/// Fills in `contents` and sends out blobs. It reserves uploads only once a chunk needs one.
-async fn pack(
-    blobs: &dyn Blobs,
-    groups: &[Group],
-    mut steps: BoxStream<'_, Step<Run<Encoded>>>,
-    mut contents: Vec<Result<Content>>,
-    out: Outlet,
-) -> Result<(Vec<Result<Content>>, Vec<UploadId>)> {
-    let mut reserved = Vec::new();
-    let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
-    let (mut full, mut offset) = (Vec::new(), 0);
-    while let Some(step) = steps.next().await {
-        for (span, run) in step.segments {
-            // Groups come one after another, so any earlier one is complete.
-            while let Some(done) = packers.first_entry().filter(|it| *it.key() < span.group) {
-                done.remove().finish(&mut full);
-            }
-            let Ok(content) = &mut contents[span.item] else { continue };
-            let run = match run {
-                Ok(run) => run,
-                Err(error) => {
-                    contents[span.item] = Err(error);
-                    continue;
+impl Job {
+    /// Fills in `contents` and sends out blobs. It reserves uploads only once a chunk needs one.
+    async fn pack(
+        &self,
+        blobs: &dyn Blobs,
+        groups: &[Group],
+        mut steps: BoxStream<'_, Step<Run<Encoded>>>,
+        mut contents: Vec<Result<Content>>,
+        mut slice: Slice<'_>,
+        out: Outlet<'_>,
+    ) -> Result<(Vec<Result<Content>>, Vec<UploadId>)> {
+        let mut reserved = Vec::new();
+        let mut packers: BTreeMap<usize, Packer> = BTreeMap::new();
+        let (mut full, mut offset, mut has_new_blob) = (Vec::new(), 0, false);
+        while let Some(step) = steps.next().await {
+            for (span, run) in step.segments {
+                // Groups come one after another, so any earlier one is complete.
+                while let Some(done) = packers.first_entry().filter(|it| *it.key() < span.group) {
+                    done.remove().finish(&mut full);
                 }
-            };
-            content.hash = run.file_hash.unwrap_or_default();
-            offset = if span.offset == 0 { 0 } else { offset };
-            for chunk in run.chunks {
-                let chunk = match chunk {
-                    Encoded::Reused(chunk) => chunk,
-                    Encoded::Fresh { id, size, bytes } => {
-                        if reserved.is_empty() {
-                            let wanted = groups.iter().map(Group::reservation).collect();
-                            reserved = blobs.reserve(wanted).await?;
-                        }
-                        let start = || Packer::new(reserved[span.group]);
-                        let packer = packers.entry(span.group).or_insert_with(start);
-                        let chunk = packer.add(id, size, bytes, &mut full);
-                        blobs.note_chunk(span.item, offset, &chunk);
-                        chunk
+                if span.offset == 0 && self.items[span.item].source.may_wait() {
+                    let is_due = std::mem::take(&mut has_new_blob);
+                    out.send(&mut full).await;
+                    if self.is_over.load(Relaxed) || is_due && slice.is_over(blobs).await {
+                        self.is_over.store(true, Relaxed);
+                        contents[span.item] = Err(Error::DEFERRED);
+                    }
+                }
+                let Ok(content) = &mut contents[span.item] else { continue };
+                let run = match run {
+                    Ok(run) => run,
+                    Err(error) => {
+                        contents[span.item] = Err(error);
+                        continue;
                     }
                 };
-                offset += u64::from(chunk.size);
-                content.chunks.push(chunk);
+                content.hash = run.file_hash.unwrap_or_default();
+                offset = if span.offset == 0 { 0 } else { offset };
+                for chunk in run.chunks {
+                    let chunk = match chunk {
+                        Encoded::Reused(chunk) => chunk,
+                        Encoded::Fresh { id, size, bytes } => {
+                            if reserved.is_empty() {
+                                let wanted = groups.iter().map(Group::reservation).collect();
+                                reserved = slice.time(blobs.reserve(wanted)).await?;
+                            }
+                            let start = || Packer::new(reserved[span.group]);
+                            let packer = packers.entry(span.group).or_insert_with(start);
+                            let chunk = packer.add(id, size, bytes, &mut full);
+                            has_new_blob |= !full.is_empty();
+                            blobs.note_chunk(span.item, offset, &chunk);
+                            chunk
+                        }
+                    };
+                    offset += u64::from(chunk.size);
+                    content.chunks.push(chunk);
+                }
             }
+            out.send(&mut full).await;
         }
+        packers.into_values().for_each(|packer| packer.finish(&mut full));
         out.send(&mut full).await;
+        Ok((contents, reserved))
     }
-    packers.into_values().for_each(|packer| packer.finish(&mut full));
-    out.send(&mut full).await;
-    Ok((contents, reserved))
 }
 
 /// Hands blobs on to be put, each once there is room for it.
-struct Outlet {
+struct Outlet<'a> {
+    /// As a [`Slice`] reads it.
+    backlog: &'a Signal<(u64, bool)>,
     window: Window,
     sender: mpsc::UnboundedSender<(Room, Packed)>,
 }
 
-impl Outlet {
+impl Outlet<'_> {
     async fn send(&self, full: &mut Vec<Packed>) {
         for blob in full.drain(..) {
+            let size: u64 = blob.parts.iter().map(|part| part.len() as u64).sum();
+            self.backlog.change(|(bytes, _)| *bytes += size);
             // The receiver stops early only on an error, which ends the whole job.
             let _ = self.sender.send((self.window.admit_new_blob(blob.id).await, blob));
         }
@@ -277,6 +312,7 @@ async fn put_all(
     key: &ContentKey,
     blobs: &dyn Blobs,
     mut packed: mpsc::UnboundedReceiver<(Room, Packed)>,
+    backlog: &Signal<(u64, bool)>,
 ) -> Result<BTreeMap<BlobId, Put>> {
     stream::poll_fn(|context| packed.poll_recv(context))
         .map(|(room, Packed { id, parts })| async move {
@@ -291,6 +327,7 @@ async fn put_all(
             let size = plain.len() as u64;
             let epoch = blobs.put(id, plain.into(), hash).await?;
             drop(room);
+            backlog.change(|backlog| *backlog = (backlog.0 - size, true));
             Ok((id, Put { hash, size, epoch }))
         })
         .buffer_unordered(BLOBS_AT_ONCE)

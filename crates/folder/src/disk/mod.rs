@@ -5,6 +5,7 @@
 
 mod dating;
 mod direct;
+mod holes;
 mod inventory;
 mod keeping;
 mod lending;

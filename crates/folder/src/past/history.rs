@@ -1,4 +1,4 @@
-//! What a path has held. This reads only the catalogue, and all of it.
+//! What a path has held. This reads only the catalogue, and all of it only for a former conflict copy.
 
 use std::{
     cmp::Reverse,
@@ -25,26 +25,41 @@ pub fn history_at(space: &Space, path: &DocPath, every_document: bool) -> Result
     Holders::of(space, path)?.list(every_document)
 }
 
+/// For each document that may be an offshoot, the version that it came from.
+fn origins(space: &Space) -> Result<BTreeMap<DocId, VersionRef>> {
+    let mut origins = BTreeMap::new();
+    each_history(space, |history| {
+        // A version leaves a document only while that has another file.
+        if history.len() > 2 {
+            let ended = history.iter().filter(|it| it.path.is_none()).flat_map(|it| &it.parents);
+            let ended = ended.map(|id| VersionRef { id: *id, ..history[0].version });
+            origins.extend(ended.map(|version| (version.offshoot().doc, version)));
+        }
+    })?;
+    Ok(origins)
+}
+
 impl<'a> Holders<'a> {
     pub fn of(space: &'a Space, path: &'a DocPath) -> Result<Self> {
         let present = space.entry(path)?.map(|entry| entry.version.doc);
-        let (mut histories, mut origins) = (BTreeMap::new(), BTreeMap::new());
-        each_history(space, |history| {
-            let doc = history[0].version.doc;
+        space.index_superseded()?;
+        let live = space
+            .entries_at(path)?
+            .into_iter()
+            .flat_map(|it| it.twins.into_iter().chain([it.version]));
+        let past = space.superseded_at(path)?.into_iter().map(|(version, _)| version);
+        let mut histories = BTreeMap::new();
+        for doc in BTreeSet::from_iter(live.chain(past).map(|it| it.doc).chain(present)) {
+            let history = space.history(doc)?;
             if Some(doc) == present || history.iter().any(|it| it.path.as_ref() == Some(path)) {
-                histories.insert(doc, Vec::new());
+                histories.insert(doc, history);
             }
-            // A version leaves a document only while that has another file.
-            if history.len() > 2 {
-                let ended =
-                    history.iter().filter(|it| it.path.is_none()).flat_map(|it| &it.parents);
-                let ended = ended.map(|id| VersionRef { doc, id: *id });
-                origins.extend(ended.map(|version| (version.offshoot().doc, version)));
-            }
-        })?;
-        for (doc, history) in &mut histories {
-            *history = space.history(*doc)?;
         }
+        let mut has_offshoot = false;
+        for first in histories.values().flatten().filter(|it| it.parents.is_empty()) {
+            has_offshoot |= space.generation(first.version)? > 0;
+        }
+        let origins = if has_offshoot { origins(space)? } else { BTreeMap::new() };
         Ok(Self { space, path, histories, origins })
     }
 

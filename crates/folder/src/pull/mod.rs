@@ -1,6 +1,7 @@
 //! Making the disk show what the space shows.
 //! This half fetches, and [`crate::placing`] changes the folder.
 
+mod download;
 mod models;
 
 use std::{
@@ -8,29 +9,30 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::{Entry, Fetch, Obstacle, Revision, Source, VersionRef};
+use cranny_engine::{Entry, Revision, Source, VersionRef};
 use cranny_format::{DocId, DocPath};
 
-pub use self::models::{Fit, Model};
+pub use self::{
+    download::run,
+    models::{Fit, Model},
+};
 use crate::{
-    Error, Folder, Result, SkipReason, WaitReason, database,
-    disk::{FileSource, Staged, Stamp, Tree, Trouble},
-    doubles,
+    Error, Folder, Result, SkipReason, WaitReason,
+    disk::{Local, Stamp, Tree, Trouble},
     examine::{Case, ancestors},
     folder::Shared,
-    job::{Meter, Report},
+    job::Report,
     knots,
-    limits::SINGLE_FLUSHES_MAX,
-    loans::Loan,
-    overruling::Planned,
+    limits::PROMPT_FILE_BYTES_MAX,
     plan::Step,
-    respelling::respell_folders,
+    transfers::{Load, Loan},
     vetting::{self, SETTINGS_BYTES_MAX},
-    workers::offload,
 };
 
+/// How many files with the wanted bytes are looked at, to find one that is unchanged.
+const TWINS_TRIED_MAX: usize = 4;
+
 const PARTNER_MISSING: &str = "another file that changes places with it could not be fetched";
-const NO_ROOM: cranny_engine::Error = cranny_engine::Error::Waiting("the disk has no room");
 const PART_MISSING: &str = "another file of the same database could not be fetched";
 
 /// A path to fetch, retouch, clear or set aside.
@@ -43,6 +45,8 @@ pub struct Incoming {
     /// A local file that may hold some of the bytes.
     pub similar: Option<(DocPath, Stamp, VersionRef)>,
     pub loan: Arc<Loan>,
+    /// Whether no other change has to be made with it.
+    pub is_alone: bool,
 }
 
 impl Incoming {
@@ -53,13 +57,21 @@ impl Incoming {
         similar: Option<(DocPath, Stamp, VersionRef)>,
     ) -> Self {
         let cases = moved_from.as_deref().into_iter().chain([&*case]);
-        let loan = Loan::of(cases.flat_map(Case::with_logs));
-        Self { case, moved_from, is_reused, similar, loan }
+        let is_fetch = case.step == Step::Fetch && !is_reused && case.database.is_none();
+        let loan = Loan::of(cases.flat_map(Case::with_logs), is_fetch.then_some(&*case));
+        Self { case, moved_from, is_reused, similar, loan, is_alone: false }
     }
 
     /// A change to one of its paths, which is lent with the others.
     pub fn beside(&self, case: Box<Case>) -> Self {
-        Self { case, moved_from: None, is_reused: false, similar: None, loan: self.loan.clone() }
+        Self {
+            case,
+            moved_from: None,
+            is_reused: false,
+            similar: None,
+            loan: self.loan.clone(),
+            is_alone: false,
+        }
     }
 
     /// The paths that it changes.
@@ -71,6 +83,37 @@ impl Incoming {
     /// The bytes to write.
     pub fn size(&self) -> u64 {
         self.download().and_then(|entry| entry.file).map_or(0, |file| file.size)
+    }
+
+    /// What it fetches, if that is worth waiting for, and whether it could wait.
+    pub fn load(&self) -> Option<(&DocPath, Load, bool)> {
+        let file = self.download()?.file.filter(|file| file.size > PROMPT_FILE_BYTES_MAX)?;
+        let Case { path, facts, database, .. } = &*self.case;
+        let is_new = self.similar.is_none() && facts.record.is_none() && database.is_none();
+        Some((path, Load::Down(file.hash), is_new))
+    }
+
+    /// Has its bytes copied from any file in the folder that has just those.
+    pub fn find_twin(&mut self, shared: &Shared, tree: &Tree) -> Result<()> {
+        let Some(file) = self.download().and_then(|entry| entry.file) else { return Ok(()) };
+        let paths = {
+            let holdings = &shared.state.lock().holdings;
+            Vec::from_iter(holdings.with_hash(file.hash).take(TWINS_TRIED_MAX).cloned())
+        };
+        // One that the job itself holds is sure to stay until it has been read.
+        let own =
+            self.similar.as_ref().map(|(path, ..)| path.clone()).filter(|_| !paths.is_empty());
+        for path in own.into_iter().chain(paths) {
+            if let Some(record) = shared.index.record(&path)?
+                && let Some(copy) = record.file.filter(|copy| copy.info.hash == file.hash)
+                && let Local::File(stamp) = tree.look(&path)
+                && stamp.is_unwritten_since(&copy.stamp)
+            {
+                self.similar = Some((path, stamp, record.version));
+                break;
+            }
+        }
+        Ok(())
     }
 
     /// Whether its bytes must be borrowed. If the database fails, so does the fetch.
@@ -253,108 +296,6 @@ impl Stuck {
 
 fn database(case: &Case) -> DocPath {
     case.main().unwrap_or(&case.path).clone()
-}
-
-/// Fetches and places files.
-#[boxed]
-pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Incoming>) -> Result<Report> {
-    let flush_singly = all.len() <= SINGLE_FLUSHES_MAX || !tree.can_flush_disk();
-    let wanted = |change: &Incoming| Some(change.case.facts.entry.as_ref()?.version);
-    let wanted: Vec<_> = all.iter().map(|one| (one.case.path.clone(), wanted(one))).collect();
-    let cases =
-        all.iter().flat_map(|one| one.moved_from.as_deref().into_iter().chain([&*one.case]));
-    let (planned, paths) = (Planned::of(cases), all.iter().flat_map(Incoming::paths).collect());
-    let (mut downloads, mut fetches, mut items) = (Vec::new(), Vec::new(), Vec::new());
-    for (fit, change) in models::fits(&all).into_iter().zip(all) {
-        let Some((version, Some(file))) = change.download().map(|e| (e.version, e.file)) else {
-            items.push((change, None));
-            continue;
-        };
-        let (old, have) = change.similar.clone().map(|(p, stamp, have)| ((p, stamp), have)).unzip();
-        let old =
-            old.map(|(path, stamp)| FileSource::new(tree.clone(), path, stamp, Meter::default()));
-        let attributes = vetting::attributes(&change.case.path, file.attributes);
-        let staged = Staged::new(tree.clone(), attributes, change.case.facts.stamp().as_ref());
-        let staged = staged.of(version.doc, file.size).under(change.loan.clone()).fitting(fit);
-        let staged = Arc::new(staged.with(flush_singly, old, shared.meter.clone()));
-        fetches.push(Fetch { version, have, sink: staged.clone() });
-        downloads.push((change, staged));
-    }
-    if let Some(mut room) = tree.room() {
-        let mut smallest_first = Vec::from_iter(&downloads);
-        smallest_first.sort_by_key(|(change, _)| change.size());
-        smallest_first.into_iter().for_each(|(_, staged)| staged.claim_room(&mut room));
-    }
-    let fits = Vec::from_iter(downloads.iter().map(|(_, staged)| staged.trouble().is_none()));
-    let fetches = fetches.into_iter().zip(&fits).filter_map(|(one, fits)| fits.then_some(one));
-    let fetches = Vec::from_iter(fetches);
-    let fetched =
-        if fetches.is_empty() { Vec::new() } else { shared.space.fetch_to_keep(fetches).await };
-    let mut fetched = fetched.into_iter();
-    let result = |fits: bool| fits.then(|| fetched.next()).flatten().unwrap_or(Err(NO_ROOM));
-    let results = Vec::from_iter(fits.into_iter().map(result));
-
-    let shared = shared.clone();
-    offload(&*shared.runtime.clone(), move || {
-        let mut report = Report::default();
-        {
-            let mut state = shared.state.lock();
-            let changes =
-                items.iter().map(|(one, _)| one).chain(downloads.iter().map(|(one, _)| one));
-            changes.for_each(|change| state.loans.end(&change.loan));
-        }
-        if planned.is_overruled(&shared) {
-            return Ok(Report { again: paths, ..report });
-        }
-        let mut stuck = Stuck::default();
-        for ((mut change, staged), result) in downloads.into_iter().zip(results) {
-            let failed = match (result, staged.trouble()) {
-                _ if change.loan.is_recalled() => continue,
-                (Ok(()), _) if !may_arrive(&shared, &tree, &change.case, &*staged) => {
-                    report.troubles.push((change.case.path.clone(), SkipReason::WouldRun.into()));
-                    // It is not coming, so nothing waits for it.
-                    if let Some(case) = change.moved_from.take() {
-                        items.push((Incoming { case, ..change }, None));
-                    }
-                    continue;
-                }
-                (Ok(()), _) => {
-                    items.push((change, Some(staged)));
-                    continue;
-                }
-                (Err(_), Some(trouble)) => Failed::Path(trouble),
-                // This is no outage: saves, and files that need no lender, go on.
-                (Err(error), _) if error == Obstacle::NoLender.error() => {
-                    Failed::Path(WaitReason::Lender.into())
-                }
-                (Err(error), _) if error.is_transient() || error.is_fatal() => {
-                    Failed::Job(error.into())
-                }
-                (Err(cranny_engine::Error::Missing), _) => Failed::Path(SkipReason::Missing.into()),
-                (Err(error), _) => Failed::Path(SkipReason::Failed(error.to_string()).into()),
-            };
-            stuck.add(&shared, &change, failed, &mut report);
-        }
-        items.retain(|(change, _)| !change.loan.is_recalled());
-        let mut count = usize::MAX;
-        while std::mem::replace(&mut count, items.len()) != count {
-            items.retain(|(change, _)| {
-                let failed = stuck.stops(change);
-                failed.map(|failed| stuck.add(&shared, change, failed, &mut report)).is_none()
-            });
-            let doubles = doubles::take_doubles(&tree, &mut items, |(change, _)| change);
-            let given_up: HashSet<_> = doubles.iter().flat_map(|(it, _)| it.paths()).collect();
-            items.retain(|(change, _)| !given_up.contains(&change.case.path));
-            report.again.extend(given_up);
-        }
-        let mut respelled = Report::default();
-        respell_folders(&shared, &tree, &mut items, |(change, _)| change, &mut respelled)?;
-        database::place(&shared, &tree, items, flush_singly, &mut report);
-        report.absorb(respelled);
-        remember_failures(&shared, wanted, &report);
-        Ok(report)
-    })
-    .await
 }
 
 /// Whether a finished download runs nothing by itself, or the user has asked for it all the same.

@@ -1,3 +1,5 @@
+use std::num::NonZeroU64;
+
 use anyhow::Result;
 use cranny_api::upkeep::{Limit, Rate, Reply};
 
@@ -9,15 +11,24 @@ use crate::{
 
 pub async fn run(args: Limit, cx: &Context) -> Result<()> {
     let session = cx.session(&args.folder).await?;
-    match args.rate {
-        Some(Rate::BytesPerSecond(bytes)) if bytes.get() < Rate::MIN => {
-            let least = words::size(Rate::MIN);
-            return Err(Failure::new(Kind::Usage, format!("give at least {least}")).into());
-        }
-        Some(Rate::BytesPerSecond(bytes)) => session.set_move_limit(Some(bytes))?,
-        Some(Rate::Unlimited) => session.set_move_limit(None)?,
-        None => {}
+    let (moves, [up, down]) = (session.move_limit()?, session.file_limits()?);
+    let (moves, up, down) =
+        (changed(moves, args.rate)?, changed(up, args.up)?, changed(down, args.down)?);
+    if args.rate.or(args.up).or(args.down).is_some() {
+        session.set_move_limit(moves)?;
+        session.set_file_limits([up, down])?;
     }
-    cx.reply(Reply::Limit { bytes_per_second: session.move_limit()? });
+    cx.reply(Reply::Limit { bytes_per_second: moves, up, down });
     Ok(())
+}
+
+fn changed(limit: Option<NonZeroU64>, rate: Option<Rate>) -> Result<Option<NonZeroU64>, Failure> {
+    match rate {
+        Some(Rate::BytesPerSecond(bytes)) if bytes.get() < Rate::MIN => {
+            Err(Failure::new(Kind::Usage, format!("give at least {}", words::size(Rate::MIN))))
+        }
+        Some(Rate::BytesPerSecond(bytes)) => Ok(Some(bytes)),
+        Some(Rate::Unlimited) => Ok(None),
+        None => Ok(limit),
+    }
 }

@@ -26,6 +26,7 @@ mod ls;
 pub mod open;
 mod pair;
 mod passphrase;
+mod pause;
 mod recover;
 mod restore;
 mod revoke;
@@ -80,6 +81,7 @@ pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
         Request::LenderOff(args) => lender::turn_off(args, cx).boxed(),
         Request::LenderOn(args) => lender::turn_on(args, cx).boxed(),
         Request::Limit(args) => limit::run(args, cx).boxed(),
+        Request::Pause(args) => pause::run(args, cx).boxed(),
         Request::ListCards => card::holding::list(cx).boxed(),
         Request::ListDeleted(args) => browse::deleted(args, cx).boxed(),
         Request::ListInvites(args) => invite::list(args, cx).boxed(),

@@ -22,11 +22,17 @@ use parking_lot::Mutex;
 use super::{
     Cause, FileSource, Stamp, Tree, Trouble,
     direct::DirectWriter,
+    holes::holes,
     partial::{self, RESUMED_BYTES_MIN},
     staging::{Displaced, set_time},
     tree::expect,
 };
-use crate::{SkipReason, job::Meter, loans::Loan, pull::Fit};
+use crate::{
+    SkipReason,
+    job::Meter,
+    pull::Fit,
+    transfers::{Fate, Loan},
+};
 
 /// A write of this size goes on to the disk at once, while the next ones are being fetched.
 const EARLY_FLUSH_BYTES_MIN: usize = 256 << 10;
@@ -42,6 +48,8 @@ pub struct Staged {
     file: Mutex<Option<Arc<File>>>,
     /// The size that it will have, if that is known.
     size: u64,
+    /// How much of that is likely to be holes.
+    blank: u64,
     /// Its document, if it is large enough to be resumed.
     doc: Option<DocId>,
     /// Set while a large file is being written, if its disk allows.
@@ -72,6 +80,7 @@ impl Staged {
             tree,
             file: Mutex::default(),
             size: 0,
+            blank: 0,
             doc: None,
             direct: Mutex::default(),
             writing: Mutex::default(),
@@ -95,7 +104,8 @@ impl Staged {
     }
 
     /// Says what it is of, which lets a large file be written faster, and be resumed.
-    pub fn of(mut self, doc: DocId, size: u64) -> Self {
+    pub fn of(mut self, doc: DocId, size: u64, blank: u64) -> Self {
+        self.blank = blank;
         (self.doc, self.size) = ((size >= RESUMED_BYTES_MIN).then_some(doc), size);
         if let (Some(doc), Some(name)) = (self.doc, self.name.get_mut()) {
             *name = partial::marked(name, doc);
@@ -120,7 +130,7 @@ impl Staged {
     pub fn claim_room(&self, room: &mut u64) {
         let Some(doc) = self.doc else { return };
         let kept = self.tree.staging.stat(&partial::kept_name(doc)).map_or(0, |node| node.size);
-        match room.checked_sub(self.size.saturating_sub(kept)) {
+        match room.checked_sub(self.size.saturating_sub(kept.max(self.blank))) {
             Some(left) => *room = left,
             None => drop(self.cause.note::<()>(Err(SkipReason::DiskFull.into()))),
         }
@@ -236,7 +246,8 @@ impl Staged {
     }
 
     fn write_directly(&self, name: &str, file: &File) -> io::Result<()> {
-        if self.size < DIRECT_FILE_BYTES_MIN {
+        // That allots all of the file's room beforehand.
+        if self.size < DIRECT_FILE_BYTES_MIN || self.blank > 0 {
             return Ok(());
         }
         match self.tree.staging.open_direct(name, self.size) {
@@ -251,6 +262,34 @@ impl Staged {
         Ok(())
     }
 
+    /// Writes all but the long runs of zeros, if the disk can do without those.
+    fn write_sparsely(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut done = 0;
+        // The last byte gives the file its size.
+        let is_last = offset + bytes.len() as u64 >= self.size;
+        for hole in holes(offset, &bytes[..bytes.len().saturating_sub(is_last.into())]) {
+            if files::punch_hole(file, offset + hole.start as u64, hole.len() as u64).is_ok() {
+                self.write(file, offset + done as u64, &bytes[done..hole.start])?;
+                done = hole.end;
+            }
+        }
+        self.write(file, offset + done as u64, &bytes[done..])
+    }
+
+    fn write(&self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let direct = self.direct.lock().clone();
+        if let Some(direct) = direct {
+            return direct.write_at(offset, bytes);
+        }
+        let turn = self.writing.lock();
+        files::write_at(file, offset, bytes)?;
+        drop(turn);
+        if bytes.len() >= EARLY_FLUSH_BYTES_MIN {
+            files::start_flush(file, offset, bytes.len());
+        }
+        Ok(())
+    }
+
     fn close(&self) {
         self.file.lock().take();
         self.direct.lock().take();
@@ -261,25 +300,16 @@ impl Staged {
 impl Sink for Staged {
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.meter.add(bytes.len());
-        let write = |file: Arc<File>| {
-            let direct = self.direct.lock().clone();
-            if let Some(direct) = direct {
-                return direct.write_at(offset, bytes);
-            }
-            let turn = self.writing.lock();
-            files::write_at(&file, offset, bytes)?;
-            drop(turn);
-            if bytes.len() >= EARLY_FLUSH_BYTES_MIN {
-                files::start_flush(&file, offset, bytes.len());
-            }
-            io::Result::Ok(())
-        };
-        let written = self.open().and_then(|file| Ok(write(file)?));
+        let written = self.open().and_then(|file| Ok(self.write_sparsely(&file, offset, bytes)?));
         self.cause.note(written).inspect_err(|_| self.close())
     }
 
     fn read_old_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.old.as_ref().ok_or(ErrorKind::Unsupported)?.read_at(offset, buffer)
+    }
+
+    fn is_wanted(&self) -> bool {
+        !self.loan.as_ref().is_some_and(|loan| loan.is_recalled())
     }
 
     fn resume(&self) -> bool {
@@ -335,8 +365,9 @@ impl Drop for Staged {
         let Some(name) = self.name.get_mut().take().filter(|_| !self.stays.load(Relaxed)) else {
             return;
         };
+        let is_wanted = self.loan.as_ref().is_none_or(|loan| loan.fate() != Some(Fate::Unwanted));
         // What has filled the disk must not stay on it.
-        match self.doc.filter(|_| !matches!(self.trouble(), Some(Trouble::Skip(_)))) {
+        match self.doc.filter(|_| is_wanted && !matches!(self.trouble(), Some(Trouble::Skip(_)))) {
             Some(doc) => {
                 let _ = self.direct.get_mut().take().map(|direct| direct.finish());
                 self.tree.keep_partial(&name, doc);
