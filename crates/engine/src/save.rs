@@ -61,6 +61,7 @@ impl Space {
         if self.with(|state| state.role(self.me)) < Role::Writer && self.is_caught_up() {
             return Err(Error::Forbidden("this device may only read this space"));
         }
+        self.attend();
         self.settle().await?;
         self.catch_up_once().await?;
         self.with(State::check_misgivings)?;

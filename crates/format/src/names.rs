@@ -65,6 +65,11 @@ impl EpochKey {
         Place::derive(&self.0, "digest", &(lane, slot))
     }
 
+    /// One slot of a lane's ring of round-ups.
+    pub fn round_up(&self, lane: u8, slot: u32) -> Place {
+        Place::derive(&self.0, "round-up", &(lane, slot))
+    }
+
     /// The object that each store holds while the epoch has data. Its loss or return shows that a
     /// store was wiped or restored.
     pub fn marker(&self) -> Place {

@@ -19,6 +19,12 @@ pub const LANES: u8 = 2;
 /// The number of names through which a lane's digests cycle.
 pub const DIGEST_SLOTS: u32 = 128;
 
+/// A round-up is a [`Bulletin`] that holds this many: the one of its number, and those before it.
+pub const ROUND_UP_BULLETINS: u32 = 8;
+
+/// The number of names through which a lane's round-ups cycle.
+pub const ROUND_UP_SLOTS: u32 = 5;
+
 /// What a writer puts at the bell before its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ring {
@@ -67,6 +73,11 @@ pub struct Board {
 }
 
 impl Board {
+    /// Whether it comes from one shared sweep, and from no relay.
+    pub fn is_shared(&self) -> bool {
+        self.digest.number == 0 && self.digest.term.0[0] == u8::MAX
+    }
+
     /// Whether its numbers leave room for arithmetic.
     pub fn is_valid(&self) -> bool {
         self.first <= self.digest.number && self.digest.number < u32::MAX / 2

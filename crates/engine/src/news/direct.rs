@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{
     Listener, News,
+    attention::Attention,
     pace::{self, DIRECT_PAUSE, HOT_FOR, SWEEP_PAUSE, own_sweep_pause},
 };
 use crate::{
@@ -22,29 +23,49 @@ impl News<'_> {
         listener: &mut Listener,
         has_listened: bool,
     ) -> Result<Duration> {
-        if !has_listened {
+        let (devices, (pause, sweep_pause)) = (self.with(State::headcount), self.direct_pauses());
+        let (is_large, rests) =
+            (devices > SMALL_SPACE_DEVICES, listener.attention == Attention::Background);
+        let polled = self.now();
+        let last = listener.watch_until.is_some_and(|until| polled >= until);
+        let sweeps = last
+            || is_large
+            || rests
+            || listener.swept_at.is_none_or(|at| polled + pause / 2 >= at + sweep_pause);
+        let hot = |it: &Listener| self.hot_logs(&it.named, HOT_FOR[0], it.drained);
+        // Between sweeps the bell only names writers.
+        if !has_listened && (sweeps || pause == DIRECT_PAUSE || hot(listener).len() + 1 < devices) {
             self.listen(listener).await?;
         }
-        let began = self.now();
-        let last = listener.watch_until.is_some_and(|until| began >= until);
-        let devices = self.with(State::headcount);
-        let is_large = devices > SMALL_SPACE_DEVICES;
-        if last || is_large || listener.swept_at.is_none_or(|at| began >= at + SWEEP_PAUSE) {
-            if self.sweep_alone(listener).await? {
-                listener.watch_until = None;
+        if !sweeps {
+            if pause == DIRECT_PAUSE {
+                self.leases.hold_epoch().await?;
             }
-        } else {
-            self.leases.hold_epoch().await?;
-            let hot = self.hot_logs(&listener.named, HOT_FOR[0], listener.drained);
-            self.space
-                .scan(hot.into_iter().map(|(log, _)| log).collect(), Need::Peek(self.reach.turn()))
-                .await?;
+            let logs = hot(listener).into_iter().map(|(log, _)| log).collect();
+            self.space.scan(logs, Need::Peek(listener.peeks)).await?;
+            listener.peeks += 1;
+        } else if self.sweep_alone(listener).await? {
+            listener.watch_until = None;
         }
         Ok(if is_large {
             own_sweep_pause(devices, self.news_delay() + pace::tail(self.reach.mean_latency()) / 2)
+        } else if rests {
+            self.longest_rest().min(if super::knob("POLICY", 1) == 2 {
+                self.rest_until().saturating_sub(polled)
+            } else {
+                Duration::MAX
+            })
         } else {
-            DIRECT_PAUSE
+            self.direct_pauses().0
         })
+    }
+
+    /// An attentive device's pauses between polls, and between sweeps. Saves wait for a change of keys.
+    pub(super) fn direct_pauses(&self) -> (Duration, Duration) {
+        match self.with(State::is_changing_keys) || !self.space.is_caught_up() {
+            true => (DIRECT_PAUSE, SWEEP_PAUSE),
+            false => (pace::ATTENTIVE_PAUSE, pace::ATTENTIVE_SWEEP_PAUSE),
+        }
     }
 
     /// Reads every log that may still grow, and returns whether that ends the watch. Where reads are

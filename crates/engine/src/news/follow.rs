@@ -12,13 +12,14 @@ use rand::RngExt;
 
 use super::{
     Listener, News,
+    attention::Attention,
     backlog::Backlog,
     lane::{Lane, Posting, Venues},
     pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE, Route},
     stream::{BULLETINS_AT_ONCE, EAGER, Effort, SPARING, Series, Stream},
     takeover::{Strain, Vacancy},
 };
-use crate::{Result, Urgency, state::State};
+use crate::{Result, Urgency, placement::SHARED_LANE, state::State};
 
 /// A look for grants lasts as long as the slowest of its requests, about this many times their mean.
 const LOOK_ROUND_TRIPS: u32 = 5;
@@ -37,6 +38,12 @@ impl News<'_> {
         listener.strain.note(took.saturating_sub(self.reach.lease_length() / 2));
         let had_failed = std::mem::replace(&mut listener.has_failed, read.is_err());
         read?;
+        let first = &listener.lanes[usize::from(SHARED_LANE)];
+        let have_stopped = first.is_shared || first.finished.is_some();
+        if std::mem::take(&mut listener.is_resting) && have_stopped && self.is_calm(listener) {
+            listener.has_relays = false;
+            return Ok(Duration::ZERO);
+        }
 
         let flows = listener.stream.as_ref().is_some_and(Stream::flows);
         let all_alive =
@@ -114,7 +121,31 @@ impl News<'_> {
             }
             due = due.min(turn);
         }
-        covered.map(|()| due.saturating_sub(began))
+        covered?;
+        Ok(self.begin_rest(listener).unwrap_or(due).saturating_sub(began))
+    }
+
+    /// Stops reading bulletins if nobody waits for them and all is well, and returns until when.
+    fn begin_rest(&self, listener: &mut Listener) -> Option<Duration> {
+        let (now, until) = (self.now(), self.rest_until());
+        // After a rest, only the wall clock can tell whether a board is new.
+        let patience = pace::relay_patience(self.staleness(), BOARD_PAUSE).as_secs();
+        let wall = self.space.wall();
+        let is_sound = |lane: &Lane| {
+            lane.is_publishing(now)
+                && (wall.saturating_sub(patience)..=wall + 1).contains(&lane.latest_time)
+        };
+        listener.is_resting = listener.attention == Attention::Background
+            && until >= now + BOARD_PAUSE
+            && listener.backlog.is_empty()
+            && listener.lanes.iter().all(is_sound);
+        if !listener.is_resting {
+            return None;
+        }
+        listener.stream = None;
+        listener.lanes.iter_mut().for_each(|lane| lane.was_left_alive = true);
+        // All who have read the same board would come back together.
+        Some(until - self.clock().jitter(DIGEST_PAUSE))
     }
 
     /// Whether a takeover could come too late for this device, so that it sweeps when relays are behind.
@@ -267,7 +298,7 @@ impl News<'_> {
         listener: &mut Listener,
         began: Duration,
     ) -> Result<()> {
-        let Listener { lanes, backlog, strain, stream, .. } = listener;
+        let Listener { lanes, backlog, strain, stream, is_resting, .. } = listener;
         lanes.iter_mut().for_each(|lane| self.unpark(backlog, lane));
         self.read_both_boards(venues, lanes, backlog).await?;
         // A store that was stale once need not be again, and the next poll is far off.
@@ -275,7 +306,9 @@ impl News<'_> {
         {
             self.read_both_boards(venues, lanes, backlog).await?;
         }
-        if let Some(new) = self.choose_stream(lanes, stream.as_ref()) {
+        if *is_resting {
+            self.read_since_rest(venues, lanes, backlog, self.effort(*strain)).await;
+        } else if let Some(new) = self.choose_stream(lanes, stream.as_ref()) {
             let (lane, now) = (&mut lanes[usize::from(new.series.lane)], self.now());
             let missed = lane.missed(1, MISSED_AT_FIRST);
             let missed = if self.with(|state| backlog.is_whole(state)) { 0..0 } else { missed };
@@ -286,8 +319,9 @@ impl News<'_> {
             self.hold(backlog, missed.chain(latest), now);
         }
         stream.take_if(|it| !lanes[usize::from(it.series.lane)].is_alive(self.now()));
+        let first = if *is_resting { super::knob("FIRST", 1) as u32 } else { MISSED_AT_FIRST };
         // Both lanes bring the same entries, so what one's missed bulletins held is often at hand.
-        for (earlier, count) in [(0, MISSED_AT_FIRST), (MISSED_AT_FIRST, BACKLOG_MAX)] {
+        for (earlier, count) in [(0, first), (first, 2 * first), (3 * first, BACKLOG_MAX)] {
             for (index, lane) in (0..).zip(&*lanes) {
                 let numbers = lane.missed(earlier, count);
                 let is_lacking = !numbers.is_empty() && !self.with(|state| backlog.is_whole(state));

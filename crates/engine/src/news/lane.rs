@@ -12,7 +12,7 @@ use futures::future::try_join_all;
 use super::{
     News,
     pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE},
-    stream::{BULLETINS_AT_ONCE, Delivery, Effort, Series},
+    stream::{BULLETINS_AT_ONCE, Delivery, Effort, Issue, Series},
     takeover::Vacancy,
 };
 use crate::{
@@ -78,6 +78,10 @@ pub(super) struct Lane {
     pub keeps_up_until: Option<Duration>,
     /// The bell values that a relay covered in full before it stopped.
     pub finished: Option<Bells>,
+    /// Whether its latest board came from a shared sweep.
+    pub is_shared: bool,
+    /// Whether its relay was at work when this device began to rest, and it has not looked since.
+    pub was_left_alive: bool,
     /// Set while the lane has no relay and needs one.
     pub vacancy: Option<Vacancy>,
 }
@@ -124,12 +128,8 @@ impl Lane {
 
     /// Whether its relay stopped with nothing left to find, given what the bell now says.
     pub fn is_settled(&self, bells: &Bells) -> bool {
-        let covered = |finished: &Bells| {
-            bells.iter().all(|(store, value)| finished.get(store) == Some(value))
-        };
         self.listed == Some(self.latest)
-            && !bells.is_empty()
-            && self.finished.as_ref().is_some_and(covered)
+            && self.finished.as_ref().is_some_and(|it| covers_bells(it, bells))
     }
 
     /// Whether a board has listed all that came before bulletin `number`.
@@ -160,6 +160,11 @@ impl Lane {
     pub fn skip_to(&mut self, number: u32) {
         self.next = self.next.max(number.min(self.latest) + 1);
     }
+}
+
+/// Whether a watch that `finished` with some values of the bell has covered those that it has now.
+pub(super) fn covers_bells(finished: &Bells, bells: &Bells) -> bool {
+    !bells.is_empty() && bells.iter().all(|(store, value)| finished.get(store) == Some(value))
 }
 
 /// What a lane's board has brought.
@@ -194,7 +199,12 @@ impl News<'_> {
             pace::relay_patience(self.news_delay(), BOARD_PAUSE).max(CHECK_PAUSE + DIGEST_PAUSE);
         let check_pause = pace::check_pause(self.reach.mean_latency());
         // One store will do while the relay is on time. Before judging it gone, ask more.
-        let need = if lane.is_alive(sent) { Need::One } else { Need::Quorum };
+        let was_left_alive = std::mem::take(&mut lane.was_left_alive);
+        let need = if lane.is_alive(sent) || was_left_alive && super::knob("ONE", 1) == 1 {
+            Need::One
+        } else {
+            Need::Quorum
+        };
         let reads = venues.down_to(lane.epoch).map(|stratum| async move {
             let boards = match self.read_boards(stratum, index, need).await {
                 // A former epoch's home stores may be the very reason for the new one.
@@ -211,7 +221,7 @@ impl News<'_> {
         };
         let rank = |(epoch, board): &(EpochId, Board)| (*epoch, board.time, board.digest.number);
         let Some((epoch, board)) = boards.filter(is_news).max_by_key(rank) else { return Ok(None) };
-        lane.epoch = epoch;
+        (lane.epoch, lane.is_shared) = (epoch, board.is_shared());
         let Board { relay, first, lag, time, rang_ago, finished, digest, .. } = board;
         lane.earlier.extend(lane.latest().filter(|(term, _)| *term != digest.term));
         lane.earlier.drain(..lane.earlier.len().saturating_sub(TERMS_REMEMBERED));
@@ -241,7 +251,7 @@ impl News<'_> {
             .unwrap_or(sent.saturating_sub(patience))
             .saturating_sub(staleness + BOARD_PAUSE);
         let put_after = put_after(now, wall, Duration::from_secs(time), now - earliest);
-        lane.heard_at = (recent && lane.finished.is_none()).then_some(now);
+        lane.heard_at = (recent && lane.finished.is_none() && !lane.is_shared).then_some(now);
         (lane.alive_until, lane.has_swept) = (lane.heard_at.map(|at| at + patience), lag.is_some());
         let covers = lag
             .filter(|_| recent && digest.complete)
@@ -303,9 +313,14 @@ impl News<'_> {
         numbers: Vec<u32>,
         effort: Effort,
     ) -> impl Iterator<Item = Digest> + use<> {
-        let reads = numbers
-            .into_iter()
-            .map(|number| self.read_bulletin(venues, EpochId::default(), (series, number), effort));
+        let reads = numbers.into_iter().map(|number| {
+            self.read_bulletin(
+                venues,
+                EpochId::default(),
+                (series, Issue::Bulletin, number),
+                effort,
+            )
+        });
         let deliveries = concurrently(BULLETINS_AT_ONCE as usize, reads).await;
         deliveries.into_iter().flatten().map(|delivery| delivery.bulletin.digest)
     }

@@ -3,10 +3,14 @@
 //! A writer rings the epoch's bell before it puts a manifest. An idle device polls only that. When
 //! it changes, a device in a small space reads the logs itself. In a large space two relays read
 //! them for everyone, and any device takes over from one that stops. In between, a device reads
-//! them itself if relays would be too slow.
+//! them itself if relays would be too slow. While saves are few, one shared sweep replaces the relays.
+//!
+//! A device that nobody waits for rests between polls for as long as the promise allows.
 
+mod attention;
 mod backlog;
 mod cadence;
+mod calm;
 mod direct;
 mod follow;
 mod hot;
@@ -15,6 +19,7 @@ mod listen;
 mod missed;
 mod pace;
 mod relay;
+mod round_up;
 mod shared_sweep;
 mod stream;
 mod takeover;
@@ -35,7 +40,9 @@ use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 
 use self::{
+    attention::Attention,
     backlog::Backlog,
+    calm::Calm,
     lane::Lane,
     pace::{BOARD_PAUSE, Route},
     shared_sweep::Pool,
@@ -46,6 +53,7 @@ use crate::{
     Result, Runtime, Space,
     leases::{Leases, SLOW_EPOCH_LEASE},
     logs::{Log, RING_COVERS, is_loud},
+    promise::PROMISE,
     reach::{Need, Reach},
     state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
 };
@@ -89,10 +97,26 @@ struct Tidings {
     recent: VecDeque<Recent>,
     /// How many entries have ever been added to `recent`.
     recent_count: u64,
-    /// When the latest entry that calls for a ring was accepted.
-    loud_at: Option<Duration>,
+    /// When the latest few entries that call for a ring were accepted.
+    loud: VecDeque<Duration>,
+    /// Until when this device's user counts as present.
+    present_until: Duration,
     relaying: bool,
     shares_sweeps: bool,
+}
+
+impl Tidings {
+    fn loud_at(&self) -> Option<Duration> {
+        self.loud.back().copied()
+    }
+
+    fn is_busy(&self, now: Duration) -> bool {
+        self.loud.len() == pace::BUSY.0 && now < self.loud[0] + pace::BUSY.1
+    }
+}
+
+pub(crate) fn knob(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 
 struct Recent {
@@ -119,6 +143,8 @@ struct Listener {
     active_at: Duration,
     swept_at: Option<Duration>,
     sampled_at: Duration,
+    /// How often it has peeked at the logs between sweeps.
+    peeks: usize,
     /// When spare closings were last looked for, or the newest epoch was noticed.
     spares_at: Duration,
     /// Writers that the bell named, and when.
@@ -135,6 +161,14 @@ struct Listener {
     /// How often they had run short by then.
     short_spells: u64,
     pool: Option<Pool>,
+    /// As of this poll.
+    attention: Attention,
+    calm: Option<Calm>,
+    /// Whether this watch is kept by relays.
+    has_relays: bool,
+    /// Whether it has left their bulletins unread since the previous poll.
+    is_resting: bool,
+    clocks_doubted_until: Duration,
     lanes: [Lane; LANES as usize],
     stream: Option<Stream>,
     backlog: Backlog,
@@ -198,6 +232,12 @@ impl News<'_> {
             self.leases.recheck_epoch().await?;
             self.space.look_for_closings().await?;
             listener.sampled_at = self.now();
+            self.space.attend();
+        }
+        listener.attention = self.attention();
+        if listener.is_resting {
+            // The relays may have moved on to new keys.
+            self.leases.hold_epoch_for(BOARD_PAUSE).await?;
         }
         self.space.read_closings().await?;
         self.notice_epoch(listener);
@@ -205,11 +245,17 @@ impl News<'_> {
         let (began, rang) = (self.now(), self.space.rings().own);
         let relayed = self.uses_relays();
         let was_idle = listener.watch_until.is_none();
-        if was_idle {
-            self.listen(listener).await?;
-        }
+        let is_calm = relayed && !listener.has_relays && self.is_calm(listener);
+        let bells = if was_idle || is_calm { self.listen(listener).await? } else { Bells::new() };
         let pause = match listener.watch_until {
-            Some(_) if relayed => self.follow_relays(listener).await?,
+            Some(_) if is_calm && Some(self.space.top().id()) != listener.epoch => Duration::ZERO,
+            Some(_) if is_calm => {
+                self.watch_calmly(listener, (bells, began)).await?.saturating_sub(began)
+            }
+            Some(_) if relayed => {
+                (listener.has_relays, listener.calm) = (true, None);
+                self.follow_relays(listener).await?
+            }
             Some(_) if listener.pool.is_some() => {
                 self.share_sweeps(listener).await?.saturating_sub(began)
             }
@@ -221,19 +267,17 @@ impl News<'_> {
             None => {
                 self.space.mark_covered(began.saturating_sub(self.staleness()))?;
                 self.sample_heads(listener).await?;
-                let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
-                let quiet = began - listener.active_at.min(began);
-                let pause = pace::idle_pause(quiet, self.news_delay(), is_large);
-                match is_large && quiet < pace::SCATTER_FOR {
-                    true => pause - self.clock().jitter(pause / 3),
-                    false => pause,
-                }
+                self.idle_pause(listener, began)
             }
         };
         // Someone who has just saved is likely to get an answer soon.
         let idle = listener.watch_until.is_none();
         let due = began + pause.max(self.give_way_to_saves(listener, began));
-        listener.due = Some(due.max(self.now())).filter(|_| !idle);
+        if idle || !relayed {
+            (listener.has_relays, listener.is_resting, listener.calm) = (false, false, None);
+        }
+        listener.due =
+            Some(due.max(self.now())).filter(|_| !idle && !listener.is_resting && !is_calm);
         while let Some(left) = due.checked_sub(self.now()).filter(|left| !left.is_zero()) {
             let changes = self.reach.changed.get();
             let stirred = idle && self.space.rings().own != rang;
@@ -241,9 +285,50 @@ impl News<'_> {
                 listener.watch(self.now(), self.staleness());
                 break;
             }
+            if self.attention() > listener.attention && !listener.is_thrifty() {
+                break;
+            }
             self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
         }
         Ok(())
+    }
+
+    fn idle_pause(&self, listener: &Listener, began: Duration) -> Duration {
+        let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
+        let (quiet, delay) = (began.saturating_sub(listener.active_at), self.news_delay());
+        let fastest = if is_large { BOARD_PAUSE } else { self.direct_pauses().0 };
+        let pause = match listener.attention {
+            Attention::Present if !self.is_hard_pressed() && !listener.is_thrifty() => {
+                return fastest.min(pace::ATTENTIVE_PAUSE);
+            }
+            Attention::Background if knob("POLICY", 1) == 2 => {
+                (quiet / 2).clamp(BOARD_PAUSE, pace::longest_pause(delay))
+            }
+            Attention::Background => pace::longest_pause(delay),
+            _ => pace::idle_pause(quiet, delay, fastest),
+        };
+        match is_large && quiet < pace::SCATTER_FOR {
+            true => pause - self.clock().jitter(pause / 3),
+            false => pause,
+        }
+    }
+
+    /// How long after a sweep began a device that has all its news may rest.
+    fn longest_rest(&self) -> Duration {
+        pace::longest_pause(self.news_delay() + pace::tail(self.reach.mean_latency()))
+    }
+
+    /// When a device in the background of an active space must poll again.
+    fn rest_until(&self) -> Duration {
+        let swept_at = self.space.reader.covered().map(|at| at + self.staleness());
+        if knob("POLICY", 1) == 2 {
+            return swept_at.map_or(Duration::ZERO, |at| at + self.longest_rest()).min(
+                self.now()
+                    + ((self.now() - self.kept.with(|it| it.loud_at()).unwrap_or_default()) / 2)
+                        .max(2 * BOARD_PAUSE),
+            );
+        }
+        swept_at.map_or(Duration::ZERO, |at| at + self.longest_rest())
     }
 
     /// The least pause before the next poll. Polls would use up all of a small allowance of requests.
@@ -302,6 +387,7 @@ impl News<'_> {
         }
         (listener.bells, listener.swept_at, listener.spares_at) = (Bells::new(), None, now);
         listener.lanes.iter_mut().for_each(|lane| lane.finished = None);
+        listener.calm = None;
         let open = self.with(|state| state.standing.open.clone());
         // A revoked device can forge the old boards, so they count only while a lease can last there.
         let lapse = 2 * self.staleness() + self.with(|state| state.standing.epoch_lease);
@@ -342,9 +428,9 @@ impl News<'_> {
             .with(State::open_logs)
             .into_iter()
             .sample(&mut self.space.rng(), pace::SAMPLE_LOGS);
-        let before = self.kept.with(|tidings| tidings.loud_at);
+        let before = self.kept.with(|tidings| tidings.loud_at());
         self.space.scan(logs.into_iter().collect(), Need::Peek(self.reach.turn())).await?;
-        if self.kept.with(|tidings| tidings.loud_at) != before {
+        if self.kept.with(|tidings| tidings.loud_at()) != before {
             self.reach.rare("a sample found news that the bell had not announced");
             self.space.ring(&lease).await?;
         }
@@ -355,11 +441,12 @@ impl News<'_> {
     fn note<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
         let (now, relayed) = (self.now(), self.uses_relays() || self.kept.is_relaying());
         let is_shared = !relayed && (self.kept.shares_sweeps() || self.reach.are_homes_short());
-        let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { pace::RECENT_FOR };
+        let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { PROMISE };
         self.kept.with(|tidings| {
             for Verified { entry, manifest } in entries {
                 if is_loud(manifest) {
-                    tidings.loud_at = Some(now);
+                    tidings.loud.push_back(now);
+                    tidings.loud.drain(..tidings.loud.len().saturating_sub(pace::BUSY.0));
                 }
                 if relayed || is_shared {
                     let most = match manifest.closing {

@@ -10,7 +10,13 @@ const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
 }
 
-/// The pause between polls in an active small space.
+/// The pause between an attentive device's polls. Two of them share one read lease.
+pub(super) const ATTENTIVE_PAUSE: Duration = millis(1_500);
+/// How often such a device reads every log of a small space.
+pub(super) const ATTENTIVE_SWEEP_PAUSE: Duration = millis(6_000);
+/// So many saves within this time are worth relays.
+pub(super) const BUSY: (usize, Duration) = (6, millis(20_000));
+/// The pause between polls in a small space while its keys change.
 pub(super) const DIRECT_PAUSE: Duration = millis(400);
 /// How often every log is read while a watch lasts, by a relay or in a small space.
 pub(super) const SWEEP_PAUSE: Duration = millis(4_000);
@@ -39,6 +45,8 @@ pub(super) const CLOSING_BYTES_MAX: usize = 1 << 20;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 /// A new relay's first digest repeats what it accepted this recently, which others may have missed.
 pub(super) const RECENT_FOR: Duration = millis(15_000);
+/// A relay's board repeats the entries that a resting reader lacks, if they are no larger than this.
+pub(super) const BOARD_ENTRY_BYTES_MAX: usize = 8 << 10;
 /// A shared sweep's board repeats more, since its readers come seldom.
 pub(super) const SHARED_RECENT_FOR: Duration = millis(60_000);
 pub(super) const RECENT_ENTRIES_MAX: usize = 4096;
@@ -58,6 +66,8 @@ pub(super) const SCATTER_FOR: Duration = Duration::from_secs(300);
 const WAKING_TIME: Duration = millis(8_500);
 /// Left for a device that has waited in vain for a relay to read every log itself.
 const SWEEP_TIME: Duration = millis(4_000);
+/// What a shared sweep and the put of its board usually take.
+const POSTING_TIME: Duration = millis(2_000);
 /// The longest that a device leaves a vacant lane to others.
 const TAKEOVER_SPREAD_MAX: Duration = millis(12_000);
 
@@ -204,12 +214,27 @@ pub(super) fn own_sweep_pause(devices: usize, delay: Duration) -> Duration {
     PROMISE.saturating_sub(delay + WAKING_TIME).max(affordable_sweep_pause(devices))
 }
 
-/// The pause between polls of the bell after `quiet` without news. It reaches its longest within
-/// five minutes.
-pub(super) fn idle_pause(quiet: Duration, delay: Duration, is_large: bool) -> Duration {
-    let fastest = if is_large { BOARD_PAUSE } else { DIRECT_PAUSE };
-    let slowest = PROMISE.saturating_sub(delay + WAKING_TIME).max(BOARD_PAUSE);
-    (quiet / 12).clamp(fastest, slowest)
+/// The longest time from a poll that has proved everything read to the next.
+pub(super) fn longest_pause(delay: Duration) -> Duration {
+    PROMISE.saturating_sub(delay + WAKING_TIME).max(BOARD_PAUSE)
+}
+
+/// The pause between polls of the bell by a device on duty, after `quiet` without news. It reaches its
+/// longest within five minutes.
+pub(super) fn idle_pause(quiet: Duration, delay: Duration, fastest: Duration) -> Duration {
+    (quiet / 12).clamp(fastest, longest_pause(delay))
+}
+
+/// The pause between shared sweeps, so that each shows before the `rest` that the last one gave is over.
+pub(super) fn calm_sweep_pause(rest: Duration, staleness: Duration) -> Duration {
+    rest.saturating_sub(staleness + POSTING_TIME)
+}
+
+/// When a device sweeps in place of one whose sweep was `expected`, given its `place` in `0..1`. Their
+/// number grows exponentially until the `last` moment.
+pub(super) fn step_in(expected: Duration, last: Duration, devices: usize, place: f64) -> Duration {
+    let (first, all) = ((expected + POSTING_TIME).min(last), devices.max(2) as f64);
+    first + (last - first).mul_f64((place * all).max(1.0).log(all))
 }
 
 /// How long after a board or a bulletin was seen the next must be visible, given the `pause` between them.
@@ -251,7 +276,7 @@ mod tests {
 
     #[test]
     fn an_idle_device_polls_at_its_slowest_within_five_minutes() {
-        let pause = |quiet| idle_pause(Duration::from_secs(quiet), Duration::ZERO, false);
+        let pause = |quiet| idle_pause(Duration::from_secs(quiet), Duration::ZERO, DIRECT_PAUSE);
         assert_eq!(pause(0), DIRECT_PAUSE);
         assert_eq!(pause(300), pause(1_000_000));
         assert!(pause(300) + WAKING_TIME <= PROMISE);

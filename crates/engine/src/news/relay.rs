@@ -22,6 +22,7 @@ use super::{
         self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
         SWEEP_PAUSE,
     },
+    round_up::Latest,
 };
 use crate::{
     Error, Result, StoreErrorKind, Traffic, logs::Log, placement::Placement, reach::Need,
@@ -53,6 +54,7 @@ struct Term {
     began: u64,
     first: u32,
     progress: Mutex<Progress>,
+    latest: Mutex<Latest>,
 }
 
 /// How far a term has come.
@@ -115,6 +117,7 @@ impl News<'_> {
             began: self.space.wall(),
             first,
             progress: Mutex::new(Progress { next: first, published: 0, due: Duration::ZERO }),
+            latest: Mutex::default(),
         };
         if !pause.is_zero() {
             let claim =
@@ -183,7 +186,8 @@ impl News<'_> {
                 self.route() == Route::Guarded && self.staleness() > pace::RELAYED_STALENESS_MAX;
             // Two peeks in a row are as good as a quorum, at half the requests and twice the wait.
             let is_watching = listener.watch_until.is_some_and(|until| began < until);
-            let earlier = previous.filter(|_| is_watching && !is_pressed);
+            let earlier =
+                previous.filter(|_| is_watching && !is_pressed && super::knob("SWEEP", 0) == 0);
             let need = earlier.map_or(Need::Quorum, |_| Need::Peek(turn));
             let proven = earlier.unwrap_or(began);
             let swept =
@@ -202,7 +206,11 @@ impl News<'_> {
                     if ended {
                         break;
                     }
-                    let pause = if is_pressed { BOARD_PAUSE } else { SWEEP_PAUSE };
+                    let pause = if is_pressed {
+                        BOARD_PAUSE
+                    } else {
+                        SWEEP_PAUSE.max(Duration::from_millis(super::knob("SWEEP", 0)))
+                    };
                     self.clock().sleep_until(began + pause).await;
                 }
                 Err(error) if self.now() > sweeps.get().began.unwrap_or(started) + OVERDUE => {
@@ -321,11 +329,12 @@ impl News<'_> {
             .finished
             .map(|(epoch, bells)| if epoch == stratum.id { bells } else { Bells::new() });
         let (rang, loud_at) =
-            (self.space.rings().latest, self.kept.with(|tidings| tidings.loud_at));
+            (self.space.rings().latest, self.kept.with(|tidings| tidings.loud_at()));
         let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
         let mut progress = *term.progress.lock();
         let listed = self.with(|state| state.saved_log_lengths());
         let digest = self.next_digest(term.id, &mut progress);
+        let few = self.few_recent_entries();
         // Entries of a later epoch must not go under this one's keys.
         if self.space.top().id() != stratum.id {
             return Err(Error::Waiting("the keys changed during a write"));
@@ -344,11 +353,21 @@ impl News<'_> {
         let (number, lag, rang_ago) = (digest.number, ago(sweeps.began), ago(rang));
         let (time, next_in) = (self.clock().wall(), finished.is_none().then_some(period));
         let slot = |number| Placement::of(stratum).bulletin(term.lane, number).place;
+        term.latest.lock().push(digest.clone());
         let bulletin = Bulletin { time, next_in, lag, rang_ago, digest };
         let mut objects =
             vec![(slot(number).name, slot(number).seal(&bulletin, &mut self.space.rng()))];
         if has_board {
-            let (entries, logs) = (Vec::new(), listed.into_iter().collect());
+            let is_wanted =
+                few.is_none() && self.with(State::has_round_ups) && !self.is_hard_pressed();
+            if is_wanted && let Some(digest) = term.latest.lock().round_up() {
+                let place = Placement::of(stratum).round_up(term.lane, number).place;
+                objects.push((
+                    place.name,
+                    place.seal(&Bulletin { digest, ..bulletin }, &mut self.space.rng()),
+                ));
+            }
+            let (entries, logs) = (few.unwrap_or_default(), listed.into_iter().collect());
             let digest = Digest { term: term.id, number, entries, logs, complete: true };
             let (relay, first, time) = (self.space.me, term.first, time.as_secs());
             let board = Board { relay, first, time, lag, rang_ago, finished, digest };
@@ -400,16 +419,32 @@ impl News<'_> {
         }
     }
 
+    /// All that a resting reader may lack, if that is little enough to go on a board.
+    fn few_recent_entries(&self) -> Option<Vec<LogEntry>> {
+        self.kept.with(|tidings| {
+            let entries = tidings.recent.iter().filter_map(|recent| recent.entry.as_ref());
+            let fits = entries.clone().map(size_of).sum::<usize>() <= pace::BOARD_ENTRY_BYTES_MAX;
+            fits.then(|| entries.cloned().collect())
+        })
+    }
+
     /// What has been accepted since the term's previous digest.
     fn next_digest(&self, term: Hash, progress: &mut Progress) -> Digest {
         let number = progress.next;
+        // A first digest leaves the older entries to its board's list.
+        let since = if progress.published == 0 {
+            self.now().saturating_sub(pace::RECENT_FOR)
+        } else {
+            Duration::ZERO
+        };
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
         let overflowed = self.kept.with(|tidings| {
             let (recent, count) = (&tidings.recent, tidings.recent_count);
             let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
-            for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
+            let kept = recent.len() - recent.partition_point(|it| it.at < since);
+            for recent in recent.iter().skip(recent.len() - fresh.min(kept)) {
                 match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
                     Some(entry) => {
                         bytes += size_of(entry);
@@ -423,7 +458,7 @@ impl News<'_> {
                     }
                 }
             }
-            fresh > recent.len()
+            fresh > kept
         });
         let logs = if overflowed { self.with(State::saved_log_lengths) } else { logs };
         Digest { term, number, entries, logs: logs.into_iter().collect(), complete: overflowed }

@@ -10,7 +10,7 @@ use cranny_format::{
     DeviceId, Hash,
     enrolment::Role,
     epoch::EpochId,
-    news::{Board, Digest},
+    news::{Bells, Board, Digest},
 };
 
 use super::{Listener, News, pace::DIGEST_BYTES_MAX, relay::size_of, takeover::Strain};
@@ -62,7 +62,7 @@ pub(super) struct Pool {
 
 /// The latest board that this device knows.
 #[derive(Clone, Copy)]
-struct Latest {
+pub(super) struct Latest {
     id: Hash,
     /// Its wall time, and when it was put by this device's own clock.
     time: u64,
@@ -148,7 +148,7 @@ impl News<'_> {
         let is_sweeper = |pool: &Pool| pool.latest.is_some_and(|it| it.sweeper == self.space.me);
         self.leases.take_long_epoch_lease().await?;
         let is_new = self.read_shared_sweep(pool, listener).await?;
-        let loud_at = self.kept.with(|tidings| tidings.loud_at);
+        let loud_at = self.kept.with(|tidings| tidings.loud_at());
         if is_new && loud_at.is_some_and(|at| at >= began) {
             listener.watch(began, self.staleness());
         }
@@ -213,13 +213,13 @@ impl News<'_> {
     /// Sweeps and puts the board, and returns when the sweep began. If a put fails, others sweep too.
     async fn sweep_for_all(&self, pool: &mut Pool, listener: &mut Listener) -> Result<Duration> {
         if pool.latest.is_none_or(|it| it.sweeper != self.space.me) {
-            pool.latest = self.post_sweep(None).await.ok().or(pool.latest);
+            pool.latest = self.post_sweep(None, None).await.ok().or(pool.latest);
         }
         let began = self.now();
         if self.sweep_alone(listener).await? {
             listener.watch_until = None;
         }
-        pool.latest = self.post_sweep(Some(began)).await.ok().or(pool.latest);
+        pool.latest = self.post_sweep(Some(began), None).await.ok().or(pool.latest);
         Ok(began)
     }
 
@@ -256,9 +256,16 @@ impl News<'_> {
 
     /// Puts the length of every log on the board, with the latest entries. Unless a sweep `began` and
     /// has ended, that only claims the next.
-    async fn post_sweep(&self, began: Option<Duration>) -> Result<Latest> {
+    #[boxed]
+    pub(super) async fn post_sweep(
+        &self,
+        began: Option<Duration>,
+        finished: Option<Bells>,
+    ) -> Result<Latest> {
         let lease = self.leases.hold_epoch().await?;
-        let (id, mut bytes) = (Hash::random(&mut self.space.rng()), 0);
+        let (mut id, mut bytes) = (Hash::random(&mut self.space.rng()), 0);
+        // It must outrank no relay.
+        id.0[0] = u8::MAX;
         let entries = self.kept.with(|tidings| {
             let latest = tidings.recent.iter().rev().filter_map(|recent| recent.entry.as_ref());
             let fits = |entry: &&_| {
@@ -275,15 +282,8 @@ impl News<'_> {
         let (time, put_at) = (self.space.wall(), self.now());
         let digest = Digest { term: id, number: 0, entries, logs, complete: true };
         let lag = began.map(|began| put_at - began);
-        let board = Board {
-            relay: self.space.me,
-            first: 0,
-            time,
-            lag,
-            rang_ago: None,
-            finished: None,
-            digest,
-        };
+        let board =
+            Board { relay: self.space.me, first: 0, time, lag, rang_ago: None, finished, digest };
         let place = Placement::of(&lease.epoch.stratum).board(SHARED_LANE).place;
         self.space
             .put_leased(&lease, place.name, place.seal(&board, &mut self.space.rng()))

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use cranny_format::{
     Hash, StoreId,
+    envelope::Place,
     epoch::{EpochId, Stratum},
     news::Bulletin,
 };
@@ -18,7 +19,12 @@ use super::{
     lane::Venues,
     pace::{self, BOARD_PAUSE, DIGEST_PAUSE},
 };
-use crate::{Result, Traffic, placement::Placement, reach::Need, state::State};
+use crate::{
+    Result, Traffic,
+    placement::{Placement, Site},
+    reach::Need,
+    state::State,
+};
 
 /// The most bulletins that are asked for together.
 pub(super) const BULLETINS_AT_ONCE: u32 = 8;
@@ -50,6 +56,13 @@ pub(super) struct Series {
     pub term: Hash,
 }
 
+/// The two objects that may bear one number of a series.
+#[derive(Clone, Copy)]
+pub(super) enum Issue {
+    Bulletin,
+    RoundUp,
+}
+
 /// The series that this device reads, and how far it has come.
 pub(super) struct Stream {
     pub series: Series,
@@ -79,6 +92,15 @@ pub(super) struct Delivery {
     pub epoch: EpochId,
     asked_at: Duration,
     tries: u32,
+}
+
+impl Issue {
+    fn site(self, stratum: &Stratum, lane: u8, number: u32) -> Site<'_> {
+        match self {
+            Self::Bulletin => Placement::of(stratum).bulletin(lane, number),
+            Self::RoundUp => Placement::of(stratum).round_up(lane, number),
+        }
+    }
 }
 
 impl Stream {
@@ -129,8 +151,9 @@ impl News<'_> {
         effort.tries = if stream.stalls < 2 { effort.tries } else { SPARING };
         // After a pause this device does not know which stores answer, and has much to wait for.
         effort.is_wide |= late > 4 * stream.period && stream.stalls == 0 && !self.is_hard_pressed();
-        let reads = (stream.holes.keys().copied().chain(stream.next..end))
-            .map(|number| self.read_bulletin(venues, lowest, (series, number), effort));
+        let reads = (stream.holes.keys().copied().chain(stream.next..end)).map(|number| {
+            self.read_bulletin(venues, lowest, (series, Issue::Bulletin, number), effort)
+        });
         let deliveries = Vec::from_iter(join_all(reads).await.into_iter().flatten());
         let (now, wall, first) = (self.now(), self.clock().wall(), stream.next);
         for number in deliveries.iter().map(|it| it.bulletin.digest.number) {
@@ -176,10 +199,11 @@ impl News<'_> {
         &self,
         venues: &Venues,
         lowest: EpochId,
-        wanted: (Series, u32),
+        (series, issue, number): (Series, Issue, u32),
         Effort { tries, patience, is_wide }: Effort,
     ) -> Option<Delivery> {
         let look = async |stratum: &Stratum, all: &[StoreId]| {
+            let place = issue.site(stratum, series.lane, number).place;
             let (began, mut homes) = (self.now(), Vec::new());
             for (tries, pause) in (1..).zip(tries) {
                 // On a slow link the next is due by now, and both are asked for together.
@@ -191,7 +215,7 @@ impl News<'_> {
                 if homes.len() < 2 {
                     homes = all.to_vec();
                 }
-                let ask = |store| self.ask_for_bulletin(stratum, store, wanted);
+                let ask = |store| self.ask_for_bulletin(store, &place, (series, number));
                 let (asked_at, survey) = (self.now(), self.reach.survey(&homes, Need::One, ask));
                 let mut survey = self.clock().timeout(patience, survey).await.ok_or(())?;
                 if let Some((_, bulletin)) = survey.found.pop() {
@@ -202,7 +226,7 @@ impl News<'_> {
             Err(())
         };
         let looks = venues.down_to(lowest).flat_map(|stratum| {
-            let stores = Placement::of(stratum).bulletin(wanted.0.lane, wanted.1).stores;
+            let stores = issue.site(stratum, series.lane, number).stores;
             let homes = stores.chunks(if is_wide { 1 } else { usize::MAX });
             homes.map(|homes| Box::pin(look(stratum, homes)))
         });
@@ -212,11 +236,10 @@ impl News<'_> {
     /// A slot may hold a rival's bulletin, or the one from a lap before.
     async fn ask_for_bulletin(
         &self,
-        stratum: &Stratum,
         store: StoreId,
+        place: &Place,
         (series, number): (Series, u32),
     ) -> Result<Option<Bulletin>> {
-        let place = Placement::of(stratum).bulletin(series.lane, number).place;
         let bytes = self.reach.get_in_turn(store, place.name, Traffic::Control).await?;
         let bulletin = bytes.and_then(|bytes| place.open::<Bulletin>(bytes).ok());
         Ok(bulletin.filter(|it| (it.digest.term, it.digest.number) == (series.term, number)))

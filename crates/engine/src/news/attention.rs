@@ -1,0 +1,71 @@
+//! Whether anyone is waiting for this device's news. `journal/attention.md` has the trade-off.
+
+use std::time::Duration;
+
+use cranny_format::enrolment::Role;
+
+use super::News;
+use crate::{
+    Space,
+    state::{State, standing::SMALL_SPACE_DEVICES},
+};
+
+/// How long a user counts as present after doing something.
+const PRESENT_FOR: Duration = Duration::from_secs(60);
+
+/// How eagerly a device looks for news.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Attention {
+    /// It polls only as often as the promise needs.
+    #[default]
+    Background,
+    /// Others may wait for it. It polls quickly while the space is active, and slows as that falls quiet.
+    OnDuty,
+    /// Its user is there, so it polls quickly even in a quiet space.
+    Present,
+}
+
+impl Space {
+    /// Has this device look for news quickly for the next minute. A save does so by itself.
+    pub fn attend(&self) {
+        let now = self.now();
+        if self.news.with(|it| std::mem::replace(&mut it.present_until, now + PRESENT_FOR)) <= now {
+            self.reach.wake_duties();
+        }
+    }
+
+    /// Whether this device looks for news more often than the promise needs.
+    pub fn is_attentive(&self) -> bool {
+        self.news().attention() > Attention::Background
+    }
+}
+
+impl State {
+    fn is_on_duty(&self) -> bool {
+        // In a small space every device has a part in a change of keys.
+        let is_needed = self.headcount() <= SMALL_SPACE_DEVICES || !self.local.intents.is_empty();
+        self.role(self.me) == Role::Admin
+            || self.chains.surely_saved() < self.chains.get(self.me).head.sequence
+            || is_needed && self.is_changing_keys()
+    }
+
+    pub(super) fn is_changing_keys(&self) -> bool {
+        !self.standing.is_settled() || self.owes_move()
+    }
+}
+
+impl News<'_> {
+    pub(super) fn attention(&self) -> Attention {
+        if self.now() < self.kept.with(|it| it.present_until) || !self.space.is_resident() {
+            Attention::Present
+        } else if super::knob("POLICY", 1) == 0
+            || self.kept.is_relaying()
+            || !self.space.is_caught_up()
+            || self.with(State::is_on_duty)
+        {
+            Attention::OnDuty
+        } else {
+            Attention::Background
+        }
+    }
+}
