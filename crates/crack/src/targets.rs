@@ -10,7 +10,7 @@ use cranny_format::{
     epoch::StoreSpec,
     epoch::{EpochId, Report},
     layout::Layout,
-    news::{DIGEST_SLOTS, LANES},
+    news::{DIGEST_SLOTS, LANES, ROUND_UP_SLOTS},
 };
 
 use crate::{Kind, Loot};
@@ -167,6 +167,9 @@ impl Loot {
             targets.push(Target::Log(key.spare_closing()));
             for lane in 0..LANES {
                 targets.push(Target::Board(key.board(lane)));
+                targets.extend(
+                    (0..ROUND_UP_SLOTS).map(|slot| Target::Digest(key.round_up(lane, slot))),
+                );
                 targets
                     .extend((0..DIGEST_SLOTS).map(|slot| Target::Digest(key.digest(lane, slot))));
             }

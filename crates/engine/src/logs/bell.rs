@@ -3,7 +3,7 @@
 //! Rings overwrite each other, so a reader never relies on a ring's contents. Any change starts a
 //! watch long enough for every manifest that an overwritten ring could have announced.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -12,10 +12,12 @@ use cranny_format::{
     limits::SMALL_RECORD_BYTES_MAX,
     manifest::{Fact, Manifest},
     news::{Bells, Ring},
+    pickup::write_quorum,
 };
+use tokio::sync::oneshot;
 
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic, Urgency,
     leases::EpochLease,
     placement::{Placement, Site},
     reach::{Cover, Need},
@@ -26,6 +28,9 @@ use crate::{
 pub(crate) const RING_COVERS: Duration = Duration::from_secs(20);
 /// A writer relies on an earlier ring only if this much of its cover is left for the put.
 const RING_MARGIN: Duration = Duration::from_secs(4);
+
+/// How long a writer waits for its own ring before each look for another's.
+const OVERHEARING_PAUSE: Duration = Duration::from_millis(700);
 
 /// What this run knows of the bell.
 #[derive(Clone, Copy, Default)]
@@ -91,7 +96,7 @@ impl Space {
     pub(super) async fn announce(&self, lease: &EpochLease) -> Result<()> {
         self.herald(lease).await?;
         if !self.is_covered(lease, RING_MARGIN) {
-            self.ring(lease).await?;
+            self.ring_or_overhear(lease).await?;
         }
         Ok(())
     }
@@ -102,6 +107,48 @@ impl Space {
         rang.is_some_and(|(epoch, sent)| {
             epoch == lease.epoch.id() && self.now() + margin < sent + RING_COVERS
         })
+    }
+
+    /// Rings, or makes do with another's ring. Some stores take only one put a second to a name.
+    #[boxed]
+    async fn ring_or_overhear(&self, lease: &EpochLease) -> Result<()> {
+        let (space, held, (report, outcome)) = (self.clone(), lease.clone(), oneshot::channel());
+        // It is seen through, so that it is cleared away if it lands late.
+        let ring = async move { drop(report.send(space.ring(&held).await)) };
+        self.reach.spawn(Urgency::of(Traffic::Control).over(ring));
+        tokio::select! {
+            biased;
+            rung = outcome => rung.unwrap_or_else(|_| self.reach.check_running().and(Err(Error::Closed))),
+            Some(since) = self.overhear(&lease.epoch.stratum) => {
+                let latest = &mut self.rings.lock().latest;
+                *latest = Some((lease.epoch.id(), since)).max(*latest);
+                Ok(())
+            }
+        }
+    }
+
+    /// Waits for the bell to change on a quorum, and returns a moment before any of them did.
+    async fn overhear(&self, stratum: &Stratum) -> Option<Duration> {
+        let pause = OVERHEARING_PAUSE.max(2 * self.reach.patience());
+        self.clock().sleep(pause).await;
+        let (since, mut first, mut changed) =
+            (self.now().checked_sub(self.staleness())?, Bells::new(), BTreeSet::new());
+        while !self.reach.are_homes_short() {
+            let heard = self.read_bell(stratum, Need::Quorum).await.ok()?;
+            if heard.superseded || self.now() + RING_MARGIN >= since + RING_COVERS {
+                break;
+            }
+            for (store, value) in heard.bells {
+                if *first.entry(store).or_insert(value) != value && value.is_some() {
+                    changed.insert(store);
+                }
+            }
+            if changed.len() >= write_quorum(Placement::of(stratum).bell().stores.len()) {
+                return Some(since);
+            }
+            self.clock().sleep(pause).await;
+        }
+        None
     }
 
     /// Rings the bell of the leased epoch.
@@ -146,7 +193,7 @@ impl Space {
             open.map(|epoch| state.epochs.strata[epoch].clone()).collect()
         });
         for stratum in older {
-            let Heard { bells, superseded, .. } = self.read_bell(&stratum).await?;
+            let Heard { bells, superseded, .. } = self.read_bell(&stratum, Need::Quorum).await?;
             // A reader that finds no bell looks for grants anyway.
             let silent = bells.values().flatten().next().is_some() && !superseded;
             if !silent {
@@ -170,12 +217,12 @@ impl Space {
     }
 
     #[boxed]
-    pub(crate) async fn read_bell(&self, stratum: &Stratum) -> Result<Heard> {
+    pub(crate) async fn read_bell(&self, stratum: &Stratum, need: Need) -> Result<Heard> {
         self.reach.hold_lease().await?;
         let Site { place, stores } = Placement::of(stratum).bell();
         let ask =
             |store| self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-        let survey = self.reach.survey(stores, Need::Quorum, ask).await;
+        let survey = self.reach.survey(stores, need, ask).await;
         survey.error.map_or(Ok(()), Err)?;
         let present = survey.found.iter().map(|(store, bytes)| (*store, Some(Hash::of(bytes))));
         let bells = present.chain(survey.lacking.iter().map(|store| (*store, None))).collect();

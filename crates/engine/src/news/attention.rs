@@ -10,8 +10,8 @@ use crate::{
     state::{State, standing::SMALL_SPACE_DEVICES},
 };
 
-/// How long a user counts as present after doing something.
-const PRESENT_FOR: Duration = Duration::from_secs(60);
+/// How long a user counts as present after doing something: a minute, and time for its last news to come.
+const PRESENT_FOR: Duration = Duration::from_secs(70);
 
 /// How eagerly a device looks for news.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,6 +32,15 @@ impl Space {
         if self.news.with(|it| std::mem::replace(&mut it.present_until, now + PRESENT_FOR)) <= now {
             self.reach.wake_duties();
         }
+    }
+
+    /// Attends, and gives a device that was in the background a moment to poll.
+    #[boxed]
+    pub async fn rouse(&self) {
+        self.attend();
+        self.clock()
+            .timeout(self.reach.lease_length(), self.news.is_dozing.wait_for(|it| !it))
+            .await;
     }
 
     /// Whether this device looks for news more often than the promise needs.
@@ -58,8 +67,7 @@ impl News<'_> {
     pub(super) fn attention(&self) -> Attention {
         if self.now() < self.kept.with(|it| it.present_until) || !self.space.is_resident() {
             Attention::Present
-        } else if super::knob("POLICY", 1) == 0
-            || self.kept.is_relaying()
+        } else if self.kept.is_relaying()
             || !self.space.is_caught_up()
             || self.with(State::is_on_duty)
         {

@@ -13,6 +13,11 @@ const STRIKES: u32 = 2;
 /// How much earlier the next bulletin is asked for after one that came at once: at first, and at most.
 const STEPS_MS: [i64; 2] = [25, 400];
 
+/// A lateness beyond this, or below zero, is a wrong clock's. That does not pass, so after each move so
+/// many bulletins are not asked for any earlier.
+const STORES_LATENESS_MAX_MS: i64 = 30_000;
+const BULLETINS_UNPROBED: u32 = 24;
+
 /// What one poll found of the bulletins that it asked for. Times are by this device's wall clock.
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
@@ -33,6 +38,7 @@ pub(super) struct Cadence {
     lateness_ms: i64,
     step_ms: i64,
     strikes: u32,
+    unprobed: u32,
 }
 
 impl Cadence {
@@ -44,7 +50,11 @@ impl Cadence {
             (self.strikes, self.step_ms) = (self.strikes + 1, 0);
             if self.strikes >= STRIKES {
                 self.lateness_ms = self.lateness_ms.max(ms(arrival.asked_at) - shown_at);
+                let is_clock = !(0..STORES_LATENESS_MAX_MS).contains(&self.lateness_ms);
+                self.unprobed = if is_clock { BULLETINS_UNPROBED } else { 0 };
             }
+        } else if self.unprobed > 0 {
+            (self.strikes, self.unprobed) = (0, self.unprobed - 1);
         } else {
             (self.strikes, self.step_ms) = (0, (2 * self.step_ms).clamp(STEPS_MS[0], STEPS_MS[1]));
             let floor = if self.lateness_ms < 0 { i64::MIN } else { 0 };

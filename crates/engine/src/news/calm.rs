@@ -55,14 +55,52 @@ impl News<'_> {
     /// Whether one shared sweep is enough, as far as this device can tell by itself.
     pub(super) fn is_calm(&self, listener: &Listener) -> bool {
         let now = self.now();
-        let is_busy =
-            listener.attention > Attention::Background && self.kept.with(|it| it.is_busy(now));
+        let is_busy = listener.attention > Attention::Background
+            && self.kept.with(|it| it.is_busy(now, pace::BUSY.1));
         !is_busy
-            && super::knob("CALM", 1) == 1
             && self.space.is_caught_up()
             && listener.clocks_doubted_until <= now
             && self.calm_sweep_pause() >= SWEEP_PAUSE
             && self.with(|state| state.headcount() <= DEVICES_MAX && !state.is_changing_keys())
+    }
+
+    /// Whether a relay that `started` then can stop, although the watch goes on. The second follows the first.
+    #[boxed]
+    pub(super) async fn has_calmed(
+        &self,
+        listener: &Listener,
+        lane: u8,
+        started: Duration,
+    ) -> bool {
+        let (now, lull) = (self.now(), 2 * pace::BUSY.1);
+        if self.kept.with(|it| it.is_busy(now, lull)) || !self.is_calm(listener) {
+            return false;
+        }
+        if lane == SHARED_LANE {
+            return started + lull <= now;
+        }
+        let boards = self.read_boards(&self.space.top().stratum, SHARED_LANE, Need::One).await;
+        boards.is_ok_and(|boards| boards.iter().any(|it| it.is_shared() && self.is_recent(it.time)))
+    }
+
+    /// Puts a shared sweep in place of this device's relaying.
+    #[boxed]
+    pub(super) async fn calm_down(&self, listener: &mut Listener, lane: u8) -> Result<()> {
+        let mut calm = self.new_calm(self.now());
+        if lane == SHARED_LANE {
+            self.sweep_calmly(&mut calm, listener).await?;
+        }
+        (listener.has_relays, listener.stream, listener.calm) = (false, None, Some(calm));
+        Ok(())
+    }
+
+    /// Whether a shared sweep with this wall time may still be going on.
+    pub(super) fn is_recent(&self, time: u64) -> bool {
+        self.space.wall().abs_diff(time) <= PROMISE.as_secs()
+    }
+
+    fn new_calm(&self, since: Duration) -> Calm {
+        Calm { since, place: self.space.rng().random(), latest: None }
     }
 
     fn calm_sweep_pause(&self) -> Duration {
@@ -76,8 +114,7 @@ impl News<'_> {
         listener: &mut Listener,
         (bells, asked): (Bells, Duration),
     ) -> Result<Duration> {
-        let new = || Calm { since: asked, place: self.space.rng().random(), latest: None };
-        let mut calm = listener.calm.take().unwrap_or_else(new);
+        let mut calm = listener.calm.take().unwrap_or_else(|| self.new_calm(asked));
         let is_attentive = listener.attention > Attention::Background;
         let named = self.hot_logs(&listener.named, RING_COVERS + self.staleness(), None);
         let named = named.into_iter().take(if is_attentive { SMALL_SPACE_DEVICES } else { 0 });
@@ -86,8 +123,11 @@ impl News<'_> {
             self.space.scan(named.map(|(log, _)| log).collect(), Need::Quorum),
             self.share_calmly(&mut calm, listener, (&bells, asked)),
         );
-        let soon = asked + ATTENTIVE_PAUSE;
-        let mut due = if is_attentive { soon } else { self.rest_until().max(soon) };
+        let mut due = match listener.attention {
+            Attention::Present => asked + ATTENTIVE_PAUSE,
+            Attention::OnDuty => asked + 2 * ATTENTIVE_PAUSE,
+            Attention::Background => self.rest_until().max(asked + ATTENTIVE_PAUSE),
+        };
         if listener.watch_until.is_some() {
             due = if listener.has_relays {
                 asked
@@ -117,6 +157,11 @@ impl News<'_> {
         {
             return Ok(());
         }
+        self.sweep_calmly(calm, listener).await
+    }
+
+    async fn sweep_calmly(&self, calm: &mut Calm, listener: &mut Listener) -> Result<()> {
+        let began = self.now();
         self.reach.rare("a device swept for all");
         let finished = self.sweep_alone(listener).await?.then(|| listener.bells.clone());
         listener.watch_until.take_if(|_| finished.is_some());
@@ -134,7 +179,7 @@ impl News<'_> {
     }
 
     fn turn_to_sweep(&self, calm: &Calm, listener: &Listener) -> Duration {
-        let pause = self.calm_sweep_pause();
+        let (pause, devices) = (self.calm_sweep_pause(), self.with(State::headcount));
         let expected = match calm.latest {
             Some(Sweep { rank: (_, sweeper), began }) if sweeper == self.space.me => {
                 let end = listener.watch_until.unwrap_or_default();
@@ -142,11 +187,16 @@ impl News<'_> {
             }
             Some(sweep) => sweep.began + pause,
             None if self.has_rung() => return calm.since,
+            None if listener.attention == Attention::Background
+                && pace::is_early(devices, calm.place) =>
+            {
+                return calm.since + ATTENTIVE_PAUSE;
+            }
             None => calm.since,
         };
         let covered = self.space.reader.covered().unwrap_or_default();
         let last = covered + pace::guarded_age_max(self.reach.mean_latency());
-        pace::step_in(expected + self.staleness(), last, self.with(State::headcount), calm.place)
+        pace::step_in(expected + self.staleness(), last, devices, calm.place)
     }
 
     async fn read_calm_board(
@@ -170,7 +220,13 @@ impl News<'_> {
         if is_ahead {
             listener.clocks_doubted_until = now + CLOCKS_DOUBTED_FOR;
         }
-        if finished.is_none() && (!is_shared || is_ahead || age > PROMISE) {
+        let lane = &listener.lanes[usize::from(SHARED_LANE)];
+        let shared_at =
+            calm.latest.map(|it| it.rank.0).max(lane.is_shared.then_some(lane.latest_time));
+        if !is_shared && Some(time) <= shared_at {
+            return Ok(());
+        }
+        if finished.is_none() && (!is_shared || is_ahead || !self.is_recent(time)) {
             listener.has_relays = true;
             return Ok(());
         }

@@ -33,8 +33,13 @@ impl News<'_> {
             || rests
             || listener.swept_at.is_none_or(|at| polled + pause / 2 >= at + sweep_pause);
         let hot = |it: &Listener| self.hot_logs(&it.named, HOT_FOR[0], it.drained);
-        // Between sweeps the bell only names writers.
-        if !has_listened && (sweeps || pause == DIRECT_PAUSE || hot(listener).len() + 1 < devices) {
+        // Between sweeps the bell only names writers, and tells of new keys.
+        if !has_listened
+            && (sweeps
+                || pause == DIRECT_PAUSE
+                || listener.peeks % 2 == 1
+                || hot(listener).len() + 1 < devices)
+        {
             self.listen(listener).await?;
         }
         if !sweeps {
@@ -50,11 +55,7 @@ impl News<'_> {
         Ok(if is_large {
             own_sweep_pause(devices, self.news_delay() + pace::tail(self.reach.mean_latency()) / 2)
         } else if rests {
-            self.longest_rest().min(if super::knob("POLICY", 1) == 2 {
-                self.rest_until().saturating_sub(polled)
-            } else {
-                Duration::MAX
-            })
+            self.longest_rest()
         } else {
             self.direct_pauses().0
         })

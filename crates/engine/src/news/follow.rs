@@ -39,10 +39,12 @@ impl News<'_> {
         let had_failed = std::mem::replace(&mut listener.has_failed, read.is_err());
         read?;
         let first = &listener.lanes[usize::from(SHARED_LANE)];
-        let have_stopped = first.is_shared || first.finished.is_some();
-        if std::mem::take(&mut listener.is_resting) && have_stopped && self.is_calm(listener) {
-            listener.has_relays = false;
-            return Ok(Duration::ZERO);
+        let has_finished = std::mem::take(&mut listener.is_resting) && first.finished.is_some();
+        if (has_finished || first.is_shared && self.is_recent(first.latest_time))
+            && self.is_calm(listener)
+        {
+            (listener.has_relays, listener.stream) = (false, None);
+            return Ok(pace::DIRECT_PAUSE);
         }
 
         let flows = listener.stream.as_ref().is_some_and(Stream::flows);
@@ -132,11 +134,11 @@ impl News<'_> {
         let patience = pace::relay_patience(self.staleness(), BOARD_PAUSE).as_secs();
         let wall = self.space.wall();
         let is_sound = |lane: &Lane| {
-            lane.is_publishing(now)
+            lane.is_steady(now)
                 && (wall.saturating_sub(patience)..=wall + 1).contains(&lane.latest_time)
         };
         listener.is_resting = listener.attention == Attention::Background
-            && until >= now + BOARD_PAUSE
+            && until >= now + 2 * BOARD_PAUSE
             && listener.backlog.is_empty()
             && listener.lanes.iter().all(is_sound);
         if !listener.is_resting {
@@ -144,6 +146,11 @@ impl News<'_> {
         }
         listener.stream = None;
         listener.lanes.iter_mut().for_each(|lane| lane.was_left_alive = true);
+        // Either relay may be leaving a writer out.
+        let by_both = listener.lanes.iter().map(|lane| lane.covers.unwrap_or_default()).min()?;
+        let until = until
+            .min(by_both + pace::guarded_age_max(self.reach.mean_latency()))
+            .max(now + BOARD_PAUSE);
         // All who have read the same board would come back together.
         Some(until - self.clock().jitter(DIGEST_PAUSE))
     }
@@ -319,7 +326,7 @@ impl News<'_> {
             self.hold(backlog, missed.chain(latest), now);
         }
         stream.take_if(|it| !lanes[usize::from(it.series.lane)].is_alive(self.now()));
-        let first = if *is_resting { super::knob("FIRST", 1) as u32 } else { MISSED_AT_FIRST };
+        let first = if *is_resting { 1 } else { MISSED_AT_FIRST };
         // Both lanes bring the same entries, so what one's missed bulletins held is often at hand.
         for (earlier, count) in [(0, first), (first, 2 * first), (3 * first, BACKLOG_MAX)] {
             for (index, lane) in (0..).zip(&*lanes) {

@@ -88,13 +88,32 @@ impl News<'_> {
         let busy = hot.iter().take(BUSY_LOGS_MAX).take_while(|(_, at)| *at + BUSY_FOR > now);
         let (busy, warm) = hot.split_at(busy.count());
         let logs = |some: &[(Log, Duration)]| BTreeSet::from_iter(some.iter().map(|(log, _)| *log));
-        let (busy, warm, other) = tokio::join!(
+        let (rung, busy, warm, other) = tokio::join!(
             biased;
+            self.gather_from_bell(&hot, sweeps.drained),
             self.space.scan(logs(busy), Need::Quorum),
             self.space.scan(logs(warm), Need::Peek(turn)),
             self.gather_from_lane((lane + 1) % LANES),
         );
-        busy.and(warm).and(other)
+        rung.and(busy).and(warm).and(other)
+    }
+
+    /// Reads the logs that the bell names, unless they are `hot` already.
+    async fn gather_from_bell(
+        &self,
+        hot: &[(Log, Duration)],
+        drained: Option<EpochId>,
+    ) -> Result<()> {
+        let rings = self.space.read_bell(&self.space.top().stratum, Need::Quorum).await?.rings;
+        let (mut logs, drained) = self.with(|state| {
+            (state.logs_of(rings.iter().map(|it| it.writer)), state.drained_epochs(drained))
+        });
+        logs.retain(|log| {
+            log.1 != self.space.me
+                && !drained.contains(&log.0)
+                && hot.iter().all(|(it, _)| it.1 != log.1)
+        });
+        self.space.scan(logs, Need::Quorum).await
     }
 
     /// Reads the logs in which another lane's relay has come further. Otherwise each reader of this

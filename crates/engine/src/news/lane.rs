@@ -111,6 +111,11 @@ impl Lane {
         self.is_alive(now) && self.has_swept
     }
 
+    /// Whether it has gone on to do so after its first board.
+    pub fn is_steady(&self, now: Duration) -> bool {
+        self.is_publishing(now) && self.last(2).len() > 1
+    }
+
     /// Whether its board is to be read although another lane's bulletins are coming.
     pub fn is_check_due(&self, now: Duration, pause: Duration) -> bool {
         !self.is_alive(now) && !self.was_heard() || self.asked_at.is_none_or(|at| at + pause <= now)
@@ -200,11 +205,7 @@ impl News<'_> {
         let check_pause = pace::check_pause(self.reach.mean_latency());
         // One store will do while the relay is on time. Before judging it gone, ask more.
         let was_left_alive = std::mem::take(&mut lane.was_left_alive);
-        let need = if lane.is_alive(sent) || was_left_alive && super::knob("ONE", 1) == 1 {
-            Need::One
-        } else {
-            Need::Quorum
-        };
+        let need = if lane.is_alive(sent) || was_left_alive { Need::One } else { Need::Quorum };
         let reads = venues.down_to(lane.epoch).map(|stratum| async move {
             let boards = match self.read_boards(stratum, index, need).await {
                 // A former epoch's home stores may be the very reason for the new one.

@@ -53,9 +53,9 @@ use crate::{
     Result, Runtime, Space,
     leases::{Leases, SLOW_EPOCH_LEASE},
     logs::{Log, RING_COVERS, is_loud},
-    promise::PROMISE,
     reach::{Need, Reach},
     state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
+    tasks::Signal,
 };
 
 /// Finds out which logs have grown, and has them read.
@@ -73,6 +73,8 @@ pub(crate) struct News<'a> {
 pub(crate) struct NewsState {
     tidings: Mutex<Tidings>,
     listener: tokio::sync::Mutex<Listener>,
+    /// Whether the latest poll was made in the background.
+    is_dozing: Signal<bool>,
 }
 
 impl NewsState {
@@ -110,13 +112,9 @@ impl Tidings {
         self.loud.back().copied()
     }
 
-    fn is_busy(&self, now: Duration) -> bool {
-        self.loud.len() == pace::BUSY.0 && now < self.loud[0] + pace::BUSY.1
+    fn is_busy(&self, now: Duration, within: Duration) -> bool {
+        self.loud.len() == pace::BUSY.0 && now < self.loud[0] + within
     }
-}
-
-pub(crate) fn knob(name: &str, default: u64) -> u64 {
-    std::env::var(name).map_or(default, |it| it.parse().unwrap())
 }
 
 struct Recent {
@@ -270,6 +268,7 @@ impl News<'_> {
                 self.idle_pause(listener, began)
             }
         };
+        self.kept.is_dozing.change(|it| *it = listener.attention == Attention::Background);
         // Someone who has just saved is likely to get an answer soon.
         let idle = listener.watch_until.is_none();
         let due = began + pause.max(self.give_way_to_saves(listener, began));
@@ -301,9 +300,6 @@ impl News<'_> {
             Attention::Present if !self.is_hard_pressed() && !listener.is_thrifty() => {
                 return fastest.min(pace::ATTENTIVE_PAUSE);
             }
-            Attention::Background if knob("POLICY", 1) == 2 => {
-                (quiet / 2).clamp(BOARD_PAUSE, pace::longest_pause(delay))
-            }
             Attention::Background => pace::longest_pause(delay),
             _ => pace::idle_pause(quiet, delay, fastest),
         };
@@ -321,13 +317,6 @@ impl News<'_> {
     /// When a device in the background of an active space must poll again.
     fn rest_until(&self) -> Duration {
         let swept_at = self.space.reader.covered().map(|at| at + self.staleness());
-        if knob("POLICY", 1) == 2 {
-            return swept_at.map_or(Duration::ZERO, |at| at + self.longest_rest()).min(
-                self.now()
-                    + ((self.now() - self.kept.with(|it| it.loud_at()).unwrap_or_default()) / 2)
-                        .max(2 * BOARD_PAUSE),
-            );
-        }
         swept_at.map_or(Duration::ZERO, |at| at + self.longest_rest())
     }
 
@@ -441,7 +430,7 @@ impl News<'_> {
     fn note<'a>(&self, entries: impl IntoIterator<Item = &'a Verified>) {
         let (now, relayed) = (self.now(), self.uses_relays() || self.kept.is_relaying());
         let is_shared = !relayed && (self.kept.shares_sweeps() || self.reach.are_homes_short());
-        let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { PROMISE };
+        let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { pace::RECENT_FOR };
         self.kept.with(|tidings| {
             for Verified { entry, manifest } in entries {
                 if is_loud(manifest) {

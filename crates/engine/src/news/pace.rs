@@ -18,7 +18,7 @@ pub(super) const ATTENTIVE_SWEEP_PAUSE: Duration = millis(6_000);
 pub(super) const BUSY: (usize, Duration) = (6, millis(20_000));
 /// The pause between polls in a small space while its keys change.
 pub(super) const DIRECT_PAUSE: Duration = millis(400);
-/// How often every log is read while a watch lasts, by a relay or in a small space.
+/// The least time between sweeps by a device that does not relay.
 pub(super) const SWEEP_PAUSE: Duration = millis(4_000);
 /// How long after writing a device's log is read more often: in a small space, and by a relay.
 pub(super) const HOT_FOR: [Duration; 2] = [millis(60_000), millis(180_000)];
@@ -44,7 +44,7 @@ pub(super) const ENTRY_BYTES_MAX: usize = 128 << 10;
 pub(super) const CLOSING_BYTES_MAX: usize = 1 << 20;
 pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 /// A new relay's first digest repeats what it accepted this recently, which others may have missed.
-pub(super) const RECENT_FOR: Duration = millis(15_000);
+pub(super) const RECENT_FOR: Duration = PROMISE;
 /// A relay's board repeats the entries that a resting reader lacks, if they are no larger than this.
 pub(super) const BOARD_ENTRY_BYTES_MAX: usize = 8 << 10;
 /// A shared sweep's board repeats more, since its readers come seldom.
@@ -166,6 +166,15 @@ pub(super) fn keeping_up(latency: Duration) -> [Duration; 2] {
     [millis(4_500) + tail(latency), millis(8_000) + 3 * tail(latency)]
 }
 
+/// The pause between a relay's sweeps. A longer one saves its requests, and shortens its readers' rests.
+pub(super) fn relay_sweep_pause(route: Route, staleness: Duration, devices: usize) -> Duration {
+    match route {
+        Route::Guarded if staleness > RELAYED_STALENESS_MAX => BOARD_PAUSE,
+        _ if devices > QUICK_READERS_MAX => millis(8_000),
+        _ => millis(6_000),
+    }
+}
+
 /// The pause between a relay's bulletins. On a long link, more of them would cost more than they gain.
 pub(super) fn bulletin_pause(latency: Duration) -> Duration {
     if latency > ORDINARY_LATENCY { BOARD_PAUSE } else { DIGEST_PAUSE }
@@ -230,6 +239,16 @@ pub(super) fn calm_sweep_pause(rest: Duration, staleness: Duration) -> Duration 
     rest.saturating_sub(staleness + POSTING_TIME)
 }
 
+/// Whether a device that wakes to no board sweeps almost at once. Its board can then show before most
+/// of the others run out of time.
+pub(super) fn is_early(devices: usize, place: f64) -> bool {
+    place * devices as f64 <= claimants(devices)
+}
+
+fn claimants(devices: usize) -> f64 {
+    (devices as f64 / 4.0).clamp(EARLY_SWEEPERS[0], CLAIMANTS_MAX)
+}
+
 /// When a device sweeps in place of one whose sweep was `expected`, given its `place` in `0..1`. Their
 /// number grows exponentially until the `last` moment.
 pub(super) fn step_in(expected: Duration, last: Duration, devices: usize, place: f64) -> Duration {
@@ -261,7 +280,7 @@ pub(super) fn takeover(news_age: Duration, staleness: Duration, devices: usize, 
         PROMISE.saturating_sub(news_age + SWEEP_TIME).clamp(SWEEP_TIME, TAKEOVER_SPREAD_MAX);
     let shows = (staleness + CLAIM_TIME).min(slack);
     let (rank, all) = (draw * devices as f64, devices as f64);
-    let claimants = (all / 4.0).clamp(EARLY_SWEEPERS[0], CLAIMANTS_MAX);
+    let claimants = claimants(devices);
     // Where the rank lies between two others, on a scale on which their number grows exponentially.
     let between = |[low, high]: [f64; 2]| (rank / low).max(1.0).log(high / low).min(1.0);
     if rank <= claimants {

@@ -18,10 +18,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Listener, News, NewsState,
-    pace::{
-        self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE, Route,
-        SWEEP_PAUSE,
-    },
+    pace::{self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE},
     round_up::Latest,
 };
 use crate::{
@@ -29,8 +26,6 @@ use crate::{
     state::State, tasks::Signal,
 };
 
-/// A sweep is spread over this many slices.
-const SLICES: u32 = 2;
 /// A relay that has not finished a sweep, or not put a board, for this long leaves the lane to another.
 /// Until then it keeps trying: an outage ends for everyone at once, and a takeover would take longer.
 const OVERDUE: Duration = Duration::from_secs(25);
@@ -144,12 +139,13 @@ impl News<'_> {
         };
         tokio::select! {
             biased;
-            () = self.until_outranked(&term) => Ok(()),
-            result = publishing => result,
-            error = self.keep_sweeping(listener, &sweeps) => Err(error),
+            () = self.until_outranked(&term) => return Ok(()),
+            result = publishing => return result,
+            calmed = self.keep_sweeping(listener, lane, &sweeps) => calmed?,
             never = self.keep_looking() => never,
             never = self.keep_gathering(lane, &sweeps, &next_put) => never,
         }
+        self.calm_down(listener, lane).await
     }
 
     /// Puts a board that brings nothing, and is a term of one digest to its readers.
@@ -178,21 +174,17 @@ impl News<'_> {
         }
     }
 
-    async fn keep_sweeping(&self, listener: &mut Listener, sweeps: &Signal<Sweeps>) -> Error {
-        let (started, mut previous) = (self.now(), None);
-        for turn in 0.. {
+    /// Succeeds once the space needs no relays.
+    async fn keep_sweeping(
+        &self,
+        listener: &mut Listener,
+        lane: u8,
+        sweeps: &Signal<Sweeps>,
+    ) -> Result<()> {
+        let started = self.now();
+        loop {
             let began = self.now();
-            let is_pressed =
-                self.route() == Route::Guarded && self.staleness() > pace::RELAYED_STALENESS_MAX;
-            // Two peeks in a row are as good as a quorum, at half the requests and twice the wait.
-            let is_watching = listener.watch_until.is_some_and(|until| began < until);
-            let earlier =
-                previous.filter(|_| is_watching && !is_pressed && super::knob("SWEEP", 0) == 0);
-            let need = earlier.map_or(Need::Quorum, |_| Need::Peek(turn));
-            let proven = earlier.unwrap_or(began);
-            let swept =
-                self.sweep(listener, need).await.and_then(|()| self.swept(listener, proven));
-            previous = swept.is_ok().then_some(began);
+            let swept = self.sweep(listener).await.and_then(|()| self.swept(listener, began));
             match swept {
                 Ok(ended) => {
                     let finished = listener
@@ -200,21 +192,27 @@ impl News<'_> {
                         .filter(|_| ended)
                         .map(|epoch| (epoch, listener.bells.clone()));
                     let (named, drained) = (listener.named.clone(), listener.drained);
-                    sweeps.change(|it| {
-                        *it = Sweeps { began: Some(proven), named, drained, finished }
-                    });
+                    sweeps
+                        .change(|it| *it = Sweeps { began: Some(began), named, drained, finished });
                     if ended {
                         break;
                     }
-                    let pause = if is_pressed {
-                        BOARD_PAUSE
-                    } else {
-                        SWEEP_PAUSE.max(Duration::from_millis(super::knob("SWEEP", 0)))
-                    };
-                    self.clock().sleep_until(began + pause).await;
+                    if self.has_calmed(listener, lane, started).await {
+                        return Ok(());
+                    }
+                    let pause = pace::relay_sweep_pause(
+                        self.route(),
+                        self.staleness(),
+                        self.with(State::headcount),
+                    );
+                    let due = listener
+                        .watch_until
+                        .unwrap_or_default()
+                        .clamp(began + BOARD_PAUSE, began + pause);
+                    self.clock().sleep_until(due).await;
                 }
                 Err(error) if self.now() > sweeps.get().began.unwrap_or(started) + OVERDUE => {
-                    return error;
+                    return Err(error);
                 }
                 Err(_) => self.clock().sleep(RETRY_PAUSE).await,
             }
@@ -222,33 +220,20 @@ impl News<'_> {
         std::future::pending().await
     }
 
-    /// Reads every log once. Peeks are spread out. A quorum sweep is not, since others wait for it.
-    async fn sweep(&self, listener: &mut Listener, need: Need) -> Result<()> {
+    /// Reads every log once.
+    async fn sweep(&self, listener: &mut Listener) -> Result<()> {
         self.notice_epoch(listener);
         let mut swept = self.with(|state| state.logs_to_sweep(listener.drained));
-        let all = swept.clone();
-        let slices = if need == Need::Quorum { 1 } else { SLICES };
-        let starts = Vec::from_iter((0..slices).map(|it| self.now() + SWEEP_PAUSE * it / slices));
-        let reads = (0..).zip(&starts).map(async |(slice, start)| {
-            self.clock().sleep_until(*start).await;
-            let logs = all.iter().filter(|log| u32::from(log.1.0[0]) % slices == slice);
-            self.space.scan(logs.copied().collect(), need).await
-        });
+        let read = self.space.scan(swept.clone(), Need::Quorum);
         // Everyone's news of a new epoch's logs waits for this device to find that epoch.
         let look = async {
-            let mut result = Ok(());
-            for start in &starts {
-                self.clock().sleep_until(*start).await;
-                let (bell, epoch) =
-                    tokio::join!(biased; self.listen(listener), self.leases.recheck_epoch());
-                let newcomers = self.read_newcomers(listener, &mut swept).await;
-                result = result.and(bell).and(epoch).and(newcomers);
-            }
-            result
+            let (bell, epoch) =
+                tokio::join!(biased; self.listen(listener), self.leases.recheck_epoch());
+            let newcomers = self.read_newcomers(listener, &mut swept).await;
+            bell.and(epoch).and(newcomers)
         };
-        let (read, looked) = tokio::join!(biased; join_all(reads), look);
-        let newcomers = self.read_newcomers(listener, &mut swept).await;
-        read.into_iter().chain([looked, newcomers]).collect()
+        let (read, looked) = tokio::join!(biased; read, look);
+        read.and(looked).and(self.read_newcomers(listener, &mut swept).await)
     }
 
     /// Adds to a sweep the logs that a new epoch or a new device has brought.
@@ -431,20 +416,13 @@ impl News<'_> {
     /// What has been accepted since the term's previous digest.
     fn next_digest(&self, term: Hash, progress: &mut Progress) -> Digest {
         let number = progress.next;
-        // A first digest leaves the older entries to its board's list.
-        let since = if progress.published == 0 {
-            self.now().saturating_sub(pace::RECENT_FOR)
-        } else {
-            Duration::ZERO
-        };
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
         let overflowed = self.kept.with(|tidings| {
             let (recent, count) = (&tidings.recent, tidings.recent_count);
             let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
-            let kept = recent.len() - recent.partition_point(|it| it.at < since);
-            for recent in recent.iter().skip(recent.len() - fresh.min(kept)) {
+            for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
                 match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
                     Some(entry) => {
                         bytes += size_of(entry);
@@ -458,7 +436,7 @@ impl News<'_> {
                     }
                 }
             }
-            fresh > kept
+            fresh > recent.len()
         });
         let logs = if overflowed { self.with(State::saved_log_lengths) } else { logs };
         Digest { term, number, entries, logs: logs.into_iter().collect(), complete: overflowed }

@@ -44,9 +44,7 @@ impl Latest {
 impl State {
     /// An older program's move would leave them behind.
     pub(super) fn has_round_ups(&self) -> bool {
-        self.standing.top.format >= Format::Three
-            && self.headcount() >= DEVICES_MIN
-            && super::knob("ROUND", 1) == 1
+        self.standing.top.format >= Format::Three && self.headcount() >= DEVICES_MIN
     }
 }
 

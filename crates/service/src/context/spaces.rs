@@ -81,29 +81,34 @@ impl Context {
     pub async fn open(&self, slot: &Slot) -> Result<Session, Failure> {
         match slot.is_joining() && self.timeout().is_none() {
             true => self.glance(slot, Duration::ZERO).await,
-            false => self.retry_in(Some(slot), || self.device().session(slot.id)).await,
+            false => self.retry_in(Some(slot), || self.attend(slot)).await,
         }
     }
 
     /// Opens the space that holds a typed path.
     pub async fn session(&self, typed: &Path) -> Result<Session> {
         let slot = self.device().slot_of(&self.path(typed))?;
-        Ok(self.retry_in(Some(&slot), || self.device().session(slot.id)).await?)
+        Ok(self.retry_in(Some(&slot), || self.attend(&slot)).await?)
     }
 
     /// Makes one brief attempt to open a space, for a command that must also answer offline.
     pub async fn glance(&self, slot: &Slot, more: Duration) -> Result<Session, Failure> {
-        self.briefly(slot, more, self.device().session(slot.id)).await
+        self.briefly(slot, more, self.attend(slot)).await
     }
 
     /// As [`Self::glance`], and it fails alike if the space is open already and could not be opened now.
     pub async fn reach(&self, slot: &Slot, more: Duration) -> Result<Session, Failure> {
         let reached = async {
-            let session = self.device().session(slot.id).await?;
+            let session = self.attend(slot).await?;
             session.space.check_reach().await?;
             Ok(session)
         };
         self.briefly(slot, more, reached).await
+    }
+
+    /// Every request opens its spaces here, which tells them that their user is present.
+    async fn attend(&self, slot: &Slot) -> cranny_device::Result<Session> {
+        self.device().session(slot.id).await.inspect(|session| session.space.attend())
     }
 
     async fn briefly(
@@ -147,7 +152,8 @@ impl Context {
     }
 
     /// Whether `cranny run` is keeping a space up to date. That it runs does not show that.
-    pub fn is_kept_current(&self, session: &Session) -> bool {
+    pub async fn is_kept_current(&self, session: &Session) -> bool {
+        session.space.rouse().await;
         let is_fresh = |age| age <= NEWS_AGE_MAX + session.staleness();
         self.is_running() && session.space.status().news_age.is_some_and(is_fresh)
     }
@@ -155,7 +161,7 @@ impl Context {
     /// Brings a space's catalogue up to date, unless `cranny run` is keeping it so. Either way it
     /// may lack the last few seconds' changes.
     pub async fn catch_up(&self, session: &Session) -> Result<()> {
-        if !self.is_kept_current(session) {
+        if !self.is_kept_current(session).await {
             let slot = self.device().slot_of(session.root()).ok();
             let refreshed = self.retry_in(slot.as_ref(), || session.space.read_news());
             self.showing(|| Progress::CatchingUp, refreshed).await?;

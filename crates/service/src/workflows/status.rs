@@ -65,7 +65,7 @@ async fn open(cx: &Context, slot: &Slot) -> Result<Session, Failure> {
     let homes =
         slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
     let session = cx.reach(slot, homes.unwrap_or_default()).await?;
-    if !cx.is_kept_current(&session) && !cx.look_around(&session).await? {
+    if !cx.is_kept_current(&session).await && !cx.look_around(&session).await? {
         return Err(Failure::unfinished("not all of the space's news could be read in time")
             .hint("`cranny sync` reads the rest, or says why it cannot."));
     }

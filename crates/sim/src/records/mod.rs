@@ -25,7 +25,7 @@ use cranny_format::{
     link::LinkId,
     manifest::{Fact, LogEntry, Manifest, Vector},
     names::EpochKey,
-    news::{DIGEST_SLOTS, LANES},
+    news::{DIGEST_SLOTS, LANES, ROUND_UP_SLOTS},
     pickup::{Anchor, Share},
     vault::{self, VaultKey},
 };
@@ -254,7 +254,11 @@ impl Rotation {
     pub fn is_fixture(&self, name: Name) -> bool {
         let key = &self.key;
         let lanes = (0..LANES).flat_map(|lane| {
-            (0..DIGEST_SLOTS).map(move |slot| key.digest(lane, slot)).chain([key.board(lane)])
+            let round_ups = (0..ROUND_UP_SLOTS).map(move |slot| key.round_up(lane, slot));
+            (0..DIGEST_SLOTS)
+                .map(move |slot| key.digest(lane, slot))
+                .chain(round_ups)
+                .chain([key.board(lane)])
         });
         let hints = [key.bell(), key.slow_flag(), key.knock(), key.spare_closing()];
         let mut places =

@@ -301,6 +301,8 @@ fn many_open_epochs_do_not_put_off_the_takeover_of_their_closing() {
 fn an_admin_that_cannot_end_a_fork_reads_what_the_other_side_saved() {
     play(setup(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        // It must follow before Ben empties the first epoch.
+        stay_attentive(cluster.world(), std::slice::from_ref(&writer));
         let first = epoch(&ana);
         let news = [unsent(cluster, &ben, &ana), unwritten(cluster, grants(&ben, &ana))].concat();
         ana.crash();

@@ -155,6 +155,8 @@ fn a_rotation_beside_one_that_added_a_home_store_is_found_on_the_old_one() {
 fn a_restored_admin_does_not_reuse_the_number_of_a_commit_that_a_thief_erased() {
     play(setup(), async |cluster| {
         let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        // It must have the new keys before Ben writes under them.
+        stay_attentive(cluster.world(), std::slice::from_ref(&laptop));
         let (backup, first) = (ben.snapshot(), epoch(&ben));
         ben.space().set_role(laptop.id(), ReadOnly).unwrap();
         until(cluster, "a rotation", || epoch(&ana) != first && epoch(&laptop) != first).await;

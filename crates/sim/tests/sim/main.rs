@@ -2,6 +2,7 @@
 
 mod absence;
 mod archives;
+mod attention;
 mod back_doors;
 mod ballots;
 mod branches;

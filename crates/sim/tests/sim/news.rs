@@ -21,7 +21,7 @@ use cranny_sim::{
 use futures::future::join_all;
 use rand::{SeedableRng, rngs::StdRng};
 
-use crate::script::{named, secs};
+use crate::script::{named, secs, stay_attentive};
 
 /// Devices in a space that reads its logs directly, and in one that uses relays.
 const SIZES: [usize; 2] = [5, 24];
@@ -218,6 +218,7 @@ fn a_relay_whose_bulletins_come_on_time_and_omit_every_writer_hides_nothing() {
 /// The waits of every reader for a minute's saves by three writers, shortest first, and the requests a
 /// second of the least busy half of the devices.
 async fn waits_and_cost(world: &World, nodes: &[Node]) -> (Vec<Duration>, f64) {
+    stay_attentive(world, nodes);
     keep_busy(world, &nodes[1..4], 0..40).await;
     let since = mark(world);
     let waits = (0..60).map(async |round| {
@@ -270,6 +271,7 @@ fn the_death_of_every_relay_holds_a_busy_space_up_for_twelve_seconds_at_most() {
     for seed in 0..4 {
         simulate(seed, async |world| {
             let (_cluster, mut nodes, _) = idle_space(&world, SIZES[1]).await;
+            stay_attentive(&world, &nodes);
             keep_busy(&world, &nodes[1..4], 0..40).await;
             let dead = relays(&nodes);
             dead.iter().for_each(Node::crash);

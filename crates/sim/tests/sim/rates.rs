@@ -297,6 +297,7 @@ fn news_is_quick_again_once_a_limit_is_lifted() {
     simulate(1, async |world| {
         let (cluster, limit) = on_one_store(&world, Duration::ZERO).await;
         let (writer, [reader]) = team(&cluster, [Writer]).await;
+        stay_attentive(&world, std::slice::from_ref(&reader));
         for (per_second, within) in [(5, secs(30)), (u32::MAX, secs(30)), (u32::MAX, secs(2))] {
             limit.per_second.store(per_second, Relaxed);
             for _ in 0..15 {

@@ -355,3 +355,14 @@ pub async fn clone_before_closing(cluster: &Cluster, admin: &Node, target: &Node
     admin.reach(target, Stage::Done).await;
     clone
 }
+
+/// Keeps these devices' users present for the rest of the run.
+pub fn stay_attentive(world: &cranny_sim::World, nodes: &[Node]) {
+    let (clock, nodes) = (world.clone(), nodes.to_vec());
+    world.spawn(async move {
+        loop {
+            nodes.iter().filter_map(Node::try_space).for_each(|space| space.attend());
+            clock.sleep(secs(30)).await;
+        }
+    });
+}

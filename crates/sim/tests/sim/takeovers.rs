@@ -12,7 +12,11 @@ fn relays(nodes: &[Node]) -> Vec<Node> {
 }
 
 fn terms(cluster: &Cluster) -> u64 {
-    cluster.rare_paths().get("a device became a relay").copied().unwrap_or(0)
+    let paths = cluster.rare_paths();
+    ["a device became a relay", "a device swept for all"]
+        .iter()
+        .filter_map(|it| paths.get(it))
+        .sum()
 }
 
 async fn all_see(cluster: &Cluster, readers: &[Node], path: &str, seconds: u64) {
