@@ -1,4 +1,4 @@
-//! Serving the local page from `cranny run`.
+//! Serving the local page from `cranny run`, and with it the tray icon and notifications.
 //!
 //! No port is opened until `cranny ui` asks. From then on a file in the home has the page's address, so
 //! that it is the same after a restart or a lock.
@@ -10,13 +10,16 @@ use std::{
     sync::{Arc, Mutex, PoisonError},
 };
 
-use cranny_api::{Call, Caller, Greeting, Request};
+use cranny_api::{Call, Reply, Request};
 use cranny_page::{Address, Program, Server};
 use cranny_platform::{desktop, files, socket};
 use cranny_service::{PageSwitch, wire::build};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    task::JoinSet,
+};
 
-use crate::when;
+use crate::unattended;
 
 /// The file that has the address.
 fn address_file(home: &Path) -> PathBuf {
@@ -26,7 +29,12 @@ fn address_file(home: &Path) -> PathBuf {
 /// The page of one home. Only the process that holds the home may use it.
 pub struct LocalPage {
     home: PathBuf,
-    server: Mutex<Option<Server>>,
+    server: Mutex<Option<Serving>>,
+}
+
+struct Serving {
+    page: Server,
+    _desk: JoinSet<()>,
 }
 
 impl LocalPage {
@@ -34,7 +42,7 @@ impl LocalPage {
         Arc::new(Self { home: home.to_owned(), server: Mutex::default() })
     }
 
-    fn start(&self) -> io::Result<Server> {
+    fn start(&self) -> io::Result<Serving> {
         let path = address_file(&self.home);
         let earlier: Option<Address> =
             fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
@@ -43,7 +51,14 @@ impl LocalPage {
             let file = files::private_file().truncate(true).open(path)?;
             serde_json::to_writer(file, server.address())?;
         }
-        Ok(server)
+        let mut desk = JoinSet::new();
+        if std::env::var_os("DBUS_SESSION_BUS_ADDRESS").is_some() {
+            desk.spawn(cranny_desk::run(Desk {
+                home: self.home.clone(),
+                url: server.address().url(),
+            }));
+        }
+        Ok(Serving { page: server, _desk: desk })
     }
 }
 
@@ -55,26 +70,13 @@ impl PageSwitch for LocalPage {
     fn turn_on(&self) -> io::Result<String> {
         let mut server = self.server.lock().unwrap_or_else(PoisonError::into_inner);
         let running = server.take().map_or_else(|| self.start(), Ok)?;
-        Ok(server.insert(running).address().url())
+        Ok(server.insert(running).page.address().url())
     }
 
     fn turn_off(&self) -> io::Result<()> {
         self.server.lock().unwrap_or_else(PoisonError::into_inner).take();
         if self.was_on() { fs::remove_file(address_file(&self.home)) } else { Ok(()) }
     }
-}
-
-/// A call that takes no passphrase or credential from this process's environment.
-pub fn call(request: Request) -> Call {
-    let home = std::env::var("HOME").ok();
-    let caller = Caller {
-        dir: home.as_deref().map(|home| Path::new(home).into()),
-        env: home.map(|home| ("HOME".to_owned(), home)).into_iter().collect(),
-        proxies: cranny_store::proxy_settings(),
-        zone: when::zone_name(),
-        ..Caller::default()
-    };
-    Call { greeting: Greeting::new(build()), caller, request }
 }
 
 struct Run {
@@ -87,7 +89,7 @@ impl Program for Run {
     }
 
     fn call(&self, request: Request) -> Call {
-        call(request)
+        unattended::call(request)
     }
 
     async fn connect(&self) -> io::Result<impl AsyncRead + AsyncWrite + Send> {
@@ -96,5 +98,21 @@ impl Program for Run {
 
     fn is_users(&self, client: SocketAddrV4, server: SocketAddrV4) -> bool {
         desktop::is_own_connection(client, server).unwrap_or(false)
+    }
+}
+
+struct Desk {
+    home: PathBuf,
+    url: String,
+}
+
+impl cranny_desk::Program for Desk {
+    async fn ask(&self, request: Request, hear: impl FnMut(Reply) + Send) {
+        unattended::ask(&self.home, request, hear).await;
+    }
+
+    fn open_page(&self) {
+        // An icon has nowhere to say that this failed. `cranny ui` does.
+        let _ = desktop::open(self.url.as_ref());
     }
 }

@@ -11,6 +11,7 @@ mod reference;
 mod relay;
 mod render;
 mod terminal;
+mod unattended;
 mod when;
 mod words;
 

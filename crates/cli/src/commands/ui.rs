@@ -7,25 +7,14 @@ use std::{
 
 use anyhow::{Context, Result};
 use cranny_api::{
-    Failure, Kind, Message, Reply, Request,
+    Failure, Kind, Reply, Request,
     desktop::{self, Ui},
 };
-use cranny_platform::{
-    desktop::{detach, open},
-    socket,
-};
-use cranny_service::{PageSwitch, wire};
-use tokio::{
-    io::BufReader,
-    time::{sleep, timeout},
-};
+use cranny_platform::desktop::{detach, open};
+use cranny_service::PageSwitch;
+use tokio::time::{sleep, timeout};
 
-use crate::{
-    Globals,
-    local_page::{self, LocalPage},
-    render::Printer,
-    terminal,
-};
+use crate::{Globals, local_page::LocalPage, render::Printer, terminal, unattended};
 
 /// With no `--timeout`, how long `cranny run` may take to answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -67,9 +56,15 @@ async fn switch(home: &Path, off: bool, obstacle: &mut Failure) -> Result<Option
     let mut started: Option<Child> = None;
     loop {
         let has_ended = started.as_mut().map(Child::try_wait).transpose()?.flatten().is_some();
-        match ask(home, off).await {
+        let mut page = None;
+        let hear = |reply| {
+            if let Reply::Desktop(desktop::Reply::Page { url }) = reply {
+                page = url;
+            }
+        };
+        match unattended::ask(home, Request::Ui(Ui { off }), hear).await {
             Some(Err(failure)) if failure.kind == Kind::Unfinished => *obstacle = failure,
-            Some(outcome) => return Ok(outcome?),
+            Some(outcome) => return Ok(outcome.map(|()| page)?),
             None if off => return Ok(LocalPage::new(home).turn_off().map(|()| None)?),
             None if started.is_none() => started = Some(start(home)?),
             None if has_ended => {
@@ -79,23 +74,6 @@ async fn switch(home: &Path, off: bool, obstacle: &mut Failure) -> Result<Option
             None => {}
         }
         sleep(POLL).await;
-    }
-}
-
-/// `None` if no process answers for the home.
-async fn ask(home: &Path, off: bool) -> Option<Result<Option<String>, Failure>> {
-    let mut stream = BufReader::new(socket::connect(home).await.ok()?);
-    wire::send(&mut stream, &local_page::call(Request::Ui(Ui { off }))).await.ok()?;
-    loop {
-        match wire::receive(&mut stream).await.ok()? {
-            Message::Reply(reply) => {
-                if let Reply::Desktop(desktop::Reply::Page { url }) = *reply {
-                    return Some(Ok(url));
-                }
-            }
-            Message::End(Err(failure)) => return Some(Err(failure)),
-            _ => {}
-        }
     }
 }
 

@@ -1,8 +1,10 @@
 //! The `cranny` program as real processes, against stores on loopback.
 
 mod api;
+mod bus;
 mod cards;
 mod demo;
+mod desktop;
 mod everyday;
 mod harness;
 mod joining;

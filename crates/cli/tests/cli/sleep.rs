@@ -2,9 +2,8 @@
 
 use std::{
     fs,
-    io::{self, BufRead, BufReader, PipeReader, Read},
+    io::{self, PipeReader, Read},
     os::fd::OwnedFd,
-    process::{Child, Command, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -14,14 +13,13 @@ use std::{
 
 use zbus::{Connection, connection::Builder, zvariant};
 
-use crate::harness::{Device, PATIENCE, World};
+use crate::{
+    bus::Bus,
+    harness::{Device, PATIENCE, World},
+};
 
 const NAME: &str = "org.freedesktop.login1";
 const PATH: &str = "/org/freedesktop/login1";
-
-/// A bus that lets its users do anything, and starts no services.
-const BUS_CONFIG: &str = r#"<busconfig><listen>unix:dir=@DIR@</listen><policy context="default">
-<allow own="*"/><allow send_destination="*"/><allow receive_sender="*"/></policy></busconfig>"#;
 
 /// The part of logind's interface that concerns sleep.
 struct Manager {
@@ -56,7 +54,7 @@ impl Manager {
 
 struct Logind<'a> {
     world: &'a World,
-    bus: Child,
+    _bus: Bus,
     connection: Connection,
     is_preparing: Arc<AtomicBool>,
     inhibitors: mpsc::Receiver<PipeReader>,
@@ -65,21 +63,14 @@ struct Logind<'a> {
 impl<'a> Logind<'a> {
     /// Starts one for a device, if the bus's program is installed.
     fn start(world: &'a World, device: &mut Device) -> Option<Self> {
-        cranny_testkit::has(&["dbus-daemon"]).then_some(())?;
-        let config = device.dir.join("bus.conf");
-        fs::write(&config, BUS_CONFIG.replace("@DIR@", device.dir.to_str().unwrap())).unwrap();
-        let mut command = Command::new("dbus-daemon");
-        command.arg("--print-address").arg("--config-file").arg(config).stdout(Stdio::piped());
-        let mut bus = command.spawn().unwrap();
-        let address = BufReader::new(bus.stdout.take().unwrap()).lines().next().unwrap().unwrap();
+        let bus = Bus::start(device, "DBUS_SYSTEM_BUS_ADDRESS")?;
         let (is_preparing, (sender, inhibitors)) = (Arc::default(), mpsc::channel());
         let manager = Manager { is_preparing: Arc::clone(&is_preparing), inhibitors: sender };
         let served = async {
-            Builder::address(&*address)?.name(NAME)?.serve_at(PATH, manager)?.build().await
+            Builder::address(bus.address)?.name(NAME)?.serve_at(PATH, manager)?.build().await
         };
         let connection = world.block_on(served).unwrap();
-        device.env.push(("DBUS_SYSTEM_BUS_ADDRESS", address.leak()));
-        Some(Self { world, bus, connection, is_preparing, inhibitors })
+        Some(Self { world, _bus: bus, connection, is_preparing, inhibitors })
     }
 
     fn next_inhibitor(&self) -> PipeReader {
@@ -103,13 +94,6 @@ impl<'a> Logind<'a> {
             &is_sleeping,
         );
         self.world.block_on(signal).unwrap();
-    }
-}
-
-impl Drop for Logind<'_> {
-    fn drop(&mut self) {
-        let _ = self.bus.kill();
-        let _ = self.bus.wait();
     }
 }
 
