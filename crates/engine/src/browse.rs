@@ -114,11 +114,10 @@ impl Space {
 
     /// A document's kept versions. Each comes before those that it descends from.
     pub fn history(&self, doc: DocId) -> Result<Vec<Revision>> {
-        let mut history = self.generations(Table::Version.key(doc)).collect::<Result<Vec<_>>>()?;
-        history.sort_by_key(|(generation, revision)| {
-            Reverse((*generation, revision.time, revision.version))
-        });
-        Ok(history.into_iter().map(|(_, revision)| revision).collect())
+        self.histories.of(doc, |version| {
+            let prefix = version.map_or(Table::Version.key(doc), |it| Table::Version.key(it));
+            self.generations(prefix).collect()
+        })
     }
 
     /// Whether some version of a document has yet to arrive. What that supersedes looks live.
@@ -212,8 +211,11 @@ impl Space {
         let has_lapsed =
             ended_at.is_some_and(|at| is_unarchived || at.saturating_add(period) <= now);
         if has_lapsed {
-            self.db
-                .write(Batch::from([(Table::Lapsed.key(version).0, Some(Vec::new()))]), false)?;
+            self.histories.write(
+                &*self.db,
+                Batch::from([(Table::Lapsed.key(version).0, Some(Vec::new()))]),
+                false,
+            )?;
         }
         Ok(has_lapsed)
     }

@@ -68,6 +68,7 @@ pub struct Inner {
     pub(crate) leases: Arc<Leases>,
     pub(crate) keys: Arc<DeviceKeys>,
     pub(crate) db: Arc<dyn Db>,
+    pub(crate) histories: crate::state::histories::Histories,
     pub(crate) space: SpaceId,
     pub(crate) me: DeviceId,
     /// What outlasts this run. It is taken before any part's lock where both are held.
@@ -161,6 +162,7 @@ impl Space {
             reach,
             keys,
             db,
+            histories: Default::default(),
             space,
             state: Mutex::new(state),
             writer: Writer::new(quiet_at, fresh),
@@ -310,7 +312,8 @@ impl Space {
             return result;
         }
         state.calendar.record(&mut tx);
-        let result = result.and_then(|value| Ok(self.db.write(tx.batch, true).map(|()| value)?));
+        let result = result
+            .and_then(|value| self.histories.write(&*self.db, tx.batch, true).map(|()| value));
         if let Err(error) = &result {
             // Memory is ahead of the disk, and nothing may be shown that a crash would take back.
             match State::load(&self.db, self.space, self.me) {

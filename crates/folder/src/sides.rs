@@ -4,12 +4,12 @@
 //! A side is judged by what was done on it, and not by where it ended. One that was edited back to
 //! its first text, or renamed back to its first name, has changed all the same.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use cranny_engine::Revision;
 use cranny_format::{DocPath, Hash, VersionId};
 
-use crate::past::lineage::{ancestors, lineage, shape};
+use crate::past::lineage::shape;
 
 /// What was done on one side that the other has not seen.
 #[derive(Clone, Copy, Debug, Default)]
@@ -39,20 +39,22 @@ impl<'a> Fork<'a> {
     /// Two versions that made the same of the same parents count as one, as when two authors merged
     /// at once.
     pub fn of(history: &'a [Revision], ours: &[&Revision], theirs: &[&Revision]) -> Self {
-        let [ours, theirs] = [ours, theirs].map(|from| {
-            let ids = lineage(history, from);
-            Vec::from_iter(history.iter().filter(|one| ids.contains(&one.version.id)))
-        });
-        let split = |line: &[&'a Revision], other: &[&'a Revision]| -> (Vec<_>, Vec<_>) {
-            let other: BTreeSet<_> = other.iter().copied().map(likeness).collect();
-            line.iter().copied().partition(|one| other.contains(&likeness(one)))
+        let graph = Graph::of(history);
+        let [ours, theirs] =
+            [ours, theirs].map(|from| graph.reach(from.iter().map(|it| &it.version.id)));
+        let split = |line: &[bool], other: &[bool]| -> (Vec<_>, Vec<_>) {
+            let hash = |at: usize| history[at].file.map(|file| file.hash);
+            let hashes = BTreeSet::from_iter(marked(line).filter(|at| !other[*at]).map(hash));
+            let alike = marked(other).filter(|at| hashes.contains(&hash(*at)));
+            let alike = BTreeSet::from_iter(alike.map(|at| likeness(&history[at])));
+            marked(line).partition(|at| other[*at] || alike.contains(&likeness(&history[*at])))
         };
-        let ((mut bases, only_ours), (_, only_theirs)) =
+        let ((shared, only_ours), (_, only_theirs)) =
             (split(&ours, &theirs), split(&theirs, &ours));
-        let superseded = ancestors(history, bases.iter().copied());
-        bases.retain(|one| !superseded.contains(&one.version.id));
-        let by_id = history.iter().map(|one| (one.version.id, one)).collect();
-        Self { bases, ours: changes(&by_id, &only_ours), theirs: changes(&by_id, &only_theirs) }
+        let superseded = graph.reach(shared.iter().flat_map(|at| &history[*at].parents));
+        let bases =
+            shared.into_iter().filter(|at| !superseded[*at]).map(|at| &history[at]).collect();
+        Self { bases, ours: changes(&graph, &only_ours), theirs: changes(&graph, &only_theirs) }
     }
 
     /// Whether sides with different paths are two files, so that a merge would remove one.
@@ -65,6 +67,36 @@ impl<'a> Fork<'a> {
     pub fn are_both_edited(&self) -> bool {
         self.ours.content && self.theirs.content
     }
+}
+
+/// A history in which versions are found by their ids.
+struct Graph<'a> {
+    history: &'a [Revision],
+    positions: HashMap<VersionId, usize, foldhash::fast::RandomState>,
+}
+
+impl<'a> Graph<'a> {
+    fn of(history: &'a [Revision]) -> Self {
+        Self { history, positions: history.iter().map(|one| one.version.id).zip(0..).collect() }
+    }
+
+    /// Marks the positions of these versions, and of all that they supersede.
+    fn reach<'b>(&self, from: impl Iterator<Item = &'b VersionId>) -> Vec<bool> {
+        let mut marks = vec![false; self.history.len()];
+        let mut next = Vec::from_iter(from.filter_map(|id| self.positions.get(id)));
+        while let Some(&at) = next.pop() {
+            if !std::mem::replace(&mut marks[at], true) {
+                next.extend(
+                    self.history[at].parents.iter().filter_map(|id| self.positions.get(id)),
+                );
+            }
+        }
+        marks
+    }
+}
+
+fn marked(marks: &[bool]) -> impl Iterator<Item = usize> {
+    (0..marks.len()).filter(|at| marks[*at])
 }
 
 /// A document's live files at each of their paths.
@@ -110,11 +142,11 @@ fn likeness(version: &Revision) -> Likeness<'_> {
 }
 
 /// A version changes what it has from none of its parents.
-fn changes(by_id: &BTreeMap<VersionId, &Revision>, line: &[&Revision]) -> Changes {
+fn changes(Graph { history, positions }: &Graph, line: &[usize]) -> Changes {
     let first = |is_alike: fn(&Revision, &Revision) -> bool| {
-        let changed = line.iter().filter(|one| {
-            let mut parents = one.parents.iter().filter_map(|id| by_id.get(id));
-            !parents.any(|parent| is_alike(parent, one))
+        let changed = line.iter().map(|at| &history[*at]).filter(|one| {
+            let mut parents = one.parents.iter().filter_map(|id| positions.get(id));
+            !parents.any(|parent| is_alike(&history[*parent], one))
         });
         changed.map(|one| one.seen_at).min()
     };

@@ -14,6 +14,7 @@ pub(crate) mod doubts;
 pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod forks;
+pub(crate) mod histories;
 pub(crate) mod jobs;
 pub mod lease_lengths;
 pub(crate) mod links;

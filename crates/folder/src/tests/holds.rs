@@ -36,7 +36,7 @@ fn copy_back(desk: &Desk) {
         .for_each(|it| copy(&desk.at(it), &desk.at("")));
 }
 
-async fn free_history(a: &Desk, b: &Desk) {
+pub(super) async fn free_history(a: &Desk, b: &Desk) {
     a.world.sleep(PATIENCE * 2000).await;
     sync_all(&[a, b]).await;
     b.space().publish_view().await.unwrap();

@@ -286,3 +286,26 @@ fn travel_verifies_every_file_of_more_than_one_batch() {
         assert_eq!(a.verify_stored().await.unwrap(), files as u64);
     });
 }
+
+#[test]
+fn a_long_history_follows_each_edit_conflict_and_compaction() {
+    with_two(async |a, b| {
+        let check = || {
+            let mut history = a.space().history(a.doc("table")).unwrap();
+            history.sort_by_key(|one| one.version);
+            assert_eq!(history, Vec::from_iter(a.space().revisions().map(Result::unwrap)));
+        };
+        for turn in 0..40 {
+            a.write("table", turn.to_string());
+            a.sync().await;
+            check();
+        }
+        b.sync().await;
+        a.write("table", "Ana's");
+        b.write("table", "Ben's");
+        sync_all(&[a, b]).await;
+        check();
+        holds::free_history(a, b).await;
+        check();
+    });
+}
