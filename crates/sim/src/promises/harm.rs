@@ -139,9 +139,10 @@ impl Harm {
                 && it.claims.contains(&Claim::Pickup)
         };
         let mut seen = BTreeSet::new();
-        let mut firsts = self.records.statements().filter(|(_, it)| seen.insert(it.hash));
-        let (_, record) =
-            firsts.find(|(entry, it)| is_later(entry) && (enrols(it) || announces(entry, it)))?;
+        let firsts = self.records.statements().filter(|(_, it)| seen.insert(it.hash));
+        let (later, earlier): (Vec<_>, Vec<_>) = firsts.partition(|(entry, _)| is_later(entry));
+        let announcement = earlier.iter().rfind(|(entry, it)| announces(entry, it));
+        let (_, record) = announcement.or_else(|| later.iter().find(|(_, it)| enrols(it)))?;
         self.manifests.get(&record.hash).copied()
     }
 

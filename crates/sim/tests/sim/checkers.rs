@@ -120,3 +120,21 @@ fn a_revocation_that_spreads_to_a_second_entry_which_its_user_saw_is_found() {
         until(cluster, "the second entry stops", || again.fate().is_some()).await;
     });
 }
+
+/// A move's announcement comes before its shares, and an enrolment after.
+#[test]
+fn a_pickup_whose_announcement_a_thief_erased_is_excused_and_counted() {
+    play(Setup { threat: Some(Threat::Thief), ..setup() }, async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        admin.crash();
+        laptop.call(async |space| space.renew_pickup().await).await.unwrap();
+        let announcement = log_of(&laptop)[log_end(cluster, &laptop) - 1];
+        laptop.go_away();
+        laptop.tamper(announcement, None).await;
+        cluster.world().sleep(STALENESS).await;
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke(&admin, &laptop).await;
+        assert!(cluster.excuses_used().contains_key(&Excuse::ErasedRecord));
+    });
+}
