@@ -53,10 +53,6 @@ impl Holder for Space {
 }
 
 impl Space {
-    pub(crate) async fn recheck_epoch(&self) -> Result<()> {
-        self.leases.recheck_epoch().await.map(drop)
-    }
-
     /// The part of this device's read lease that its log has announced.
     pub(crate) fn announced_lease(&self) -> Duration {
         let length = self.reach.lease_length();

@@ -140,7 +140,7 @@ impl Space {
         self.clock().sleep_until(unseen).await;
 
         let look_for_announcements = async || {
-            self.recheck_epoch().await?;
+            self.leases.recheck_epoch().await?;
             self.look_for_closings().await?;
             // The announcement may survive only in a closing by an admin that is revoked too.
             let logs = |state: &State| {
