@@ -49,7 +49,12 @@ impl Blobs {
         let files = loot.files.iter().filter(|(_, (_, content))| !content.chunks.is_empty());
         files
             .filter_map(|(version, (path, content))| {
-                let blake3 = blake3::hash(&self.read(content)?).into();
+                let chunks = content.chunks.iter().map(|chunk| {
+                    let slots = loot.slots.get(&chunk.upload).into_iter().flatten();
+                    let mut places = slots.map(|slot| slot.relocate(*chunk)).chain([*chunk]);
+                    places.find_map(|chunk| self.read_chunk(&chunk))
+                });
+                let blake3 = blake3::hash(&chunks.collect::<Option<Vec<_>>>()?.concat()).into();
                 Some(Document {
                     path: path.clone(),
                     version: *version,

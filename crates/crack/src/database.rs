@@ -8,6 +8,7 @@ use cranny_engine::{
 };
 use cranny_format::{
     DeviceId, Hash,
+    bundle::Slot,
     chain::History,
     checkpoint::Closing,
     code::Invite,
@@ -64,6 +65,9 @@ pub(crate) fn read(loot: &mut Loot, disk: &dyn Disk) -> Option<()> {
     }
     for (_, link) in rows::<(LinkId, LinkRow)>(&db, Table::Link) {
         link.shared.iter().for_each(|(_, shared)| loot.learn_link(shared));
+    }
+    for (slot, member) in rows::<(Slot, UploadRow)>(&db, Table::Member) {
+        loot.learn_member(member.id, slot);
     }
     for upload in rows::<UploadRow>(&db, Table::Upload) {
         loot.learn_upload(upload.id, upload.blobs().count() as u32);

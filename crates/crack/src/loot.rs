@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, DocPath, Hash, Name, StoreId,
+    bundle::Slot,
     chain::History,
     checkpoint::Closing,
     code::Invite,
@@ -69,6 +70,8 @@ pub struct Loot {
     pub(crate) prefaces: Vec<(Place, History)>,
     /// The most blobs that each upload may have.
     pub(crate) uploads: BTreeMap<UploadId, u32>,
+    /// Where bundles hold small uploads.
+    pub(crate) slots: BTreeMap<UploadId, BTreeSet<Slot>>,
     /// The pages of closings' archives.
     pub(crate) pages: BTreeMap<Hash, Content>,
     pub(crate) titles: BTreeSet<DocPath>,
@@ -104,6 +107,7 @@ impl Loot {
             link_ids: BTreeSet::new(),
             links: Vec::new(),
             uploads: BTreeMap::new(),
+            slots: BTreeMap::new(),
             pages: BTreeMap::new(),
             titles: BTreeSet::new(),
             files: BTreeMap::new(),
@@ -239,11 +243,18 @@ impl Loot {
             Fact::Vault(_, Statement::Vaulted(uploads)) => {
                 uploads.iter().for_each(|(upload, checks)| self.learn_hashes(*upload, checks));
             }
+            Fact::Bundle(bundle) => bundle.slots().for_each(|(id, at)| self.learn_member(id, at)),
             Fact::Enrol(enrolment) => self.learn_enrolment(enrolment),
             Fact::Share(shared) => self.learn_link(shared),
             Fact::Pickup { ticket, .. } => self.learn_sealed_ticket(author, ticket),
             _ => {}
         }
+    }
+
+    pub(crate) fn learn_member(&mut self, member: UploadId, slot: Slot) {
+        self.learn_upload(member, 1);
+        self.learn_upload(slot.upload, slot.blob().index + 1);
+        self.slots.entry(member).or_default().insert(slot);
     }
 
     pub(crate) fn learn_version(&mut self, version: &Version) {

@@ -30,6 +30,8 @@ pub struct Env {
     pub folder_name: String,
     /// As a lender, the most that it lets one member have on loan without a receipt.
     pub loan_bytes: u64,
+    /// As a running admin, how many log entries or small blobs it leaves before it bundles them.
+    pub loose_max: u64,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -52,6 +54,7 @@ impl Env {
             wallet: None,
             folder_name: String::new(),
             loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
+            loose_max: 1 << 40,
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }

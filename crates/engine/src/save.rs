@@ -19,11 +19,11 @@ use parking_lot::Mutex;
 
 use crate::{
     Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
-    blobs::{Transfer, blobs_of},
+    blobs::Transfer,
     content::{self, Item, SMALL_SHIFT, Wanted},
     logs::{Draft, SEAT_TAKEN},
     state::{
-        State, Update,
+        State, Update, bundles,
         catalogue::{VersionRow, file_info},
     },
     tables::{self, Table},
@@ -176,7 +176,7 @@ impl Space {
         let (mut results, mut wanted, mut versions) = (Vec::new(), Vec::new(), Vec::new());
         for Fetch { version, have, sink } in fetches {
             results.push(self.content_of(version).map(|content| {
-                versions.push(version);
+                versions.push((version, content.clone()));
                 wanted.push(Wanted {
                     content,
                     have: have.and_then(|old| self.content_of(old).ok()),
@@ -187,11 +187,14 @@ impl Space {
         let loaded =
             content::load(&self.runtime(), &self.content_key(), &Transfer::new(self), wanted).await;
         let started = results.iter_mut().filter(|result| result.is_ok());
-        for ((result, loaded), version) in started.zip(loaded).zip(versions) {
+        for ((result, loaded), (version, content)) in started.zip(loaded).zip(versions) {
             *result = loaded.map_err(|error| match error {
                 Error::Missing if self.with(State::may_be_left_behind) => Error::Waiting(
                     "the content is moving under new keys, which an admin's device must hand over",
                 ),
+                Error::Missing if self.content_of(version).is_ok_and(|now| now != content) => {
+                    Error::Waiting("the content is no longer in the bundle that was asked for")
+                }
                 Error::Missing if self.let_lapse(version) == Ok(true) => Error::Invalid(
                     "that version is past the history period, and is no longer kept".into(),
                 ),
@@ -224,7 +227,7 @@ impl Space {
     /// this device knows. A manifest can be in the stores without that.
     pub fn is_whole(&self, version: VersionRef) -> Result<bool> {
         for version in self.past_repeats(&[version])? {
-            if self.unsound(blobs_of(&self.version_row(version)?))?.is_empty() {
+            if self.unsound(self.blobs_of(&self.version_row(version)?)?)?.is_empty() {
                 return Ok(true);
             }
         }
@@ -270,9 +273,9 @@ impl Space {
         // A revoked device's database is gone, which says nothing about the version.
         self.reach.check_running()?;
         let content = self.version_row(version)?.content().cloned();
-        content.ok_or_else(|| {
+        self.relocated(content.ok_or_else(|| {
             Error::Invalid("that version is not a file, or is no longer kept".into())
-        })
+        })?)
     }
 
     /// Works out which document a change continues. The inner error refuses only this change.
@@ -310,7 +313,8 @@ impl Space {
         let unsound = self.unsound(chunks.iter().flat_map(Chunk::blobs))?;
         let unsound = BTreeSet::from_iter(unsound.iter().map(|blob| blob.upload));
         for upload in BTreeSet::from_iter(chunks.iter().map(|chunk: &Chunk| chunk.upload)) {
-            if unsound.contains(&upload) || self.is_damaged(upload)? {
+            let holder = bundles::holder(&*self.db, upload.blob(0))?.upload;
+            if unsound.contains(&holder) || self.is_damaged(holder)? {
                 chunks.retain(|chunk| chunk.upload != upload);
             }
         }

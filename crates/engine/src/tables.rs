@@ -67,7 +67,7 @@ pub enum Table {
     Version,
     /// Path, 0, document, version: a live version's summary.
     Path,
-    /// Upload: [`UploadRow`].
+    /// Upload: [`UploadRow`], until a bundle holds it.
     Upload,
     /// Upload: the id of one of this device's open reservations.
     Reservation,
@@ -146,6 +146,14 @@ pub enum Table {
     LinkHearsay,
     /// Document, version: both, for one whose drop was read before what its compactor had seen.
     EarlyDrop,
+    /// Upload: its `Slot` in a bundle, and its [`UploadRow`].
+    Member = 0x56,
+    /// Epoch, its hash: a `Bundle`.
+    Bundle = 0x57,
+    /// Epoch: what is known of the members of its bundles.
+    Round = 0x58,
+    /// Hash of a batch's subject: that, and when this admin was the first to look for its names.
+    FirstLook = 0x59,
     /// Kind, hash of the subject, author, and the remark's hash unless only the latest is kept: the remark.
     Remark = 0x48,
     /// No key: how many records the chain had when this device's user asked for an upgrade.

@@ -3,6 +3,7 @@
 //! Everything here is a pure function of its arguments: randomness is passed in, and nothing
 //! touches a clock, a disk or a network. `docs/protocol.md` describes the same formats in prose.
 
+pub mod bundle;
 pub mod card;
 pub mod chain;
 pub mod checkpoint;

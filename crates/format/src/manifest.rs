@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     DeviceId, DocId, DocPath, Hash, Signable, Signed, VaultId, VersionId,
+    bundle::Bundle,
     chain::Record,
     checkpoint::Closing,
     document::{Upload, UploadId, Version},
@@ -165,6 +166,8 @@ pub enum Fact {
     Vouched(Vec<EpochId>, BTreeMap<DeviceId, BTreeSet<u16>>),
     /// Anything else. Programs of format 2 cannot parse it, and later ones keep it whatever it means.
     Remark(RawRemark),
+    /// Some small uploads are read from a bundle from now on. It needs format 3.
+    Bundle(Bundle),
 }
 
 /// Work that any admin can do, and that only one should.
@@ -237,6 +240,7 @@ impl Fact {
             | Self::Cleared { .. }
             | Self::Vouched(..)
             | Self::Drop { .. }
+            | Self::Bundle(_)
             | Self::Freed { .. } => Role::Admin,
             Self::AtWork(_) | Self::Decided(_) => Role::Admin,
             Self::Version(_)
@@ -274,6 +278,7 @@ impl Fact {
             Self::Progress { pieces, .. } => pieces.iter().all(|piece| *piece < JOB_PIECES),
             Self::Vault(_, statement) => statement.is_valid(),
             Self::Remark(remark) => remark.is_valid(),
+            Self::Bundle(bundle) => bundle.is_valid(),
             _ => true,
         }
     }

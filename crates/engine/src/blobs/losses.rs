@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Result, Space, VersionRef,
-    state::catalogue::VersionRow,
+    state::{bundles, catalogue::VersionRow},
     tables::{self, Table},
     upkeep::replenish::Shortfall,
 };
@@ -61,6 +61,10 @@ impl Space {
     pub(crate) fn unsound(&self, blobs: impl IntoIterator<Item = BlobId>) -> Result<Vec<BlobId>> {
         let mut uploads = BTreeMap::<_, BTreeSet<_>>::new();
         for blob in blobs {
+            // Only a stolen admin bundles an upload before it is complete.
+            let member =
+                bundles::member(&*self.db, blob.upload)?.filter(|it| it.complete.is_some());
+            let blob = member.and_then(|row| row.slot).map_or(blob, |slot| slot.blob());
             uploads.entry(blob.upload).or_default().insert(blob);
         }
         let mut unsound = Vec::new();
@@ -80,7 +84,7 @@ impl Space {
         if !tables::any(&*self.db, &Table::Loss.key(()))? {
             return Ok(false);
         }
-        for blob in blobs_of(&self.version_row(version)?) {
+        for blob in self.blobs_of(&self.version_row(version)?)? {
             if self.is_lost(blob)? {
                 return Ok(true);
             }
@@ -96,7 +100,7 @@ impl Space {
         let mut files = Vec::new();
         for row in documents.into_iter().flat_map(|it| self.version_rows(Table::Version.key(*it))) {
             let (version, row) = row?;
-            if row.is_live() && blobs_of(&row).any(|blob| losses.contains_key(&blob)) {
+            if row.is_live() && self.blobs_of(&row)?.iter().any(|blob| losses.contains_key(blob)) {
                 files.extend(row.path().map(|path| (path.clone(), version)));
             }
         }
@@ -125,7 +129,7 @@ impl Space {
         }
         for row in self.version_rows(Table::Version.key(())) {
             let (version, row) = row?;
-            for blob in blobs_of(&row) {
+            for blob in self.blobs_of(&row)? {
                 new.get_mut(&blob).map(|documents| documents.insert(version.doc));
             }
         }
@@ -142,9 +146,15 @@ impl Space {
         let _ = self.db.write(rows, false);
         Ok(known)
     }
+
+    /// The stored blobs that a version needs.
+    pub(crate) fn blobs_of(&self, row: &VersionRow) -> Result<Vec<BlobId>> {
+        let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
+        chunks.flat_map(Chunk::blobs).map(|blob| bundles::holder(&*self.db, blob)).collect()
+    }
 }
 
-/// The blobs that a version needs.
+/// The blobs that a version names.
 pub(crate) fn blobs_of(row: &VersionRow) -> impl Iterator<Item = BlobId> + '_ {
     row.content().into_iter().flat_map(|content| &content.chunks).flat_map(Chunk::blobs)
 }

@@ -9,6 +9,7 @@ mod get;
 mod line;
 mod local;
 mod losses;
+mod members;
 mod put;
 mod receipts;
 mod resume;

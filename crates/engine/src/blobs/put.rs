@@ -24,8 +24,7 @@ use crate::{
     Error, Result, Space, Traffic,
     content::{SMALL_SHIFT, offload},
     leases::EpochLease,
-    state::{State, uploads::UploadRow},
-    tables::{self, Table},
+    state::{State, uploads},
     upkeep::{
         litter::{Litter, When},
         replenish::Shortfall,
@@ -157,7 +156,7 @@ impl Space {
         plain: Bytes,
         source: Option<EpochId>,
     ) -> Result<()> {
-        let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
+        let row = uploads::row(&*self.db, blob.upload)?;
         let recorded = row.map(|row| row.epochs).unwrap_or_default();
         let epoch = self.hold_epoch_to_copy(source).await?.epoch.id();
         match recorded.contains(&epoch) {

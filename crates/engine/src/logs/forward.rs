@@ -18,7 +18,7 @@ use crate::{
     promise::PROMISE,
     reach::Need,
     state::{
-        State,
+        State, bundles,
         catalogue::VersionRow,
         chains::{ManifestRow, Verified},
         uploads::UploadRow,
@@ -248,6 +248,7 @@ impl Space {
             let mut is_whole = true;
             let chunks = version.content().into_iter().flat_map(|content| &content.chunks);
             for blob in chunks.flat_map(Chunk::blobs) {
+                let blob = bundles::holder(&*self.db, blob)?;
                 // A compactor that never saw this version may have freed what it needs.
                 let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
                 let is_shelved = row.as_ref().is_some_and(|row| !row.vaulting.shelves.is_empty());

@@ -22,7 +22,6 @@ use serde::{Deserialize, Serialize};
 use super::resave::chunks_of;
 use crate::{
     Result, Space, VersionRef,
-    blobs::blobs_of,
     state::State,
     tables::{self, Key, Table},
     upkeep::{Next, replenish::Shortfall},
@@ -229,7 +228,9 @@ impl Space {
     /// Has a device that has since become an admin, and so has archived its orphans, see to their content.
     fn release_orphans(&self) -> Result<()> {
         for (_, version) in &self.orphans()? {
-            self.note_shortfalls(blobs_of(&self.version_row(*version)?).map(Shortfall::Blob))?;
+            self.note_shortfalls(
+                self.blobs_of(&self.version_row(*version)?)?.into_iter().map(Shortfall::Blob),
+            )?;
         }
         self.update(|_, update| {
             for row in tables::rows(&self.db, Table::Orphan.key(())) {

@@ -36,6 +36,7 @@ const RESTATED_BYTES_MAX: usize = 4 << 20;
 enum Item {
     Version(VersionRef),
     Upload(UploadId),
+    Bundle(UploadId),
     Remark(DeviceId, Hash),
     /// A manifest that bears on membership.
     Proof(Hash),
@@ -50,6 +51,7 @@ impl Item {
                 versions.iter().map(|&(doc, id)| Self::Version(VersionRef { doc, id })).collect()
             }
             Fact::Upload(upload) => vec![Self::Upload(upload.id)],
+            Fact::Bundle(bundle) => vec![Self::Bundle(bundle.upload)],
             Fact::Remark(remark) => vec![Self::Remark(author, Hash::of(&encode(remark)))],
             _ => Vec::new(),
         }
@@ -63,7 +65,7 @@ impl Item {
 
 impl State {
     /// Whether no closing or move is under way, and this device can add to the space.
-    pub(super) fn is_at_rest(&self) -> bool {
+    pub(crate) fn is_at_rest(&self) -> bool {
         self.standing.is_settled()
             && self.knows_roster()
             && !self.owes_move()

@@ -16,7 +16,10 @@ use super::{abandoned::ABANDONED, audit::Unaudited, resave::only_saves_again, un
 use crate::{
     Error, Result, Safeguard, Space,
     reach::Need,
-    state::{State, Update, chains::Verified, standing::FORKED, vaults::doubt_vaulting},
+    state::{
+        State, Update, bundles::doubt_bundles, chains::Verified, standing::FORKED,
+        vaults::doubt_vaulting,
+    },
     tables::{self, Table},
     upkeep::litter::{Litter, When},
 };
@@ -292,6 +295,7 @@ impl Space {
         if state.has_vault() && self.keeps(Safeguard::VaultedOnce) {
             draft.facts.extend(doubt_vaulting(&draft.carried, epoch));
         }
+        draft.facts.extend(doubt_bundles(&draft.carried, epoch));
         // A twin may be about to complete them.
         if state.role(self.me) >= Role::Writer && !state.local.cloned {
             draft.facts.extend(self.abandoned_reservations()?.into_iter().map(Fact::Release));

@@ -202,7 +202,7 @@ impl Space {
         old_copies: &mut OldCopies,
     ) -> Result<BTreeSet<BlobId>> {
         let row = self.upload_row(id)?;
-        if row.is_excessive(&*self.db)? {
+        if row.slot.is_some() || row.is_excessive(&*self.db)? {
             return Ok(BTreeSet::new());
         }
         let closed_holders = |found| -> Vec<_> {

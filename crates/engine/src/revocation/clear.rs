@@ -190,6 +190,8 @@ impl Space {
         if count == 0 && !even_if_none {
             return Ok(());
         }
+        // A helper must hear soon which pieces the others have left.
+        self.attend();
         self.publish(vec![Fact::Progress { below: job.below, moves: job.moves, pieces }]).await?;
         finished.lock().drain(..count);
         *self.revoker.reported_at.lock() = self.now();

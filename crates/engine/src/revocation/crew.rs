@@ -19,18 +19,28 @@ const BLOBS_WORTH_SHARING: u64 = 200;
 const WATCH_TIME: Duration = Duration::from_secs(180);
 /// A move of more than this for each helper is worth waiting for idle devices to wake.
 const BYTES_WORTH_WAITING: u64 = 2 << 30;
+/// A device looks for news quickly for at least this long after it has saved.
+const AWAKE_FOR: Duration = Duration::from_secs(60);
 /// Every idle device has heard of a new epoch by then.
 const WAKING_TIME: Duration = Duration::from_secs(25);
 
 impl State {
-    /// Whether a device is among the [`HELPERS_MAX`] or so that offer to move what lies below an epoch.
-    fn is_drawn_to_help(&self, device: DeviceId, epoch: EpochId) -> bool {
-        let devices = self.roster.devices.len().saturating_sub(self.standing.revoked.len());
-        let odds = HELPERS_MAX as f64 / devices as f64;
-        self.totals.blobs >= BLOBS_WORTH_SHARING
-            && self.epochs.strata[&epoch].receives_moves
-            && draw("volunteer", epoch, device) < odds
-            && self.role(device) >= Role::Writer
+    /// Tells whether a device offers to move what lies below an epoch. [`HELPERS_MAX`] or so are drawn from
+    /// those that hear of it at once, and as many from all, for a move that is worth waiting for them.
+    fn draw_crew(&self, epoch: EpochId, now: Duration) -> impl Fn(DeviceId) -> bool {
+        let is_recent = move |heard: &&Duration| now < **heard + AWAKE_FOR;
+        let awake = self.chains.heard.values().filter(is_recent).count();
+        let all = self.roster.devices.len().saturating_sub(self.standing.revoked.len());
+        move |device| {
+            let role = self.role(device);
+            let is_awake =
+                role == Role::Admin || self.chains.heard.get(&device).filter(is_recent).is_some();
+            let odds = HELPERS_MAX as f64 / if is_awake { awake.min(all) } else { all } as f64;
+            self.totals.blobs >= BLOBS_WORTH_SHARING
+                && self.epochs.strata[&epoch].receives_moves
+                && draw("volunteer", epoch, device) < odds
+                && role >= Role::Writer
+        }
     }
 
     fn has_offered(&self, device: DeviceId, epoch: EpochId) -> bool {
@@ -38,10 +48,10 @@ impl State {
     }
 
     /// The devices whose offers may still come.
-    fn awaited_volunteers(&self, epoch: EpochId) -> Vec<DeviceId> {
-        let is_awaited = |id: &DeviceId| {
-            *id != self.me && self.is_drawn_to_help(*id, epoch) && !self.has_offered(*id, epoch)
-        };
+    fn awaited_volunteers(&self, epoch: EpochId, now: Duration) -> Vec<DeviceId> {
+        let is_drawn = self.draw_crew(epoch, now);
+        let is_awaited =
+            |id: &DeviceId| *id != self.me && is_drawn(*id) && !self.has_offered(*id, epoch);
         self.active().filter(is_awaited).collect()
     }
 }
@@ -53,11 +63,12 @@ impl Space {
         let top = self.top().id();
         let is_wanted = self.with(|state| {
             state.standing.open.len() > 1
-                && state.is_drawn_to_help(self.me, top)
+                && state.draw_crew(top, self.now())(self.me)
                 && !state.has_offered(self.me, top)
                 && state.check_writable().is_ok()
         });
         if is_wanted && self.is_resident() && self.is_caught_up() {
+            self.attend();
             self.publish(vec![Fact::Volunteer(top)]).await?;
         }
         let awaited = [self.awaited_starters(), self.awaited_finisher().map(|admin| vec![admin])];
@@ -105,7 +116,7 @@ impl Space {
     /// Reads the offers that no relay has brought yet. One that is slow to come is done without.
     #[boxed]
     pub(super) async fn hear_volunteers(&self, epoch: EpochId) {
-        let awaited = self.with(|state| state.awaited_volunteers(epoch));
+        let awaited = self.with(|state| state.awaited_volunteers(epoch, self.now()));
         let logs = awaited.into_iter().map(|device| (epoch, device));
         self.clock()
             .timeout(2 * self.reach.patience(), self.scan(logs.collect(), Need::Quorum))
@@ -117,7 +128,7 @@ impl Space {
         let is_short = self.with(|state| {
             let crew = 1 + state.jobs.volunteers.get(&epoch).map_or(0, |it| it.len() as u64);
             state.totals.bytes > crew * BYTES_WORTH_WAITING
-                && state.awaited_volunteers(epoch).len() as u64 > crew / 4
+                && state.awaited_volunteers(epoch, self.now()).len() as u64 > crew / 4
         });
         self.wait_left(WAKING_TIME, Wait::Drain, epoch).filter(|_| is_short)
     }

@@ -121,9 +121,11 @@ impl Space {
         if self.with(|state| state.follows_an_admin(job)) {
             let answering = &self.ask_destroyed_stores().await?;
             let emptied = self.with(|state| state.standing.emptied.clone());
+            let archived = &self.with(State::archived_epochs);
             let checks = emptied.iter().chain(&job.from).map(|epoch| async move {
                 let (stratum, mut stores) = (self.stratum(*epoch), answering.clone());
-                if job.from.contains(epoch) && self.measure_logs(&stratum).await? {
+                let is_unmeasured = job.from.contains(epoch) && !archived.contains(epoch);
+                if is_unmeasured && self.measure_logs(&stratum).await? {
                     stores.extend(&stratum.homes);
                 }
                 self.sweep_leftovers(&stratum, (&stores, &all_pieces()), &job.from).await
@@ -141,12 +143,18 @@ impl Space {
                 self.sweep_links(store).await?;
             }
         }
-        self.check_emptied(job).await
+        self.check_earlier_moves(job).await
     }
 
     /// The part of [`Self::check_hearsay`] that is about earlier jobs. It need not wait for the move.
     #[boxed]
     pub(super) async fn check_emptied(&self, job: &Job) -> Result<()> {
+        self.confirm_batches(&job.from).await?;
+        self.check_earlier_moves(job).await
+    }
+
+    #[boxed]
+    async fn check_earlier_moves(&self, job: &Job) -> Result<()> {
         let (doubted, follows_an_admin) =
             self.with(|state| (state.empty_by_hearsay(job), state.follows_an_admin(job)));
         let stores = self.stores_of(doubted.iter().map(|(epoch, _)| *epoch));
@@ -154,8 +162,11 @@ impl Space {
         if follows_an_admin && !doubted.is_empty() {
             self.ask_destroyed_stores().await?;
         }
+        let whole = doubted.iter().filter(|(_, pieces)| *pieces == all_pieces());
+        self.confirm_batches(&Vec::from_iter(whole.map(|(epoch, _)| *epoch))).await?;
+        let archived = &self.with(State::archived_epochs);
         let checks = doubted.into_iter().map(|(epoch, pieces)| async move {
-            if follows_an_admin {
+            if follows_an_admin && !archived.contains(&epoch) {
                 self.measure_logs(&self.stratum(epoch)).await?;
             }
             self.look_at_pieces(epoch, pieces, &job.from).await
@@ -170,6 +181,7 @@ impl Space {
         epochs: Vec<EpochId>,
         leaving: &[EpochId],
     ) -> Result<()> {
+        self.confirm_batches(&epochs).await?;
         let looks =
             epochs.into_iter().map(|epoch| self.look_at_pieces(epoch, all_pieces(), leaving));
         try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)

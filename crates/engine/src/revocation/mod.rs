@@ -1,6 +1,9 @@
 //! Revocation, layer by layer: the request, the cut-off, the rotation, the drain and the move.
 
 mod along;
+mod attest;
+mod batches;
+mod bundles;
 mod clear;
 mod crew;
 mod cut_off;
@@ -37,7 +40,11 @@ use std::{
 use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
-pub(crate) use self::restored::Search;
+pub(crate) use self::{
+    batches::{Batch, Subject},
+    bundles::in_bundles,
+    restored::Search,
+};
 use crate::Error;
 
 /// How far this run has come with each layer.

@@ -190,8 +190,7 @@ impl Space {
         let mut add =
             |piece, task| tasks.get_mut(&piece).map(|tasks: &mut Vec<Task>| tasks.push(task));
         for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-            // Logs that an earlier job deleted go again, in case a backup has brought them back.
-            let mut names = self.log_names(&stratum)?;
+            let mut names = self.unarchived_log_names(&stratum)?;
             names.extend(stratum.key.commits().map(|it| it.name).into_iter().filter(|_| job.moves));
             for name in names {
                 add(piece_of(&name), Task::Control(name, stratum.clone()));
@@ -247,6 +246,14 @@ impl Space {
                 layout.stores.truncate(layout.scheme.kept);
                 Some((layout.name(), layout.stores))
             }
+        }
+    }
+
+    /// [`Self::log_names`], unless those are a [batch](super::batches).
+    pub(super) fn unarchived_log_names(&self, stratum: &Stratum) -> Result<Vec<Name>> {
+        match self.with(State::archived_epochs).contains(&stratum.id) {
+            true => Ok(Vec::new()),
+            false => self.log_names(stratum),
         }
     }
 

@@ -104,6 +104,10 @@ impl Space {
             self.sweep_again(&stratum, store, leaving).await?;
             has_swept = true;
         }
+        if search == Search::Complete {
+            let all = self.with(|state| state.epochs.strata.keys().copied().collect());
+            self.sweep_batches(&all, store).await?;
+        }
         if has_swept { self.call_for_words() } else { Ok(()) }
     }
 
@@ -150,7 +154,9 @@ impl Space {
             }
         });
         let earlier = try_concurrently(REQUESTS_AT_ONCE, earlier);
-        tokio::try_join!(biased; self.sweep_where_witnesses_show(job), earlier).map(drop)
+        let passed_over = self.confirm_batches(&job.from);
+        tokio::try_join!(biased; self.sweep_where_witnesses_show(job), earlier, passed_over)
+            .map(drop)
     }
 
     async fn sweep_where_witnesses_show(&self, job: &Job) -> Result<()> {
@@ -195,6 +201,7 @@ impl Space {
             self.read_beyond_closing(stratum, &[store]).boxed().await?;
             self.update(State::release_waiting)?;
         }
+        self.sweep_batches(&[stratum.id].into(), store).await?;
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
         loop {
@@ -220,7 +227,7 @@ impl Space {
         self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
     }
 
-    /// Every name that an epoch may have had on a store, but for its marker.
+    /// Every name that an epoch may have had on a store, but for its marker and its batches.
     fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
         Ok(self.names_by_store(stratum, |_| true)?.remove(&store).unwrap_or_default())
     }
@@ -231,7 +238,7 @@ impl Space {
         stratum: &Stratum,
         is_wanted: impl Fn(u16) -> bool,
     ) -> Result<BTreeMap<StoreId, Vec<Name>>> {
-        let mut control = self.log_names(stratum)?;
+        let mut control = self.unarchived_log_names(stratum)?;
         control.extend(stratum.key.commits().map(|it| it.name));
         control.retain(|name| is_wanted(piece_of(name)));
         let mut names =

@@ -89,6 +89,7 @@ impl State {
             | Fact::Release(_)
             | Fact::Copied { .. }
             | Fact::Freed { .. } => return self.apply_to_upload(update, author, fact),
+            Fact::Bundle(bundle) => return self.apply_bundle(update, bundle),
             Fact::Enrol(enrolment) => {
                 self.roster.note_date(&mut update.tx, enrolment.identity.id(), origin.time);
                 self.note_papers(update, enrolment, Some(author), origin.seen_at)?;

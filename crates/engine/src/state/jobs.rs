@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId,
+    DeviceId, Format,
     epoch::EpochId,
     manifest::{JOB_PIECES, Job},
 };
@@ -141,12 +141,31 @@ impl State {
     pub fn active_job(&self) -> Option<(&Job, &JobState)> {
         let plans =
             self.jobs.all.values().filter_map(|state| Some((&state.plan.as_ref()?.1, state)));
-        plans.into_iter().find(|(job, _)| {
+        let mut unfinished = plans.into_iter().filter(|(job, _)| {
             let done = if job.moves { &self.standing.emptied } else { &self.standing.purged };
             job.from.iter().any(|epoch| !done.contains(epoch))
                 && !self.standing.shunned.contains(&job.below)
                 && self.epochs.ancestors(job.below).is_superset(&job.from.iter().copied().collect())
-        })
+        });
+        // A move deletes the logs too, so it need not wait for a job that does nothing else.
+        unfinished.clone().find(|(job, _)| job.moves).or_else(|| unfinished.next())
+    }
+
+    /// The epochs whose logs a job deleted without a move. From format 3 on, moves pass those over.
+    pub fn archived_epochs(&self) -> BTreeSet<EpochId> {
+        let (mut archived, mut moved) = (BTreeSet::new(), BTreeSet::new());
+        let is_over = |((below, _), job): &(&JobId, &JobState)| {
+            job.cleared && !self.is_astray(*below) && self.format() >= Format::Three
+        };
+        let mut jobs = self.jobs.all.iter().filter(is_over).map(|(id, _)| *id).peekable();
+        while let Some((below, moves)) = jobs.next() {
+            match moves {
+                _ if jobs.peek().is_some_and(|(_, next)| *next == moves) => {}
+                true => moved = self.epochs.ancestors(below),
+                false => archived.extend(&self.epochs.ancestors(below) - &moved),
+            }
+        }
+        archived
     }
 
     /// A job over every epoch that its end will call cleared. A stolen admin could leave one out of
@@ -168,7 +187,10 @@ impl State {
     /// The job that an admin should start, given that the ancestors of `below` are closed.
     pub fn next_job(&self, below: EpochId) -> Option<Job> {
         let Standing { emptied, purged, .. } = &self.standing;
-        self.plan_job(below, emptied, purged).filter(|_| self.active_job().is_none())
+        let job = self.plan_job(below, emptied, purged)?;
+        let overtakes =
+            |(active, _): (&Job, _)| job.moves && !active.moves && self.format() >= Format::Three;
+        self.active_job().is_none_or(overtakes).then_some(job)
     }
 
     /// The job that is due once `finished` is over.

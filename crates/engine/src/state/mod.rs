@@ -5,6 +5,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod authority;
+pub(crate) mod bundles;
 pub(crate) mod calendar;
 pub(crate) mod catalogue;
 pub(crate) mod chains;

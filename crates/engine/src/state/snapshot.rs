@@ -10,13 +10,14 @@ use std::{
 
 use cranny_format::{
     DeviceId, Hash, VersionId,
+    bundle::Bundle,
     checkpoint::{Head, Record},
     document::{Upload, Version},
     manifest::{Fact, Vector},
 };
 
 use super::{
-    State,
+    State, bundles,
     catalogue::{VersionRow, version_of},
     facts::{Origin, ViewRow},
     remarks,
@@ -61,7 +62,7 @@ pub(crate) fn versions(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>>
     }))
 }
 
-/// What no archive may leave out: the kept versions, their uploads, the remarks, and all that bears on membership.
+/// What no archive may leave out: the kept versions, their uploads and bundles, the remarks, and all that bears on membership.
 pub(crate) fn lasting(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
     let restate = |row: UploadRow| {
         let is_kept = row.complete.is_some() && row.blobs().any(|blob| row.is_wanted(blob.index));
@@ -70,10 +71,26 @@ pub(crate) fn lasting(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> 
     };
     let uploads = tables::values(db, Table::Upload.key(()));
     let uploads = uploads.filter_map(move |row| row.map(restate).transpose());
+    let is_needed = |row: &UploadRow| row.blobs().any(|blob| row.is_kept(blob.index));
     tables::values(db, Table::Proof.key(()))
         .chain(uploads)
+        .chain(bundle_records(db, is_needed))
         .chain(versions(db))
         .chain(remarks::records(db))
+}
+
+/// Each bundle whose upload `is_needed`.
+fn bundle_records<F: Fn(&UploadRow) -> bool>(
+    db: &Arc<dyn Db>,
+    is_needed: F,
+) -> impl Iterator<Item = Result<Record>> + use<F> {
+    let (all, db) = (tables::values::<Bundle>(db, Table::Bundle.key(())), db.clone());
+    let restate = move |bundle: Bundle| {
+        let row = tables::get(&*db, &Table::Upload.key(bundle.upload))?.filter(&is_needed);
+        let origin = |author| Origin { author, sequence: 0, time: 0, seen_at: 0 };
+        Ok(row.as_ref().and_then(owner).map(|it| restated(origin(it), vec![Fact::Bundle(bundle)])))
+    };
+    all.filter_map(move |bundle| bundle.and_then(&restate).transpose())
 }
 
 /// Says that each kept version is superseded whose successors are all dropped, as a stolen admin
@@ -178,15 +195,30 @@ impl State {
             row.complete.is_some()
                 && row.blobs().all(|blob| row.freed.get(&blob.index).is_some_and(long_freed))
         };
+        let mut remembered = BTreeSet::new();
+        for bundle in tables::values::<Bundle>(db, Table::Bundle.key(())) {
+            let row = tables::get(&**db, &Table::Upload.key(bundle?.upload))?;
+            remembered.extend(row.filter(|row| !is_moot(row)).map(|row| row.id));
+        }
+        let bundles = bundle_records(db, {
+            let remembered = remembered.clone();
+            move |row| remembered.contains(&row.id)
+        });
+        let is_forgotten =
+            move |row: &UploadRow| row.slot.is_some_and(|it| !remembered.contains(&it.upload));
+        let members =
+            bundles::members(db).filter(move |row| !row.as_ref().is_ok_and(&is_forgotten));
         let uploads = tables::values::<UploadRow>(db, Table::Upload.key(()))
             .filter(move |row| !row.as_ref().is_ok_and(&is_moot))
+            .chain(members)
             .map(move |row| row.map(|row| by(owner(&row).unwrap_or(me), 0, upload_facts(row))));
         let proofs = tables::values(db, Table::Proof.key(()));
         Ok(proofs
             .chain(small.into_iter().map(Ok))
             .chain(remarks::records(db))
             .chain(supersessions(db))
-            .chain(gather(drops.chain(uploads))))
+            .chain(gather(drops.chain(uploads)))
+            .chain(bundles))
     }
 }
 

@@ -7,6 +7,7 @@ use std::{
 
 use cranny_format::{
     DeviceId, Hash,
+    bundle::Slot,
     document::{BlobId, Upload, UploadId},
     epoch::EpochId,
     limits::UNFINISHED_BLOBS_MAX,
@@ -14,7 +15,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, vaults::Vaulting};
+use super::{State, Update, bundles, vaults::Vaulting};
 use crate::{
     Db, Result,
     tables::{self, Table},
@@ -35,6 +36,9 @@ pub struct UploadRow {
     pub released: bool,
     /// The blobs deleted as garbage, each with the highest epoch at the time.
     pub freed: BTreeMap<u32, EpochId>,
+    /// Where a bundle holds it.
+    #[serde(skip)]
+    pub slot: Option<Slot>,
     /// What lenders have said of it. It stays the last field, since most rows leave it out.
     #[serde(skip_serializing_if = "Vaulting::is_blank", deserialize_with = "Vaulting::or_blank")]
     pub vaulting: Vaulting,
@@ -50,7 +54,16 @@ pub(crate) struct Totals {
 impl UploadRow {
     pub(crate) fn new(id: UploadId) -> Self {
         let (epochs, freed, vaulting) = Default::default();
-        Self { id, reserved: None, complete: None, epochs, released: false, freed, vaulting }
+        Self {
+            id,
+            reserved: None,
+            complete: None,
+            epochs,
+            released: false,
+            freed,
+            slot: None,
+            vaulting,
+        }
     }
 
     pub(crate) fn of(upload: &Upload) -> Self {
@@ -83,9 +96,11 @@ impl UploadRow {
         self.is_kept(index) && self.vaulted().is_none()
     }
 
-    /// Whether this blob is to stay somewhere, common or vaulted.
+    /// Whether this blob is to stay under a name of its own, common or vaulted.
     pub(crate) fn is_kept(&self, index: u32) -> bool {
-        !self.freed.contains_key(&index) && (self.complete.is_some() || !self.released)
+        self.slot.is_none()
+            && !self.freed.contains_key(&index)
+            && (self.complete.is_some() || !self.released)
     }
 
     /// Whether `author` may speak for this upload. The device that its id names takes it from whoever
@@ -115,7 +130,7 @@ impl UploadRow {
     }
 
     fn totals(&self) -> Totals {
-        if self.complete.is_none() {
+        if self.complete.is_none() || self.slot.is_some() {
             return Totals::default();
         }
         let kept = self.blobs().filter(|blob| !self.freed.contains_key(&blob.index));
@@ -125,7 +140,15 @@ impl UploadRow {
     }
 }
 
-/// Every upload whose blobs may be on the stores.
+/// What is known of an upload, whether or not a bundle holds it.
+pub(crate) fn row(db: &dyn Db, id: UploadId) -> Result<Option<UploadRow>> {
+    match bundles::member(db, id)? {
+        None => tables::get(db, &Table::Upload.key(id)),
+        member => Ok(member),
+    }
+}
+
+/// Every upload whose blobs may be on the stores, and that no bundle holds.
 pub(crate) fn stored(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<UploadRow>> + use<> {
     let (rows, db) = (tables::values::<UploadRow>(db, Table::Upload.key(())), db.clone());
     rows.filter_map(move |row| {
@@ -249,7 +272,11 @@ impl State {
         edit: impl FnOnce(&mut UploadRow),
     ) -> Result<()> {
         let key = Table::Upload.key(id);
-        let mut row = update.tx.get(&key)?.unwrap_or_else(|| UploadRow::new(id));
+        let mut row = update.tx.get::<UploadRow>(&key)?;
+        if row.as_ref().is_none_or(|row| !row.vaulting.is_blank()) {
+            row = update.tx.get(&Table::Member.key(id))?.map(bundles::with_slot).or(row);
+        }
+        let mut row = row.unwrap_or_else(|| UploadRow::new(id));
         let (before, was_unfinished, was_vaulted) = (row.totals(), row.unfinished(), row.vaulted());
         edit(&mut row);
         if let Some((owner, blobs)) = was_unfinished {
@@ -264,7 +291,10 @@ impl State {
         self.totals.blobs = (self.totals.blobs + after.blobs).saturating_sub(before.blobs);
         self.totals.bytes = (self.totals.bytes + after.bytes).saturating_sub(before.bytes);
         update.tx.put(Table::Totals.key(()), &self.totals);
-        update.tx.put(key, &row);
+        match row.slot {
+            Some(slot) => bundles::put_member(update, row, slot)?,
+            None => update.tx.put(key, &row),
+        }
         Ok(())
     }
 }

@@ -64,6 +64,23 @@ impl Census {
             }
         }
     }
+
+    /// Counts what is needed of a bundle's members as needed of the blobs that hold them.
+    pub fn add_holders<E>(
+        &mut self,
+        holder: impl Fn(BlobId) -> Result<BlobId, E>,
+    ) -> Result<(), E> {
+        let mut holders = BTreeMap::<_, Demand>::new();
+        for (blob, member) in &self.needed {
+            if let Some(holder) = Some(holder(*blob)?).filter(|it| it != blob) {
+                let demand = holders.entry(holder).or_default();
+                demand.bytes += member.bytes;
+                demand.is_pinned |= member.is_pinned;
+            }
+        }
+        self.needed.append(&mut holders);
+        Ok(())
+    }
 }
 
 /// The versions that stay in a document's history.

@@ -32,7 +32,7 @@ use crate::{
     promise::PROMISE,
     reach::Need,
     state::{
-        State,
+        State, bundles,
         calendar::Reading,
         catalogue::{ReplacedRow, VersionRow},
         uploads::{self, UploadRow},
@@ -342,6 +342,7 @@ impl Space {
         for document in self.documents(Table::Version.key(())) {
             census.count(&document?, &floor, cutoff, &linked);
         }
+        census.add_holders(|blob| bundles::holder(&*self.db, blob))?;
         if drop_seen()? != others_saw {
             return Err(Error::Waiting("another device is compacting"));
         }

@@ -1,5 +1,6 @@
 //! The duties that a device performs unasked, and the loop that runs them.
 
+mod bundling;
 mod census;
 mod check;
 mod compact;
@@ -64,6 +65,7 @@ pub(crate) enum Duty {
     Recall,
     Shelve,
     Sweeps,
+    Bundle,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -103,7 +105,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 35] = [
+    const ALL: [Self; 36] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -139,6 +141,7 @@ impl Duty {
         Self::Recall,
         Self::Shelve,
         Self::Sweeps,
+        Self::Bundle,
     ];
 
     /// Where it stands when requests are scarce.
@@ -170,6 +173,7 @@ impl Duty {
             | Self::Replenish
             | Self::Shelve
             | Self::Sweeps
+            | Self::Bundle
             | Self::Omissions
             | Self::Compact
             | Self::FinishCompaction => Urgency::Upkeep,
@@ -234,6 +238,7 @@ impl Duty {
             Self::Lend => Box::pin(space.lend()),
             Self::Recall => Box::pin(space.recall()),
             Self::Shelve => Box::pin(space.shelve_on_schedule()),
+            Self::Bundle => Box::pin(space.bundle_while_running()),
             Self::Sweeps => Box::pin(space.look_at_sweeps()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),
             Self::FinishCompaction => Box::pin(space.finish_compaction()),
@@ -271,6 +276,7 @@ impl Space {
         // It stays due if it fails, and must not keep a revocation from going on.
         let _ = self.withdraw_repacks().await;
         self.finish_compaction().await?;
+        let archives = self.with(State::has_long_logs);
         self.archive_long_logs()?;
         self.review_appointments()?;
         self.work_while(|| self.owes_work()).await?;
@@ -283,6 +289,9 @@ impl Space {
         }
         self.tell_demoted_admins().await.or_else(Error::unless_transient)?;
         self.greet_new_admins().await.or_else(Error::unless_transient)?;
+        if archives {
+            self.bundle_once().await.or_else(Error::unless_transient)?;
+        }
         self.vacate_stores().await
     }
 

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use cranny_format::{
     DeviceId, VaultId,
-    document::{BlobId, Chunk},
+    document::BlobId,
     vault::{ASKED_BLOBS_MAX, Answer, Ask, CALLS_MAX, Call, Knock, Places, Receipt},
 };
 use parking_lot::Mutex;
@@ -103,8 +103,7 @@ impl Space {
             return Ok(false);
         }
         let row = self.version_row(version)?;
-        let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
-        for id in BTreeSet::from_iter(chunks.map(|chunk: &Chunk| chunk.upload)) {
+        for id in BTreeSet::from_iter(self.blobs_of(&row)?.iter().map(|blob| blob.upload)) {
             let row = self.upload_row(id)?;
             let is_lent = |state: &State| {
                 let is_own = |vault| state.kept_vaults().iter().any(|it| it.id == vault);
@@ -117,16 +116,47 @@ impl Space {
         Ok(false)
     }
 
-    /// Fetches a blob, whether it is common or vaulted by now.
+    /// Fetches a blob, whether it is common, bundled or vaulted by now.
     #[boxed]
     pub(crate) async fn get_anywhere(&self, row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {
-        let found = self.search_everywhere(row, blob).await;
+        if row.slot.is_some() {
+            return self.get_member(row, blob).await;
+        }
+        let found = self.search_everywhere(row.clone(), blob).await;
+        if found == Err(Error::Missing) && self.with(|state| state.may_be_bundled(&row)) {
+            // A member's own name is deleted only after its bundle is saved.
+            if self.upload_row(blob.upload)?.slot.is_none() {
+                self.catch_up_after_miss().await?;
+            }
+            let row = self.upload_row(blob.upload)?;
+            if row.slot.is_some() {
+                self.reach.rare("a blob was bundled while it was looked for");
+                return self.get_member(row, blob).await;
+            }
+        }
         match &found {
             Ok(_) => self.note_found(blob)?,
             Err(Error::Missing) => self.note_lost([blob])?,
             Err(_) => {}
         }
         found
+    }
+
+    /// Fetches a blob from its bundle, or else from where a backup may have brought it back.
+    #[boxed]
+    async fn get_member(&self, row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {
+        let holder = row.slot.expect("it is a member").blob();
+        match self.get_anywhere(self.upload_row(holder.upload)?, holder).await {
+            Ok(bundle) if let Some(plain) = self.cut_from_bundle(&row, &bundle) => {
+                return Ok(plain);
+            }
+            Ok(_) | Err(Error::Missing) => {}
+            Err(error) => return Err(error),
+        }
+        match self.upload_row(blob.upload)? {
+            now if now.slot != row.slot => self.get_member(now, blob).await,
+            _ => self.get_blob(&row, blob).await,
+        }
     }
 
     async fn search_everywhere(&self, mut row: Arc<UploadRow>, blob: BlobId) -> Result<Bytes> {

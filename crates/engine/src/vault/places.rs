@@ -21,8 +21,11 @@ use crate::{
     content::offload,
     leases::EpochLease,
     logs::Draft,
-    state::{State, epochs::must_leave, uploads::UploadRow},
-    tables::{self, Table},
+    state::{
+        State,
+        epochs::must_leave,
+        uploads::{self, UploadRow},
+    },
     tasks::{concurrently, try_concurrently},
 };
 
@@ -99,7 +102,7 @@ impl State {
 
 impl Space {
     pub(crate) fn upload_row(&self, id: UploadId) -> Result<Arc<UploadRow>> {
-        let row = tables::get(&*self.db, &Table::Upload.key(id))?;
+        let row = uploads::row(&*self.db, id)?;
         Ok(Arc::new(row.unwrap_or_else(|| UploadRow::new(id))))
     }
 

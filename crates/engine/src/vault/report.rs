@@ -150,7 +150,8 @@ impl Space {
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !blobs.is_empty()) {
             let (version, row) = row?;
             let chunks = row.content().into_iter().flat_map(|content| &content.chunks);
-            let loans = chunks.flat_map(Chunk::blobs).filter_map(|blob| blobs.get(&blob).copied());
+            let needed = chunks.flat_map(Chunk::blobs).chain(self.blobs_of(&row)?);
+            let loans = needed.filter_map(|blob| blobs.get(&blob).copied());
             let loan = loans.reduce(|all, one| (all.0.max(one.0), all.1 || one.1));
             let found = row.path().cloned().zip(loan);
             lent.extend(found.map(|(path, (at, is_fetched))| Lent {

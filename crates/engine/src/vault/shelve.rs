@@ -234,8 +234,11 @@ impl Space {
             for row in rows.take_while(|_| !common.is_empty()) {
                 let (_, row) = row?;
                 let Some((body, content)) = row.body.as_ref().zip(row.content()) else { continue };
-                for chunk in content.chunks.iter().filter(|it| common.contains(&it.upload)) {
-                    *ages.entry(chunk.upload).or_default() |= body.origin.seen_at <= cutoff;
+                for chunk in &content.chunks {
+                    let upload = crate::state::bundles::relocate(&*space.db, chunk)?.upload;
+                    if common.contains(&upload) {
+                        *ages.entry(upload).or_default() |= body.origin.seen_at <= cutoff;
+                    }
                 }
             }
             survey.has_young = ages.values().any(|is_old: &bool| !is_old);

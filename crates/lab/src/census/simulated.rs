@@ -33,6 +33,9 @@ use crate::{
 /// How long a revocation is given.
 const PATIENCE: Duration = Duration::from_secs(600);
 
+/// A device saves one manifest at a time, so it could not load fast over a longer round trip.
+const LOADING_LATENCY: Duration = Duration::from_millis(2);
+
 /// How long a loaded space is given to change its keys.
 const KEYS_PATIENCE: Duration = Duration::from_secs(300);
 
@@ -72,7 +75,7 @@ pub struct Args {
     #[arg(long, default_value_t = 0)]
     loaded: u64,
     /// How many of those are made in a second.
-    #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..))]
     load_rate: u64,
     /// How long the space runs before anything is counted.
     #[arg(long, default_value = "60s", value_parser = parse_duration)]
@@ -212,7 +215,21 @@ impl Run {
             return;
         }
         let time = Duration::from_secs_f64(loaded as f64 / load_rate as f64);
-        let _ = tokio::time::timeout(time, self.keep_saving(load_rate as f64, Duration::MAX)).await;
+        let set_latency = |latency: Duration| {
+            let tune =
+                |it: &mut StoreProfile| (it.latency, it.latency_tail) = (latency, 12 * latency);
+            world.stores().iter().for_each(|store| store.tune(tune));
+        };
+        let forget_requests = async {
+            loop {
+                world.sleep(Duration::from_secs(1)).await;
+                world.take_log();
+            }
+        };
+        set_latency(LOADING_LATENCY);
+        let saves = self.keep_saving(load_rate as f64, Duration::MAX);
+        let _ = tokio::time::timeout(time, futures::future::join(saves, forget_requests)).await;
+        set_latency(self.args.latency);
         let epoch = || self.device(0).1.status().epoch;
         let first = epoch();
         tokio::select! {

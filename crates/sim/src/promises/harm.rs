@@ -214,7 +214,17 @@ impl Harm {
             Claim::Version { version, blobs, .. } if *version == wanted => &blobs[..],
             _ => &[],
         });
-        blobs.map(|blob| blob.upload).collect()
+        self.with_holders(&Vec::from_iter(blobs.copied())).iter().map(|blob| blob.upload).collect()
+    }
+
+    /// These blobs, and those of the bundles that have held them.
+    fn with_holders(&self, blobs: &[BlobId]) -> Vec<BlobId> {
+        let claims = self.records.statements().flat_map(|(_, statement)| &statement.claims);
+        let holders = claims.filter_map(|claim| match *claim {
+            Claim::Bundled(member, holder) => blobs.contains(&member.blob(0)).then_some(holder),
+            _ => None,
+        });
+        blobs.iter().copied().chain(holders).collect()
     }
 
     /// What destroyed a version's content, or kept the move and the compactors from knowing of it.
@@ -227,6 +237,7 @@ impl Harm {
                 _ => None,
             })
         })?;
+        let blobs = &self.with_holders(blobs);
         let is_needed = |id: &_| blobs.iter().any(|blob| blob.upload == *id);
         let names_it = |other: &Statement| {
             let uploads =

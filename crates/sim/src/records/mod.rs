@@ -106,6 +106,8 @@ pub(crate) enum Claim {
         upload: UploadId,
         blobs: u32,
     },
+    /// That this blob of a bundle holds a small upload.
+    Bundled(UploadId, BlobId),
     Release(UploadId),
     Drop(VersionRef),
     Free(UploadId),
@@ -212,6 +214,9 @@ impl fmt::Display for Claim {
                 )
             }
             Self::Upload { upload, .. } => write!(f, "upload {}", short(upload)),
+            Self::Bundled(member, blob) => {
+                write!(f, "{} into {}", short(member), short(&blob.upload))
+            }
             Self::Release(upload) => write!(f, "release {}", short(upload)),
             Self::Free(upload) => write!(f, "free {}", short(upload)),
             Self::Drop(version) => write!(f, "drop {:?}", version.id),
@@ -326,6 +331,7 @@ fn claims(fact: &Fact) -> Vec<Claim> {
             .iter()
             .map(|(upload, at)| Claim::Upload { upload: *upload, blobs: at.end })
             .collect(),
+        Fact::Bundle(it) => it.slots().map(|(id, slot)| Claim::Bundled(id, slot.blob())).collect(),
         Fact::Release(upload) => vec![Claim::Release(*upload)],
         Fact::Freed { upload, .. } => vec![Claim::Free(*upload)],
         Fact::Drop { versions, .. } => {

@@ -7,6 +7,7 @@ mod back_doors;
 mod ballots;
 mod branches;
 mod bulk;
+mod bundles;
 mod cards;
 mod checkers;
 mod clones;

@@ -1,0 +1,247 @@
+//! The names that were deleted before anyone was revoked: archived logs, and the members of bundles.
+//!
+//! A move passes them over. In its place an admin asks each store for each of them, a batch at a time,
+//! and [attests](super::attest) that it found none (I8).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use cranny_format::{Hash, Name, StoreId, encode, epoch::EpochId};
+use futures::{FutureExt, StreamExt};
+use serde::{Deserialize, Serialize};
+
+use super::leeway::Leeway;
+use crate::{
+    Error, Result, Space, Traffic,
+    content::offload,
+    state::{
+        State,
+        bundles::{self, Round, Span, Summary},
+        uploads::UploadRow,
+    },
+    tables::{self, Table},
+    tasks::try_concurrently,
+};
+
+const REQUESTS_AT_ONCE: usize = 256;
+const STORES_AT_ONCE: usize = 128;
+/// One request that fails, among tens of thousands, must not start them all over.
+const TRIES: usize = 4;
+
+/// Names by the store that they may lie on.
+pub(super) type Names = BTreeMap<StoreId, Vec<Name>>;
+
+/// Whose names a batch is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// The logs and hints of an epoch.
+    Logs(EpochId),
+    /// The members of the bundles that were made in an epoch.
+    Members(EpochId),
+}
+
+/// Some names that are looked for together.
+#[derive(Clone)]
+pub(crate) struct Batch {
+    pub subject: Subject,
+    /// The same on two devices only if they mean the same names.
+    pub digest: Hash,
+    /// The epochs that those are in.
+    pub epochs: BTreeSet<EpochId>,
+    pub stores: Vec<StoreId>,
+}
+
+impl Space {
+    /// Every batch with names in an epoch that `is_wanted` accepts, oldest first.
+    pub(crate) async fn batches(&self, is_wanted: impl Fn(&EpochId) -> bool) -> Result<Vec<Batch>> {
+        let mut batches = self.all_batches().await?;
+        batches.retain(|batch| batch.epochs.iter().any(&is_wanted));
+        Ok(batches)
+    }
+
+    #[boxed]
+    pub(super) async fn all_batches(&self) -> Result<Vec<Batch>> {
+        let mut batches = Vec::new();
+        for epoch in self.with(State::archived_epochs) {
+            let lengths = self.db.get(&Table::ClosedLogs.key(epoch).0)?;
+            let digest = Hash::of(&encode(&(epoch, lengths, self.with(State::has_vault))));
+            let (subject, stores) = (Subject::Logs(epoch), self.stratum(epoch).homes.clone());
+            batches.push(Batch { subject, digest, epochs: [epoch].into(), stores });
+        }
+        let rounds = tables::values::<Round>(&self.db, Table::Round.key(()));
+        for round in rounds.collect::<Result<Vec<_>>>()? {
+            let subject = Subject::Members(round.epoch);
+            let Summary { hash, spans } = self.summary_of(round).await?;
+            let epochs = Vec::from_iter(spans.iter().map(|span| self.closed_epochs_of(span)));
+            let digest = Hash::of(&encode(&(hash, &epochs)));
+            let epochs = BTreeSet::from_iter(epochs.concat());
+            batches.push(Batch { subject, digest, stores: self.stores_of(epochs.clone()), epochs });
+        }
+        batches.sort_by_key(|batch| batch.epochs.last().copied());
+        Ok(batches)
+    }
+
+    async fn summary_of(&self, Round { epoch, edits, summary }: Round) -> Result<Summary> {
+        if let Some(summary) = summary {
+            return Ok(summary);
+        }
+        let (db, key) = (self.db.clone(), Table::Round.key(epoch));
+        let summary = offload(&self.runtime(), move || Summary::of(&db, epoch)).await?;
+        self.update(|_, update| {
+            if update.tx.get::<Round>(&key)?.is_some_and(|now| now.edits == edits) {
+                update.tx.put(key, &Round { epoch, edits, summary: Some(summary.clone()) });
+            }
+            Ok(summary)
+        })
+    }
+
+    /// A look at an open epoch would prove nothing, since anyone may put there again.
+    fn closed_epochs_of(&self, span: &Span) -> Vec<EpochId> {
+        self.with(|state| {
+            let mut epochs = state.former_epochs(span);
+            epochs.retain(|epoch| !state.standing.open.contains(epoch));
+            epochs
+        })
+    }
+
+    /// A batch's names, with the members that had them.
+    #[boxed]
+    async fn names_of(&self, subject: Subject) -> Result<(Vec<Arc<UploadRow>>, Names)> {
+        let space = self.clone();
+        let list = move || match subject {
+            Subject::Logs(epoch) => {
+                let stratum = space.stratum(epoch);
+                let mut names = space.log_names(&stratum)?;
+                // A sleeper may ring it at any time, so it goes with the markers.
+                let bell = stratum.key.bell().name;
+                names.retain(|name| *name != bell);
+                Ok((Vec::new(), stratum.homes.iter().map(|it| (*it, names.clone())).collect()))
+            }
+            Subject::Members(round) => {
+                let rows = bundles::members_of(&space.db, round)?;
+                let rows = Vec::from_iter(rows.into_iter().map(Arc::new));
+                let names = space.names_of_members(&rows);
+                Ok((rows, names))
+            }
+        };
+        offload(&self.runtime(), list).await
+    }
+
+    fn names_of_members(&self, members: &[Arc<UploadRow>]) -> Names {
+        let (mut names, mut epochs) = (Names::new(), BTreeMap::new());
+        for (row, slot) in members.iter().filter_map(|row| Some((row, row.slot?))) {
+            let span = epochs.entry(Span::of(row, slot.epoch));
+            for epoch in span.or_insert_with_key(|span| self.closed_epochs_of(span)) {
+                for blob in row.blobs() {
+                    let (name, stores) = self.blob_sites(&self.stratum(*epoch), blob);
+                    stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
+                }
+            }
+        }
+        names
+    }
+
+    /// Deletes the names of members that have just been bundled. A look at their batch reads that back.
+    #[boxed]
+    pub(crate) async fn delete_members(&self, members: Vec<Arc<UploadRow>>) -> Result<()> {
+        self.delete_names(self.names_of_members(&members), members).await
+    }
+
+    async fn delete_names(&self, names: Names, members: Vec<Arc<UploadRow>>) -> Result<()> {
+        let _deposits = self.secure_members(members).await?;
+        let erase = |space: Space, store, name| async move {
+            space.reach.erase(store, name, Traffic::Move).await.map(|()| false)
+        };
+        self.for_each_name(names, erase).await.map(drop)
+    }
+
+    /// Asks `stores` for every name of a batch. Sweeps those that serve any, and returns them.
+    #[boxed]
+    pub(crate) async fn sweep_batch(
+        &self,
+        batch: &Batch,
+        stores: &[StoreId],
+    ) -> Result<Vec<StoreId>> {
+        let mut stores = self.reach.existing(stores);
+        stores.retain(|store| batch.stores.contains(store));
+        if stores.is_empty() {
+            return Ok(stores);
+        }
+        let (members, mut names) = self.names_of(batch.subject).await?;
+        names.retain(|store, _| stores.contains(store));
+        let look = |space: Space, store, name| async move {
+            space.reach.holds(store, name, Traffic::Move).await
+        };
+        let served = self.for_each_name(names.clone(), look).await?;
+        let mut shown = Names::new();
+        served.into_iter().for_each(|(store, name)| shown.entry(store).or_default().push(name));
+        let stores = Vec::from_iter(shown.keys().copied());
+        if stores.is_empty() {
+            return Ok(stores);
+        }
+        self.reach.rare("a store served what was archived or bundled");
+        names.retain(|store, _| stores.contains(store));
+        // Stores that went back to a backup may have lost the archive that stands in for these logs.
+        if matches!(batch.subject, Subject::Logs(_)) && self.with(State::is_acting_admin) {
+            self.secure_commit().await?;
+            self.mend_archive().await?;
+        }
+        self.delete_names(shown, members).await?;
+        let staleness = self.with(|state| state.staleness_of(batch.epochs.iter().copied()));
+        self.clock().sleep_until(self.now() + staleness.max(self.staleness())).await;
+        self.release_deposits().await?;
+        let back = self.for_each_name(names, look).await?;
+        if !back.is_empty() {
+            let _deposits = self.secure_members(self.names_of(batch.subject).await?.0).await?;
+            self.confirm_gone(back, Traffic::Move).await?;
+        }
+        Ok(stores)
+    }
+
+    /// [`Self::sweep_batch`] for each with names in these epochs, whatever has been attested.
+    #[boxed]
+    pub(crate) async fn sweep_batches(
+        &self,
+        epochs: &BTreeSet<EpochId>,
+        store: StoreId,
+    ) -> Result<()> {
+        for batch in self.batches(|epoch| epochs.contains(epoch)).await? {
+            self.sweep_batch(&batch, &[store]).await?;
+        }
+        Ok(())
+    }
+
+    /// Makes a request for each name on each store, at a move's pace, and returns those that say yes.
+    async fn for_each_name<F: Future<Output = Result<bool>> + Send + 'static>(
+        &self,
+        names: Names,
+        request: fn(Space, StoreId, Name) -> F,
+    ) -> Result<Vec<(StoreId, Name)>> {
+        let leeway = Arc::new(Leeway::new(1, &self.reach));
+        let stores = names.into_iter().map(|(store, names)| {
+            let (space, leeway) = (self.clone(), leeway.clone());
+            self.reach.apart(async move {
+                let (space, leeway, mut hits) = (&space, &leeway, Vec::new());
+                let one = |name| async move {
+                    let _room = leeway.admit(&space.reach, 1, 0).await;
+                    let mut answer = request(space.clone(), store, name).await;
+                    for _ in 1..TRIES {
+                        if matches!(answer, Err(Error::Unavailable { .. })) {
+                            answer = request(space.clone(), store, name).await;
+                        }
+                    }
+                    answer.map(|is_hit| is_hit.then_some((store, name)))
+                };
+                let answers = futures::stream::iter(names).map(one);
+                let mut answers = answers.buffer_unordered(REQUESTS_AT_ONCE).boxed();
+                while let Some(hit) = answers.next().await {
+                    hits.extend(hit?);
+                }
+                Ok(hits)
+            })
+        });
+        Ok(try_concurrently(STORES_AT_ONCE, stores).boxed().await?.concat())
+    }
+}

@@ -1,0 +1,214 @@
+//! Making bundles, and seeing that they hold their members before those lose their own names (I6).
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use cranny_format::{
+    Format,
+    bundle::{BUNDLE_SHIFT, Bundle, MEMBERS_MAX, offsets},
+    document::{BlobId, Upload},
+    layout::Layout,
+    manifest::Fact,
+};
+use futures::FutureExt;
+
+use crate::{
+    Error, Result, Space, Traffic,
+    blobs::{Deposit, LOOKS, Transfer},
+    content::{Blobs, Reservation, SMALL_SHIFT},
+    logs::Draft,
+    state::{State, bundles::Span, uploads::UploadRow},
+    tasks::try_concurrently,
+};
+
+/// A larger upload costs a move more in bytes than in requests.
+const MEMBER_BYTES_MAX: u64 = 128 << 10;
+/// A bundle is held in memory while it is made.
+const BUNDLE_BYTES_MAX: u64 = 16 << 20;
+const MEMBERS_AT_ONCE: usize = 128;
+const BLOBS_AT_ONCE: usize = 8;
+
+/// An upload, and the bytes of its one blob.
+type Member = (Arc<UploadRow>, Bytes);
+
+impl UploadRow {
+    /// Its size, if a bundle may hold it.
+    pub(crate) fn size_as_member(&self) -> Option<u64> {
+        let (size, _) = self.complete.as_ref().filter(|_| self.id.shift == SMALL_SHIFT)?;
+        (1..=MEMBER_BYTES_MAX).contains(size).then_some(*size)
+    }
+}
+
+/// Shares uploads out among bundles, in order. Those that fit in none are left out.
+pub(crate) fn in_bundles(rows: Vec<Arc<UploadRow>>) -> Vec<Vec<Arc<UploadRow>>> {
+    let (mut bundles, mut room) = (Vec::<Vec<_>>::new(), 0);
+    for row in rows {
+        let Some(size) = row.size_as_member() else { continue };
+        match bundles.last_mut() {
+            Some(bundle) if size <= room && bundle.len() < MEMBERS_MAX => bundle.push(row),
+            _ => {
+                bundles.push(vec![row]);
+                room = BUNDLE_BYTES_MAX;
+            }
+        }
+        room -= size;
+    }
+    bundles
+}
+
+impl Space {
+    /// Reads uploads under their own names, and saves a bundle of those that are there, if `check`
+    /// still allows that. Returns the others.
+    #[boxed]
+    pub(crate) async fn bundle_stored(
+        &self,
+        rows: Vec<Arc<UploadRow>>,
+        check: &(dyn Fn(&State) -> Result<()> + Sync),
+    ) -> Result<Vec<Arc<UploadRow>>> {
+        let reads = rows.into_iter().enumerate().map(|(place, row)| async move {
+            self.with(check)?;
+            let mut epochs = self.with(|state| match row.slot {
+                Some(slot) => state.former_epochs(&Span::of(&row, slot.epoch)),
+                None => state.holders(&row),
+            });
+            epochs.reverse();
+            let read = self.read_first(epochs, &row, row.id.blob(0), Traffic::Move).await?;
+            Ok((place, (row, read)))
+        });
+        let (mut members, mut unread) = (Vec::new(), Vec::new());
+        let reads = BTreeMap::from_iter(try_concurrently(MEMBERS_AT_ONCE, reads).boxed().await?);
+        for (row, read) in reads.into_values() {
+            match read {
+                Some((_, plain)) => members.push((row, plain)),
+                None => unread.push(row),
+            }
+        }
+        self.save_bundle(members, check).await.map(|()| unread)
+    }
+
+    #[boxed]
+    async fn save_bundle(
+        &self,
+        members: Vec<Member>,
+        check: &(dyn Fn(&State) -> Result<()> + Sync),
+    ) -> Result<()> {
+        if members.is_empty() {
+            return Ok(());
+        }
+        self.with(|state| state.require_format(Format::Three, "bundling"))?;
+        let (rows, plains): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        let sizes = Vec::from_iter(plains.iter().map(|plain| plain.len() as u32));
+        let mut stream = Vec::new();
+        for (offset, plain) in offsets(sizes.iter().copied()).zip(plains) {
+            stream.resize(offset as usize, 0);
+            stream.extend_from_slice(&plain);
+        }
+        let transfer = Transfer::to_save(self);
+        let upload = self.put_stream(&transfer, &stream).await?;
+        let ranks = rows.iter().filter_map(|row| Some(row.slot?.rank.saturating_add(1)));
+        let (id, rank) = (upload.id, ranks.max().unwrap_or(0));
+        let owners = BTreeSet::from_iter(rows.iter().filter_map(|row| Some(row.reserved?.0)));
+        let members = Vec::from_iter(rows.iter().map(|row| row.id).zip(sizes));
+        let draft = |state: &State| {
+            check(state)?;
+            transfer.keep(&[id].into());
+            let bundle = Bundle { upload: id, epoch: state.standing.top.id(), rank, members };
+            // To a compactor that lacked the members' versions, the bundle would look like garbage.
+            let mut seen = state.chains.vector();
+            seen.retain(|device, _| owners.contains(device));
+            let seen = Fact::Drop { versions: Vec::new(), seen };
+            Ok(Draft::from(vec![Fact::Upload(upload), seen, Fact::Bundle(bundle)]))
+        };
+        self.publish_with(draft, |_, _| Ok(())).await
+    }
+
+    async fn put_stream(&self, transfer: &Transfer, stream: &[u8]) -> Result<Upload> {
+        let (key, blobs) = (self.content_key(), Vec::from_iter(stream.chunks(1 << BUNDLE_SHIFT)));
+        let wanted = Reservation { shift: BUNDLE_SHIFT, blobs: blobs.len() as u32, item: None };
+        let id = transfer.reserve(vec![wanted]).await?[0];
+        let hashes = Vec::from_iter(blobs.iter().map(|plain| key.hash(plain)));
+        let put = |at: usize| {
+            transfer.put(id.blob(at as u32), Bytes::copy_from_slice(blobs[at]), hashes[at])
+        };
+        let epochs = try_concurrently(BLOBS_AT_ONCE, (0..blobs.len()).map(put)).boxed().await?;
+        let epochs = Vec::from_iter(BTreeSet::from_iter(epochs));
+        Ok(Upload { id, epochs, size: stream.len() as u64, blobs: hashes })
+    }
+
+    /// Sees that each of these members can be read from its bundle, or else bundles it again. Their own
+    /// names may be deleted while the result lives.
+    #[boxed]
+    pub(super) async fn secure_members(
+        &self,
+        mut rows: Vec<Arc<UploadRow>>,
+    ) -> Result<Vec<Deposit>> {
+        self.flush().await?;
+        let mut deposits = Vec::new();
+        for _ in 0..LOOKS {
+            let (kept, exposed) = self.read_bundles_of(rows).await?;
+            deposits.extend(kept);
+            if exposed.is_empty() {
+                return Ok(deposits);
+            }
+            self.reach.rare("a bundle did not hold its members");
+            let spans = exposed.iter().filter_map(|row| Some(Span::of(row, row.slot?.epoch)));
+            let former = |span| self.with(|state| state.former_epochs(&span));
+            let stores = self.stores_of(BTreeSet::from_iter(spans).into_iter().flat_map(former));
+            let look = |rows| self.bundle_again(rows);
+            let lost = self.insist(look(exposed.clone()).await?, &stores, look).await?;
+            let lost = BTreeSet::from_iter(lost.iter().map(|row| row.id));
+            rows = Vec::new();
+            for row in exposed.iter().filter(|it| it.size_as_member().is_some()) {
+                if !lost.contains(&row.id) {
+                    rows.push(self.upload_row(row.id)?);
+                }
+            }
+            self.pause_between_looks(&stores).await;
+        }
+        Err(Error::Waiting("the stores do not serve a bundle that they were given"))
+    }
+
+    #[boxed]
+    async fn bundle_again(&self, rows: Vec<Arc<UploadRow>>) -> Result<Vec<Arc<UploadRow>>> {
+        let mut unread = Vec::new();
+        for rows in in_bundles(rows) {
+            unread.extend(self.bundle_stored(rows, &|_| Ok(())).await?);
+        }
+        Ok(unread)
+    }
+
+    /// Returns what a sole store needs kept on this disk, and the members that were not found.
+    async fn read_bundles_of(
+        &self,
+        rows: Vec<Arc<UploadRow>>,
+    ) -> Result<(Vec<Deposit>, Vec<Arc<UploadRow>>)> {
+        let mut blobs = BTreeMap::<BlobId, Vec<_>>::new();
+        for row in rows {
+            row.slot.inspect(|slot| blobs.entry(slot.blob()).or_default().push(row.clone()));
+        }
+        let reads = blobs.into_iter().map(|(blob, mut members)| async move {
+            let row = self.upload_row(blob.upload)?;
+            if self.is_safe_in_vault(blob).await? {
+                return Ok((None, Vec::new()));
+            }
+            let mut epochs = self.with(|state| state.holders(&row));
+            epochs.retain(|_| row.is_wanted(blob.index) && !row.released);
+            let Some((epoch, plain)) = self.read_first(epochs, &row, blob, Traffic::Move).await?
+            else {
+                return Ok((None, members));
+            };
+            members.retain(|member| self.cut_from_bundle(member, &plain).is_none());
+            let name = Layout::new(&self.stratum(epoch), blob).name();
+            match self.sole_store() {
+                Some(store) => Ok((Some(self.deposit(blob, (store, name), plain).await?), members)),
+                None => Ok((None, members)),
+            }
+        });
+        let reads = try_concurrently(BLOBS_AT_ONCE, reads).boxed().await?;
+        let (deposits, exposed): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
+        Ok((deposits.into_iter().flatten().collect(), exposed.concat()))
+    }
+}

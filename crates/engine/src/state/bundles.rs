@@ -1,0 +1,200 @@
+//! Which uploads are read from a bundle, and under which names they lay before.
+//!
+//! A member's row leaves [`Table::Upload`], so that no move, check or compaction spends anything on it.
+//! The bundles of one epoch are a *round*, whose former names are looked for together.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use cranny_format::{
+    Format, Hash, Signed,
+    bundle::{BUNDLE_SHIFT, Bundle, MEMBERS_MAX, Slot},
+    document::{BlobId, Chunk, UploadId},
+    encode,
+    epoch::EpochId,
+    manifest::{Fact, Manifest},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update, uploads::UploadRow};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// An admin has one unsaved bundle at most, and a stolen one must not make a manifest too large.
+const DOUBTED_MEMBERS_MAX: usize = 8 * MEMBERS_MAX;
+
+/// What decides the names that a round's members had.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// Of each member's id, count of blobs and span.
+    pub hash: Hash,
+    pub spans: BTreeSet<Span>,
+}
+
+/// What decides the epochs in which a member may have lain.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Span {
+    reserved: Option<EpochId>,
+    put: BTreeSet<EpochId>,
+    is_complete: bool,
+    bundled: EpochId,
+}
+
+/// A row of [`Table::Round`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub epoch: EpochId,
+    /// How often a member has been added or changed.
+    pub edits: u64,
+    /// An admin works it out after the last of those.
+    pub summary: Option<Summary>,
+}
+
+impl Span {
+    pub fn of(row: &UploadRow, bundled: EpochId) -> Self {
+        let (reserved, put) = (row.reserved.map(|(_, _, epoch)| epoch), row.epochs.clone());
+        Self { reserved, put, is_complete: row.complete.is_some(), bundled }
+    }
+}
+
+impl Summary {
+    pub fn of(db: &Arc<dyn Db>, round: EpochId) -> Result<Self> {
+        let describe = |row: UploadRow| (row.id, row.blobs().count(), Span::of(&row, round));
+        let members = Vec::from_iter(members_of(db, round)?.into_iter().map(describe));
+        let hash = Hash::of(&encode(&members));
+        Ok(Self { hash, spans: members.into_iter().map(|(.., span)| span).collect() })
+    }
+}
+
+/// A member's row, as [`Table::Member`] holds it.
+pub(super) fn with_slot((slot, row): (Slot, UploadRow)) -> UploadRow {
+    UploadRow { slot: Some(slot), ..row }
+}
+
+/// A member's row.
+pub(crate) fn member(db: &dyn Db, id: UploadId) -> Result<Option<UploadRow>> {
+    Ok(tables::get(db, &Table::Member.key(id))?.map(with_slot))
+}
+
+/// Every member's row.
+pub(super) fn members(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<UploadRow>> + use<> {
+    tables::values(db, Table::Member.key(())).map(|row| row.map(with_slot))
+}
+
+/// The rows of a round's members, in the order of their ids.
+pub(crate) fn members_of(db: &Arc<dyn Db>, round: EpochId) -> Result<Vec<UploadRow>> {
+    let (mut ids, mut rows) = (BTreeSet::new(), Vec::new());
+    for bundle in tables::values::<Bundle>(db, Table::Bundle.key(round)) {
+        ids.extend(bundle?.members.into_iter().map(|(id, _)| id));
+    }
+    for id in ids {
+        if let Some(row) = member(&**db, id)?
+            && row.slot.is_some_and(|slot| slot.epoch == round)
+            && !row.is_excessive(&**db)?
+        {
+            rows.push(row);
+        }
+    }
+    Ok(rows)
+}
+
+/// Where a bundle holds an upload.
+pub(crate) fn slot(db: &dyn Db, id: UploadId) -> Result<Option<Slot>> {
+    Ok(member(db, id)?.and_then(|row| row.slot))
+}
+
+/// A chunk, where it is stored by now.
+pub(crate) fn relocate(db: &dyn Db, chunk: &Chunk) -> Result<Chunk> {
+    Ok(slot(db, chunk.upload)?.map_or(*chunk, |slot| slot.relocate(*chunk)))
+}
+
+/// The blob that is stored for this one.
+pub(crate) fn holder(db: &dyn Db, blob: BlobId) -> Result<BlobId> {
+    Ok(slot(db, blob.upload)?.map_or(blob, |slot| slot.blob()))
+}
+
+/// Writes a member's row.
+pub(super) fn put_member(update: &mut Update, mut row: UploadRow, slot: Slot) -> Result<()> {
+    update.tx.put(Table::Member.key(row.id), &(slot, &row));
+    if row.vaulting.is_blank() {
+        update.tx.remove(Table::Upload.key(row.id));
+    } else {
+        // A lender took it at the same time, and gives up the places of what is freed.
+        row.freed.extend(row.blobs().map(|blob| (blob.index, slot.epoch)));
+        update.tx.put(Table::Upload.key(row.id), &row);
+    }
+    note_edit(update, slot.epoch)
+}
+
+fn note_edit(update: &mut Update, epoch: EpochId) -> Result<()> {
+    let key = Table::Round.key(epoch);
+    let edits = update.tx.get::<Round>(&key)?.map_or(0, |round| round.edits + 1);
+    update.tx.put(key, &Round { epoch, edits, summary: None });
+    Ok(())
+}
+
+/// What must go with manifests that are carried into `epoch`. A job that never heard of their bundles
+/// may have moved the members there.
+pub(crate) fn doubt_bundles(carried: &[Signed<Manifest>], epoch: EpochId) -> Vec<Fact> {
+    let facts = carried.iter().filter_map(|it| it.unverified().ok()).flat_map(|it| it.facts);
+    let members = facts.flat_map(|fact| match fact {
+        Fact::Bundle(bundle) if bundle.epoch != epoch => bundle.members,
+        _ => Vec::new(),
+    });
+    let members = members.take(DOUBTED_MEMBERS_MAX);
+    members.map(|(upload, _)| Fact::Copied { upload, epoch }).collect()
+}
+
+impl State {
+    pub(super) fn apply_bundle(&mut self, update: &mut Update, bundle: &Bundle) -> Result<()> {
+        let key = Table::Bundle.key((bundle.epoch, Hash::of(&encode(bundle))));
+        // One of an epoch that has not begun could never be replaced.
+        let is_early = self.epochs.strata.keys().all(|it| it.depth < bundle.epoch.depth);
+        if is_early || update.tx.get::<Bundle>(&key)?.is_some() {
+            return Ok(());
+        }
+        update.tx.put(key, bundle);
+        // A stolen admin could date it back, to hide the names that a move has since given its members.
+        let moved_to = self.epochs.strata.values().rfind(|it| {
+            it.receives_moves
+                && it.id > bundle.epoch
+                && it.parents.iter().all(|parent| self.standing.closed.contains(parent))
+        });
+        let moved_to = moved_to.map(|stratum| stratum.id);
+        for (id, slot) in bundle.slots() {
+            let mut former = None;
+            self.edit_upload(update, id, |row| {
+                (former, row.slot) = (row.slot, row.slot.max(Some(slot)));
+                row.epochs.extend(moved_to);
+            })?;
+            former.map_or(Ok(()), |former| note_edit(update, former.epoch))?;
+        }
+        Ok(())
+    }
+
+    /// Whether a bundle that this device has yet to hear of could have replaced an upload.
+    pub fn may_be_bundled(&self, row: &UploadRow) -> bool {
+        let mut later = self.epochs.strata.keys().filter(|it| Some(*it) > row.epochs.first());
+        self.format() >= Format::Three
+            && row.complete.is_some()
+            && (row.id.shift == BUNDLE_SHIFT || later.any(|it| !self.may_have_tried(row, *it)))
+    }
+
+    /// The epochs in which members with this span may have had names.
+    pub fn former_epochs(&self, span: &Span) -> Vec<EpochId> {
+        let row = UploadRow {
+            reserved: span.reserved.map(|epoch| (self.me, 1, epoch)),
+            complete: span.is_complete.then(Default::default),
+            epochs: span.put.clone(),
+            ..UploadRow::new(UploadId { nonce: [0; 12], shift: 0 })
+        };
+        let is_bounded = span.put.last() < Some(&span.bundled);
+        let mut epochs = Vec::from_iter(self.epochs.strata.keys().copied());
+        epochs.retain(|it| {
+            !(is_bounded && self.epochs.follows(*it, span.bundled))
+                && self.may_have_tried(&row, *it)
+        });
+        epochs
+    }
+}

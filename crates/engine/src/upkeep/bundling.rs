@@ -1,0 +1,281 @@
+//! Keeping the number of objects small, so that `done` does not grow with a space's age.
+//!
+//! Each small save leaves a blob and a log entry. Once there are many, an admin changes the keys, which
+//! archives the logs and ends all puts beside those blobs. It then bundles them, and two admins attest
+//! that the old names are gone.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cranny_format::{Format, Hash, encode, epoch::EpochId, manifest::Vector};
+
+use super::{Next, hung::LAST_AGE};
+use crate::{
+    Error, Result, Space,
+    content::offload,
+    revocation::{Batch, Subject, in_bundles},
+    state::{
+        State,
+        uploads::{self, UploadRow},
+    },
+    tables::{self, Table},
+};
+
+/// How often a running admin counts. That makes no request.
+const COUNT_PAUSE: Duration = Duration::from_secs(5);
+/// How long each admin leaves a step to the one before it, beyond 4S.
+const TURN: Duration = Duration::from_secs(20);
+/// How often it reads the attestations although nothing has changed, since a store may have gone back.
+const REVIEW_PAUSE: Duration = Duration::from_secs(3600);
+/// A change of keys costs each device some requests, so with this many they come half as often.
+const DEVICES_THAT_DOUBLE: u64 = 2000;
+/// Fewer than this part of the limit are not worth a bundle.
+const LEAST_PART: u64 = 16;
+
+const OVERTAKEN: Error = Error::Waiting("the keys changed while small files were being bundled");
+
+/// What a running admin remembers from one count to the next.
+#[derive(Default)]
+struct Watch {
+    /// How many of the blobs could not be bundled, when they were last told apart.
+    others: u64,
+    /// The epoch in which nothing was left to bundle.
+    bundled_in: Option<EpochId>,
+    /// What the space looked like when some step was first found due, and when that was.
+    due: Option<((EpochId, u64), Duration)>,
+    /// How far the admins' chains went when all was found attested, and when the stores last said so.
+    attested: Option<(Hash, Duration)>,
+    /// The batches and admins of that time.
+    names: Hash,
+    /// When each batch was first found with no admin's word.
+    unattested: BTreeMap<Subject, Duration>,
+}
+
+impl State {
+    /// Whether no change of keys and no move is under way, and this admin could save a bundle.
+    fn may_bundle(&self) -> bool {
+        self.format() >= Format::Three && self.is_acting_admin() && self.is_at_rest()
+    }
+}
+
+impl Space {
+    /// Archives, bundles and attests for as long as this is a running admin.
+    #[boxed]
+    pub(crate) async fn bundle_while_running(&self) -> Result<Next> {
+        let mut watch = Watch::default();
+        loop {
+            let is_admin = self.with(|it| it.is_acting_admin() && it.format() >= Format::Three);
+            if !is_admin || !self.is_resident() {
+                return Ok(Next::Idle);
+            }
+            self.clock().sleep(COUNT_PAUSE).await;
+            if self.is_caught_up() && self.with(State::may_bundle) && self.have_all_answered() {
+                // What fails stays due, and a revocation does without it.
+                let bundled = self.bundle_in_turn(&mut watch).await;
+                let attested = self.attest_in_turn(&mut watch).await;
+                bundled.and(attested).or_else(Error::unless_transient)?;
+            }
+        }
+    }
+
+    /// Does the same once, for an admin that is not running and has just archived the logs.
+    #[boxed]
+    pub(super) async fn bundle_once(&self) -> Result<()> {
+        if !self.with(State::may_bundle) || self.is_resident() {
+            return Ok(());
+        }
+        let top = self.top().id();
+        self.bundle(top, self.small_uploads().await?.0).await?;
+        self.clock().sleep(self.staleness()).await;
+        self.confirm_batches(&self.with(|state| Vec::from_iter(state.live_epochs()))).await
+    }
+
+    /// A deletion needs every store.
+    fn have_all_answered(&self) -> bool {
+        self.reach.existing(&self.top().stratum.stores).iter().all(|it| !self.reach.is_shunned(*it))
+    }
+
+    /// The most log entries, or small blobs, that a revocation should meet.
+    fn loose_limit(&self) -> u64 {
+        let (base, devices) = (self.reach.env.loose_max, self.with(|it| it.active().count()));
+        base + base * devices as u64 / DEVICES_THAT_DOUBLE
+    }
+
+    async fn bundle_in_turn(&self, watch: &mut Watch) -> Result<()> {
+        let (top, limit) = (self.top().id(), self.loose_limit());
+        let (blobs, entries) = self.with(|state| {
+            let entries = state.chains.cursors.values().flat_map(Vector::values).sum::<u64>();
+            (state.totals.blobs, entries)
+        });
+        let has_many = |others| entries.max(blobs.saturating_sub(others)) > limit;
+        if watch.bundled_in == Some(top) && !has_many(watch.others) {
+            return Ok(());
+        }
+        let (closed, open) = self.small_uploads().await?;
+        watch.others = blobs.saturating_sub(open);
+        if closed.is_empty() {
+            watch.bundled_in = Some(top);
+        }
+        if watch.bundled_in == Some(top) && !has_many(watch.others) {
+            return Ok(());
+        }
+        let progress = (top, closed.len() as u64);
+        watch.due.take_if(|(before, _)| *before != progress);
+        let (_, since) = *watch.due.get_or_insert((progress, self.now()));
+        if self.now() < since + (TURN + 4 * self.staleness()) * self.with(State::admin_rank) {
+            return Ok(());
+        }
+        if watch.bundled_in != Some(top) {
+            self.bundle(top, closed).await?;
+            (watch.bundled_in, watch.others) = (Some(top), 0);
+        } else if self.with(|state| state.active_job().is_none()) {
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+        }
+        Ok(())
+    }
+
+    /// The small uploads that lie only in closed epochs, if they are worth a bundle, and how many others
+    /// there are. Each writer's are together, since they tend to be fetched together.
+    async fn small_uploads(&self) -> Result<(Vec<Arc<UploadRow>>, u64)> {
+        let (space, least) = (self.clone(), (self.reach.env.loose_max / LEAST_PART).max(2));
+        let survey = move || {
+            let (archive, mut closed, mut open) =
+                (space.with(State::archive_uploads), Vec::new(), 0);
+            for row in uploads::stored(&space.db) {
+                let row = row?;
+                let is_small = row.size_as_member().is_some() && row.is_kept(0);
+                if !is_small || !row.vaulting.is_blank() || archive.contains(&row.id) {
+                    continue;
+                }
+                match space
+                    .with(|it| it.standing.open.iter().any(|at| it.may_have_tried(&row, *at)))
+                {
+                    true => open += 1,
+                    false => closed.push(Arc::new(row)),
+                }
+            }
+            if (closed.len() as u64) < least {
+                closed.clear();
+            }
+            closed.sort_by_key(|row| row.reserved.map(|(owner, ..)| owner));
+            Ok((closed, open))
+        };
+        offload(&self.runtime(), survey).await
+    }
+
+    /// Bundles uploads that were chosen in the epoch `top`, and deletes their own names.
+    async fn bundle(&self, top: EpochId, rows: Vec<Arc<UploadRow>>) -> Result<()> {
+        // No other device may know of what this one has yet to carry.
+        if !self.missed_manifests()?.is_empty() {
+            return Err(Error::Waiting("some changes are being published again"));
+        }
+        let check = |state: &State| {
+            (state.may_bundle() && state.standing.top.id() == top).then_some(()).ok_or(OVERTAKEN)
+        };
+        let mut saved = Vec::new();
+        for rows in in_bundles(rows).into_iter().chain([Vec::new()]) {
+            let earlier = std::mem::replace(&mut saved, rows.clone());
+            let (deleted, made) = tokio::join!(biased; self.delete_bundled(earlier), self.bundle_stored(rows, &check));
+            deleted.and(made)?;
+        }
+        self.release_deposits().await
+    }
+
+    async fn delete_bundled(&self, rows: Vec<Arc<UploadRow>>) -> Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("small blobs were bundled");
+        self.clock().sleep(self.staleness()).await;
+        let members = rows.iter().map(|row| self.upload_row(row.id));
+        self.delete_members(members.collect::<Result<_>>()?).await
+    }
+
+    /// Sees that two admins, or this one, have attested every batch that a revocation would need.
+    async fn attest_in_turn(&self, watch: &mut Watch) -> Result<()> {
+        self.look_at_batches_again().await?;
+        let stamp = self.with(|state| {
+            let heads = state.acting_admins().map(|it| (it, state.chains.get(it).head.sequence));
+            Hash::of(&encode(&Vec::from_iter(heads)))
+        });
+        let is_fresh = |(of, at)| of == stamp && self.now() < at + REVIEW_PAUSE;
+        if watch.attested.is_some_and(is_fresh) {
+            return Ok(());
+        }
+        let live = self.with(|state| BTreeSet::from_iter(state.live_epochs()));
+        let batches = self.batches(|epoch| live.contains(epoch)).await?;
+        let (now, rank) = (self.now(), self.with(State::admin_rank));
+        let digests = Vec::from_iter(batches.iter().map(|batch| batch.digest));
+        let names =
+            Hash::of(&encode(&(digests, self.with(|it| Vec::from_iter(it.acting_admins())))));
+        if let Some((_, at)) = watch.attested.filter(|(_, at)| now < *at + REVIEW_PAUSE)
+            && watch.names == names
+        {
+            watch.attested = Some((stamp, at));
+            return Ok(());
+        }
+        // Deletions that were just made must show.
+        self.clock().sleep(self.staleness()).await;
+        let mut due = self.unattested(batches, 2).await?;
+        if due.is_empty() {
+            (watch.attested, watch.names) = (Some((stamp, now)), names);
+            watch.unattested.clear();
+            return Ok(());
+        }
+        let first =
+            self.unattested(due.iter().map(|(batch, _)| batch.clone()).collect(), 1).await?;
+        for (Batch { subject, .. }, _) in first {
+            // The first admin may still be deleting these.
+            let since = *watch.unattested.entry(subject).or_insert(now);
+            if now < since + 2 * (TURN + 4 * self.staleness()) * rank {
+                due.retain(|(batch, _)| batch.subject != subject);
+            } else {
+                self.note_first_look(subject)?;
+            }
+        }
+        tokio::select! {
+            biased;
+            () = self.until_a_move_is_owed() => Ok(()),
+            attested = self.attest(&due) => attested.map(drop),
+        }
+    }
+
+    async fn until_a_move_is_owed(&self) {
+        while !self.with(State::owes_move) {
+            self.clock().sleep(COUNT_PAUSE).await;
+        }
+    }
+
+    fn note_first_look(&self, subject: Subject) -> Result<()> {
+        self.update(|_, update| {
+            update.tx.put(first_look_key(subject), &(subject, update.wall));
+            Ok(())
+        })
+    }
+
+    /// Asks once more for each batch that this admin was the first to look at, when no connection can
+    /// still deliver a put that had failed.
+    async fn look_at_batches_again(&self) -> Result<()> {
+        let looks = tables::values::<(Subject, u64)>(&self.db, Table::FirstLook.key(()));
+        for (subject, at) in looks.collect::<Result<Vec<_>>>()? {
+            if self.wall().abs_diff(at) < LAST_AGE.as_secs() || !self.with(State::may_bundle) {
+                continue;
+            }
+            for batch in self.batches(|_| true).await?.iter().filter(|it| it.subject == subject) {
+                self.sweep_batch(batch, &batch.stores).await?;
+            }
+            self.update(|_, update| {
+                update.tx.remove(first_look_key(subject));
+                Ok(())
+            })?;
+        }
+        Ok(())
+    }
+}
+
+fn first_look_key(subject: Subject) -> tables::Key {
+    Table::FirstLook.key(Hash::of(&encode(&subject)))
+}
