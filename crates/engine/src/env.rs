@@ -54,7 +54,7 @@ impl Env {
             wallet: None,
             folder_name: String::new(),
             loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
-            loose_max: 1 << 40,
+            loose_max: 8000,
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }

@@ -153,8 +153,3 @@ impl Space {
         chunks.flat_map(Chunk::blobs).map(|blob| bundles::holder(&*self.db, blob)).collect()
     }
 }
-
-/// The blobs that a version names.
-pub(crate) fn blobs_of(row: &VersionRow) -> impl Iterator<Item = BlobId> + '_ {
-    row.content().into_iter().flat_map(|content| &content.chunks).flat_map(Chunk::blobs)
-}

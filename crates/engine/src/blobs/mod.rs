@@ -34,7 +34,6 @@ pub(crate) use self::{
     clearance::Clearance,
     escrow::Deposit,
     local::Recipes,
-    losses::blobs_of,
     put::Sealed,
     transfer::Transfer,
 };

@@ -31,7 +31,7 @@ use super::{
 use crate::{
     Error, Event, Result, Space, Traffic,
     content::{Blobs, Budget, Item, LARGE_FILE_BYTES, Reservation, SMALL_SHIFT, offload},
-    state::uploads::{UploadRow, unfinished_blobs},
+    state::uploads::{self, UploadRow, unfinished_blobs},
     tables::{self, Table},
 };
 
@@ -201,9 +201,7 @@ impl Transfer {
         let row = match self.described.iter().find(|upload| upload.id == id) {
             Some(upload) => UploadRow::of(upload),
             // A version can arrive before the upload that it reuses.
-            None => {
-                tables::get(&*self.space.db, &Table::Upload.key(id))?.unwrap_or(UploadRow::new(id))
-            }
+            None => uploads::row(&*self.space.db, id)?.unwrap_or(UploadRow::new(id)),
         };
         Ok(latest.insert(row.into()).clone())
     }
@@ -214,7 +212,7 @@ impl Transfer {
         loop {
             let upload = UploadId::random(shift, &mut space.rng()).owned_by(space.me);
             // A failing disk is reported when the reservation is written.
-            let is_known = matches!(space.db.get(&Table::Upload.key(upload).0), Ok(Some(_)));
+            let is_known = matches!(uploads::row(&*space.db, upload), Ok(Some(_)));
             if !is_known && !space.claims.holds(upload) {
                 return self.claim(upload);
             }
@@ -238,6 +236,20 @@ impl Transfer {
     pub fn keep_spare(&self, upload: UploadId) {
         self.reserved.lock().retain(|held| *held != upload);
         self.space.claims.spares.lock().push(upload);
+    }
+}
+
+impl Space {
+    /// Takes back a spare reservation, which is this run's for as long as the transfer lives.
+    pub(crate) fn take_spare_if(
+        &self,
+        is_wanted: impl Fn(UploadId) -> bool,
+    ) -> Option<(UploadId, Transfer)> {
+        let spares = self.claims.spares.lock().clone();
+        let wanted = spares.into_iter().find(|it| is_wanted(*it))?;
+        let spare = self.claims.spares.lock().extract_if(.., |it| *it == wanted).next()?;
+        let transfer = Transfer::new(self);
+        Some((transfer.claim(spare), transfer))
     }
 }
 

@@ -20,7 +20,12 @@ use crate::{
     blobs::{Deposit, LOOKS, Transfer},
     content::{Blobs, Reservation, SMALL_SHIFT},
     logs::Draft,
-    state::{State, bundles::Span, uploads::UploadRow},
+    state::{
+        State,
+        bundles::{self, Span},
+        uploads::UploadRow,
+    },
+    tables::{self, Table},
     tasks::try_concurrently,
 };
 
@@ -210,5 +215,37 @@ impl Space {
         let reads = try_concurrently(BLOBS_AT_ONCE, reads).boxed().await?;
         let (deposits, exposed): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
         Ok((deposits.into_iter().flatten().collect(), exposed.concat()))
+    }
+
+    /// Has an admin bundle again, from its own files, the members of those of these blobs that are
+    /// bundles'. It takes a blob out of `lost` if none is left in it, and returns their number.
+    #[boxed]
+    pub(crate) async fn restore_members(&self, lost: &mut BTreeSet<BlobId>) -> Result<u64> {
+        let may_bundle = |state: &State| state.is_acting_admin() && state.check_writable().is_ok();
+        if lost.iter().all(|blob| blob.upload.shift != BUNDLE_SHIFT) || !self.with(may_bundle) {
+            return Ok(0);
+        }
+        let mut rows = BTreeMap::new();
+        for bundle in tables::values::<Bundle>(&self.db, Table::Bundle.key(())) {
+            for (id, slot) in bundle?.slots().filter(|(_, slot)| lost.contains(&slot.blob())) {
+                let row = bundles::member(&*self.db, id)?.filter(|row| row.slot == Some(slot));
+                rows.extend(row.map(|row| (id, Arc::new(row))));
+            }
+        }
+        let mut mended = BTreeSet::from_iter(rows.values().filter_map(|it| Some(it.slot?.blob())));
+        let wanted = BTreeSet::from_iter(rows.keys().copied());
+        let recipes = self.recipes(move |blob| wanted.contains(&blob.upload).then_some(0)).await?;
+        for rows in in_bundles(rows.into_values().collect()) {
+            let mut members = Vec::new();
+            for row in rows {
+                match self.rebuild(&recipes, &row, row.id.blob(0)).await {
+                    Some(plain) => members.push((row, plain)),
+                    None => mended.retain(|blob| Some(*blob) != row.slot.map(|it| it.blob())),
+                }
+            }
+            self.save_bundle(members, &State::check_writable).await?;
+        }
+        lost.retain(|blob| !mended.contains(blob));
+        Ok(mended.len() as u64)
     }
 }

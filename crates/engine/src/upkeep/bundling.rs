@@ -10,7 +10,13 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{Format, Hash, encode, epoch::EpochId, manifest::Vector};
+use cranny_format::{
+    Format, Hash,
+    document::Upload,
+    encode,
+    epoch::EpochId,
+    manifest::{Fact, Vector},
+};
 
 use super::{Next, hung::LAST_AGE};
 use crate::{
@@ -67,6 +73,7 @@ impl Space {
     pub(crate) async fn bundle_while_running(&self) -> Result<Next> {
         let mut watch = Watch::default();
         loop {
+            self.end_idle_reservations().await?;
             let is_admin = self.with(|it| it.is_acting_admin() && it.format() >= Format::Three);
             if !is_admin || !self.is_resident() {
                 return Ok(Next::Idle);
@@ -273,6 +280,28 @@ impl Space {
             })?;
         }
         Ok(())
+    }
+
+    /// Ends the reservation for this device's next save once it has outlived an epoch that was archived.
+    /// A move would have to look for it in each.
+    async fn end_idle_reservations(&self) -> Result<()> {
+        if !self.is_caught_up() || !self.with(State::is_at_rest) {
+            return Ok(());
+        }
+        let is_idle = |id| {
+            let born = self.upload_row(id).ok().and_then(|row| row.reserved);
+            born.is_some_and(|(_, _, born)| {
+                born.depth + 1 < self.top().id().depth
+                    && self.with(State::archived_epochs).range(born..).count() > 1
+            })
+        };
+        let Some((id, _claim)) = self.take_spare_if(is_idle) else { return Ok(()) };
+        let empty = Upload { id, epochs: Vec::new(), size: 0, blobs: Vec::new() };
+        match self.publish(vec![Fact::Upload(empty)]).await {
+            // This device may only read by now.
+            Err(Error::Forbidden(_)) => Ok(()),
+            published => published,
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use futures::{FutureExt, StreamExt, stream};
 use crate::{
     Check, Error, Result, Space, VersionRef,
     admin::GrantSite,
-    blobs::{LOOKS, blobs_of},
+    blobs::LOOKS,
     revocation::Search,
     state::{
         State,
@@ -62,6 +62,10 @@ impl Space {
             self.come_to_rest().await;
             let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
             self.sweep_reachable(&stores, Search::Thorough).await?;
+            if self.with(State::is_admin_at_rest) {
+                let live = self.with(|state| Vec::from_iter(state.live_epochs()));
+                self.confirm_batches(&live).await.or_else(Error::unless_transient)?;
+            }
         }
         let mut check = self.check_through(Scope { store: None, content: true, repair }).await?;
         let (vaulted, lost) = self.check_vaults(repair).await?;
@@ -171,7 +175,7 @@ impl Space {
         let mut blobs = BTreeSet::from_iter(lost.iter().filter_map(Object::blob));
         check.records_lost = (lost.len() - blobs.len()) as u64;
         if scope.repair {
-            check.repaired += self.restore_blobs(&mut blobs).await?;
+            check.repaired += self.remake_blobs(&mut blobs).await?;
         }
         let archive = self.with(State::page_uploads);
         check.records_lost += blobs.iter().filter(|it| archive.contains(&it.upload)).count() as u64;
@@ -179,10 +183,18 @@ impl Space {
         // What only lapsed versions need is no longer owed, and nothing could put it back.
         blobs.retain(|blob| !archive.contains(&blob.upload));
         for (_, version) in &damaged {
-            blobs_of(&self.version_row(*version)?).for_each(|blob| _ = blobs.remove(&blob));
+            self.blobs_of(&self.version_row(*version)?)?
+                .iter()
+                .for_each(|blob| _ = blobs.remove(blob));
         }
         check.bad_copies -= blobs.len() as u64;
         Ok(Check { damaged, ..check })
+    }
+
+    /// Makes lost blobs, or the members of lost bundles, anew from this device's files. It takes those that
+    /// it mended out of `lost`, and returns their number.
+    pub(super) async fn remake_blobs(&self, lost: &mut BTreeSet<BlobId>) -> Result<u64> {
+        Ok(self.restore_blobs(lost).await? + self.restore_members(lost).await?)
     }
 
     fn objects(&self, scope: Scope) -> Result<Vec<Object>> {
@@ -297,7 +309,7 @@ impl Space {
             if unused.is_empty() {
                 break;
             }
-            blobs_of(&row?.1).for_each(|blob| _ = unused.remove(&blob));
+            self.blobs_of(&row?.1)?.iter().for_each(|blob| _ = unused.remove(blob));
         }
         let (top, mut ends, mut needed) = (self.top().id(), BTreeMap::new(), Vec::new());
         for object in objects {
@@ -362,7 +374,9 @@ impl Space {
         let mut damaged = Vec::new();
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !freed.is_empty()) {
             let (version, row) = row?;
-            let gone = Vec::from_iter(blobs_of(&row).filter(|blob| freed.contains(blob)));
+            let gone = Vec::from_iter(
+                self.blobs_of(&row)?.into_iter().filter(|blob| freed.contains(blob)),
+            );
             if row.is_live() && !gone.is_empty() {
                 self.note_lost(gone)?;
                 damaged.extend(row.path().map(|path| (path.clone(), version)));
@@ -393,7 +407,9 @@ impl Space {
         let mut damaged = Vec::new();
         for row in self.version_rows(Table::Version.key(())).take_while(|_| !lost.is_empty()) {
             let (version, row) = row?;
-            if blobs_of(&row).any(|blob| lost.contains(&blob)) && !self.let_lapse(version)? {
+            if self.blobs_of(&row)?.iter().any(|blob| lost.contains(blob))
+                && !self.let_lapse(version)?
+            {
                 damaged.extend(row.path().map(|path| (path.clone(), version)));
             }
         }

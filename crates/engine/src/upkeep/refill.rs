@@ -133,7 +133,7 @@ impl Space {
         };
         let (gone, stores) = (gone.boxed().try_collect().await?, &self.top().stratum.stores);
         let mut lost = BTreeSet::from_iter(self.insist(gone, stores, look_again).await?);
-        self.restore_blobs(&mut lost).await?;
+        self.remake_blobs(&mut lost).await?;
         let mut damaged = self.note_damage(&lost)?;
         // Only their lender's move has asked for the vaulted ones.
         damaged.extend(self.lost_files()?);

@@ -209,8 +209,8 @@ impl Space {
             room = room.saturating_sub(if moves { chunk.size.into() } else { 0 });
             moves
         };
-        let moving =
-            Vec::from_iter((0..content.chunks.len()).filter(|at| moves(&content.chunks[*at])));
+        let chunks = self.relocated(content.clone())?.chunks;
+        let moving = Vec::from_iter((0..chunks.len()).filter(|at| moves(&chunks[*at])));
         // Where documents vie for a path, a new version could make them swap names.
         if moving.is_empty() || self.entries_at(path)?.len() > 1 {
             return Ok(None);
@@ -241,7 +241,7 @@ impl Space {
             let (content, sink) =
                 (Content { hash: chunk.id, chunks: vec![chunk] }, Buffer::new(chunk.size.into()));
             buffers.push(sink.clone());
-            wanted.push(Wanted { content, have: None, sink });
+            wanted.push(Wanted { content: self.relocated(content)?, have: None, sink });
         }
         let mut loaded =
             content::load(&runtime, &key, &transfer, wanted).await.into_iter().zip(buffers);

@@ -176,7 +176,7 @@ impl Space {
                 }
             }
         }
-        self.restore_blobs(&mut lost).await?;
+        self.remake_blobs(&mut lost).await?;
         let mut is_needed = false;
         for (_, version) in self.note_damage(&lost)? {
             is_needed |= self.version_row(version)?.is_live();

@@ -83,6 +83,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         if options.lenders {
             lending::draw_window(&mut plan.setup, &mut rng);
         }
+        plan.draw_bundling(seed);
         let cluster = Cluster::create(&world, plan.setup.clone()).await;
         cluster.tell(format_args!("{plan}"));
         let _at_the_end = Finally(|| cluster.tell_records());

@@ -3,9 +3,9 @@
 //! Each seed switches on its own subset of the kinds of step. A few kinds at a high rate reach
 //! states that all kinds together would crowd out.
 
-use std::{fmt, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 use super::{errands::Errand, faults::Fault, lending::Lending, membership::Change, workload::Work};
 use crate::{Setup, SimRng, StoreProfile, Threat};
@@ -142,6 +142,18 @@ impl Plan {
             failure_chance: one_of(rng, &[0.0, 0.0, 0.01, 0.02, 0.1]),
             fragile_store: rng.random_range(0..stores),
             gap: millis(one_of(rng, &[300, 1000, 2000, 4000])),
+        }
+    }
+
+    /// In a third of all runs, has the admins bundle after a few saves.
+    pub fn draw_bundling(&mut self, seed: u64) {
+        let (rng, adapt) = (&mut SimRng::seed_from_u64(!seed), self.setup.adapt.clone());
+        if rng.random_ratio(1, 3) {
+            let loose_max = one_of(rng, &[12, 20, 30]);
+            self.setup.adapt = Arc::new(move |env| {
+                env.loose_max = loose_max;
+                adapt(env);
+            });
         }
     }
 

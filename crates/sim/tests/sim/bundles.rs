@@ -1,1 +1,274 @@
 //! Small blobs are bundled and logs archived before anyone is revoked, and a move passes their names over.
+
+use std::{io, sync::Arc};
+
+use cranny_engine::{LocalFiles, StoreErrorKind::Unreachable};
+use cranny_format::{DocPath, Format, Name, enrolment::Role::*};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
+
+use crate::script::*;
+
+const LOOSE_MAX: usize = 32;
+const NOTES: usize = LOOSE_MAX + 2;
+
+pub fn bundling() -> Setup {
+    Setup { adapt: Arc::new(|env| env.loose_max = LOOSE_MAX as u64), ..setup() }
+}
+
+/// Every note's content is its path.
+struct Notes;
+
+impl LocalFiles for Notes {
+    fn has(&self, _: &DocPath, _: u64) -> bool {
+        true
+    }
+
+    fn read_at(&self, path: &DocPath, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        buffer.copy_from_slice(&path.as_str().as_bytes()[offset as usize..][..buffer.len()]);
+        Ok(())
+    }
+}
+
+fn paths(folder: &str) -> impl Iterator<Item = String> {
+    (0..NOTES).map(move |number| format!("{folder}/{number}"))
+}
+
+/// Saves enough notes for a bundling, and returns their blobs' names.
+pub async fn save_notes(cluster: &Cluster, writer: &Node, folder: &str) -> Vec<Name> {
+    let puts = on(cluster, Action::Watch, (writer, Verb::Put), is_content);
+    for path in paths(folder) {
+        writer.write(&path, path.clone()).await.unwrap();
+    }
+    puts.release();
+    puts.caught().iter().map(|put| put.name).collect()
+}
+
+/// Waits until these are deleted, and every running admin has had time to attest that.
+pub async fn bundled(cluster: &Cluster, names: &[Name]) {
+    until(cluster, "a bundling", || names.iter().all(|name| !is_stored(cluster, *name))).await;
+    cluster.world().sleep(secs(60)).await;
+}
+
+async fn assert_reads(node: &Node, folder: &str) {
+    for path in paths(folder) {
+        assert_eq!(node.read(&path).await.unwrap(), path.as_bytes());
+    }
+}
+
+/// Revokes a device, and sees that none of these names is left. Returns the requests made for them.
+async fn revoke_and_count(cluster: &Cluster, by: &Node, lost: &Node, names: &[Name]) -> usize {
+    let requests = cluster.world().rule(Action::Watch, named(names.to_vec()));
+    revoke(by, lost).await;
+    assert!(names.iter().all(|name| !is_stored(cluster, *name)));
+    requests.caught().len()
+}
+
+#[test]
+fn a_move_spends_nothing_on_what_is_bundled_or_archived_even_if_its_admin_slept() {
+    play(bundling(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        ben.crash();
+        let log = log_of(&writer);
+        let mut names = save_notes(cluster, &writer, "notes").await;
+        names.extend(&log[..NOTES]);
+        bundled(cluster, &names).await;
+        let loot = writer.steal_keys().unwrap();
+        assert_eq!(haul(cluster, loot.clone()).await.documents.len(), NOTES);
+        ana.go_away();
+        ben.start();
+        sees(cluster, &ben, "notes/0").await;
+        assert_eq!(revoke_and_count(cluster, &ben, &writer, &names).await, 0);
+        assert_eq!(haul(cluster, loot).await.documents, []);
+        assert_reads(&cluster.join(&ben, ReadOnly).await, "notes").await;
+    });
+}
+
+#[test]
+fn a_revoked_admins_attestation_counts_for_nothing() {
+    play(bundling(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        ben.crash();
+        let entry = log_of(&writer)[3];
+        let names = save_notes(cluster, &writer, "notes").await;
+        let kept = [entry, names[0]].map(|name| (name, cluster.store(0).peek(name)));
+        bundled(cluster, &names).await;
+        kept.iter().for_each(|(name, bytes)| cluster.store(0).poke(*name, bytes.clone()));
+        ana.go_away();
+        ben.start();
+        sees(cluster, &ben, "notes/0").await;
+        revoke_and_count(cluster, &ben, &ana, &[entry, names[0]]).await;
+    });
+}
+
+/// The backup has the newest epoch's marker, and the revoker's count.
+#[test]
+fn a_restored_store_takes_its_attestations_back() {
+    play(bundling(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        ben.crash();
+        let (first, log) = (epoch(&ana), log_of(&writer));
+        let mut names = save_notes(cluster, &writer, "notes").await;
+        names.extend(&log[..NOTES]);
+        until(cluster, "a rotation", || epoch(&ana) != first).await;
+        cluster.world().sleep(secs(1)).await;
+        let backup = cluster.store(1).backup();
+        assert!(backup.contains_key(&names[0]));
+        bundled(cluster, &names).await;
+        ana.go_away();
+        cluster.store(1).restore(backup);
+        ben.start_idle();
+        let space = ben.opened().await.unwrap();
+        ben.insist(async |space| space.refresh().await).await.unwrap();
+        ben.revoke(&writer).await.unwrap();
+        ben.insist(async |space| space.tend().await).await.unwrap();
+        assert_eq!(space.revocation(writer.id()).unwrap().stage, cranny_engine::Stage::Done);
+        assert!(names.iter().all(|name| !is_stored(cluster, *name)));
+    });
+}
+
+#[test]
+fn a_restore_just_before_an_attestation_is_put_undoes_it() {
+    play(bundling(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let (own, store) = (keys(&admin), cluster.store(1));
+        let half = own.pair(&own.identity()).attestation(own.id(), own.id(), store.spec().id, true);
+        let put = on(cluster, Action::Hold, (&admin, Verb::Put), named([half.name]));
+        let names = save_notes(cluster, &writer, "notes").await;
+        let backup = store.backup();
+        caught(cluster, &put, 1).await;
+        assert!(!is_stored(cluster, names[0]));
+        store.restore(backup);
+        put.release();
+        cluster.world().sleep(secs(30)).await;
+        revoke_and_count(cluster, &admin, &writer, &names).await;
+    });
+}
+
+#[test]
+fn a_revocation_deletes_what_a_bundler_that_died_has_left() {
+    play(bundling(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        let names = save_notes(cluster, &writer, "notes").await;
+        let deletions =
+            on(cluster, Action::Fail(Unreachable), (&ana, Verb::Delete), named(names.clone()));
+        caught(cluster, &deletions, 1).await;
+        ana.go_away();
+        deletions.release();
+        revoke_and_count(cluster, &ben, &writer, &names).await;
+        assert_reads(&ben, "notes").await;
+    });
+}
+
+#[test]
+fn a_sole_store_that_goes_back_loses_no_member() {
+    for is_before_deletions in [false, true] {
+        play(Setup { stores: 1, ..bundling() }, async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            let names = save_notes(cluster, &writer, "notes").await;
+            let is_read = named(names.clone());
+            let is_read = move |it: &Request| is_move(it) && is_read(it);
+            caught(cluster, &on(cluster, Action::Watch, (&admin, Verb::Get), is_read), 1).await;
+            let backup = cluster.store(0).backup();
+            if is_before_deletions {
+                let held = on(cluster, Action::Hold, (&admin, Verb::Delete), named(names.clone()));
+                caught(cluster, &held, 1).await;
+                cluster.store(0).restore(backup);
+                held.release();
+            } else {
+                bundled(cluster, &names).await;
+                cluster.store(0).restore(backup);
+            }
+            cluster.world().sleep(secs(60)).await;
+            revoke_and_count(cluster, &admin, &writer, &names).await;
+            assert_reads(&cluster.join(&admin, ReadOnly).await, "notes").await;
+        });
+    }
+}
+
+#[test]
+fn a_put_that_lands_after_the_attestation_is_found() {
+    play(bundling(), async |cluster| {
+        let (_, [writer]) = team(cluster, [Writer]).await;
+        let names = save_notes(cluster, &writer, "notes").await;
+        let late = cluster.store(2).peek(names[0]);
+        bundled(cluster, &names).await;
+        cluster.store(2).poke(names[0], late);
+        assert!(is_stored(cluster, names[0]));
+        cluster.world().sleep(secs(17 * 60)).await;
+        assert!(!is_stored(cluster, names[0]));
+    });
+}
+
+#[test]
+fn a_reader_that_has_not_heard_of_a_bundle_finds_it() {
+    play(bundling(), async |cluster| {
+        let (_, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        writer.write("early", "a note").await.unwrap();
+        sees(cluster, &reader, "early").await;
+        reader.start_idle();
+        reader.opened().await.unwrap();
+        bundled(cluster, &save_notes(cluster, &writer, "notes").await).await;
+        assert_eq!(reader.read("early").await.unwrap(), b"a note");
+        assert!(took(cluster, "a blob was bundled while it was looked for"));
+    });
+}
+
+#[test]
+fn a_bundle_is_kept_for_its_last_member_and_then_freed() {
+    play(bundling(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        bundled(cluster, &save_notes(cluster, &writer, "notes").await).await;
+        let bundle = puts.caught().last().unwrap().name;
+        for path in paths("notes").skip(1) {
+            writer.delete(&path).await.unwrap();
+        }
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(compact(cluster, &admin).await.files_repacked, 1);
+        assert!(is_stored(cluster, bundle));
+        compact(cluster, &admin).await;
+        assert!(!is_stored(cluster, bundle));
+        assert_eq!(writer.read("notes/0").await.unwrap(), b"notes/0");
+    });
+}
+
+#[test]
+fn a_repair_makes_a_lost_bundle_and_a_lost_archive_anew() {
+    play(bundling(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        bundled(cluster, &save_notes(cluster, &writer, "notes").await).await;
+        lose(cluster, &Vec::from_iter(puts.caught().iter().map(|put| put.name))).await;
+        let check = admin.insist(async |space| space.check(false).await).await.unwrap();
+        assert_eq!(check.damaged.len(), NOTES);
+        admin.space().use_local_files(|| Some(Arc::new(Notes)));
+        assert_eq!(admin.insist(async |space| space.check(true).await).await.unwrap().damaged, []);
+        assert!(took(cluster, "the archive was rewritten"));
+        assert_reads(&cluster.join(&admin, ReadOnly).await, "notes").await;
+    });
+}
+
+#[test]
+fn an_idle_writers_reservation_does_not_follow_the_epochs() {
+    play(bundling(), async |cluster| {
+        let (admin, [idle, busy]) = team(cluster, [Writer, Writer]).await;
+        idle.write("once", "a note").await.unwrap();
+        let written = idle.space().status().written;
+        for folder in ["a", "b", "c"] {
+            bundled(cluster, &save_notes(cluster, &busy, folder).await).await;
+        }
+        assert_eq!(idle.space().status().written, written + 1);
+        idle.write("again", "another").await.unwrap();
+        sees(cluster, &admin, "again").await;
+    });
+}
+
+#[test]
+fn format_2_is_never_bundled() {
+    play(Setup { format: Format::Two, ..bundling() }, async |cluster| {
+        let (_, [writer]) = team(cluster, [Writer]).await;
+        let names = save_notes(cluster, &writer, "notes").await;
+        cluster.world().sleep(secs(120)).await;
+        assert!(names.iter().all(|name| is_stored(cluster, *name)));
+    });
+}
