@@ -58,6 +58,8 @@ pub struct Caller {
     pub timeout: Option<Duration>,
     /// Whether a person is there to answer.
     pub can_ask: bool,
+    /// Whether a program asks by itself. Any other request has the device look for news quickly for a while.
+    pub is_unattended: bool,
     pub consent: Consent,
 }
 

@@ -29,6 +29,8 @@ pub enum Cure {
     Room,
     /// Joining with a new invite, on the same folder.
     JoinAgain,
+    /// Ending the user's own pause.
+    Resume,
 }
 
 /// What a client can do about a failure. The numbers are the command line's exit statuses.

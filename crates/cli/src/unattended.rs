@@ -17,6 +17,7 @@ pub fn call(request: Request) -> Call {
         env: home.map(|home| ("HOME".to_owned(), home)).into_iter().collect(),
         proxies: cranny_store::proxy_settings(),
         zone: when::zone_name(),
+        is_unattended: true,
         ..Caller::default()
     };
     Call { greeting: Greeting::new(build()), caller, request }

@@ -32,6 +32,7 @@ enum Order {
         request: Box<Request>,
         env: BTreeMap<String, String>,
         can_ask: bool,
+        is_unattended: bool,
     },
     Answer(Answer),
     HangUp,
@@ -78,10 +79,11 @@ impl<P: Program> Line<P> {
         tasks: &mut JoinSet<u64>,
     ) -> Option<Value> {
         match serde_json::from_value(order) {
-            Ok(Order::Call { request, env, can_ask }) => {
+            Ok(Order::Call { request, env, can_ask, is_unattended }) => {
                 let mut call = self.site.program.call(*request);
                 call.caller.env.extend(env);
                 call.caller.can_ask = can_ask;
+                call.caller.is_unattended = is_unattended;
                 let (inbox, answers) = mpsc::unbounded_channel();
                 calls.insert(self.number, inbox);
                 tasks.spawn(async move {

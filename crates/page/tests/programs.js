@@ -26,13 +26,18 @@ export const until = async (what, holds) => {
 /** @type {() => string} */
 const scratch = () => fs.realpathSync(fs.mkdtempSync(path.join(tmpdir(), "cranny-page-")));
 
-/** @type {(scope: Scope) => Promise<{ url: string, setFaults: (...options: string[]) => void }>} */
+/** @typedef {{ url: string, setFaults: (...options: string[]) => void, setToken: (token: string) => void }} Store */
+
+/** @type {(scope: Scope) => Promise<Store>} */
 export const startStore = async (scope) => {
   const dir = scratch();
+  /** @type {Store["setToken"]} */
+  const setToken = (token) => fs.writeFileSync(`${dir}/tokens`, token);
+  setToken(STORE_TOKEN);
   const options = [
     "--listen=127.0.0.1:0",
-    `--dir=${dir}`,
-    `--token=${STORE_TOKEN}`,
+    `--dir=${dir}/objects`,
+    `--token-file=${dir}/tokens`,
     "--exit-with-stdin",
     "--faults-on-stdin",
   ];
@@ -45,6 +50,7 @@ export const startStore = async (scope) => {
   const [line] = await once(createInterface(store.stdout), "line");
   return {
     url: line.match(/http:[\w/.:]+/)[0],
+    setToken,
     setFaults: (...faults) => store.stdin.write(`${JSON.stringify(faults)}\n`),
   };
 };

@@ -41,6 +41,37 @@ test("work is unsaved while the store is out, and a mass deletion waits for an a
   await tab.press("Bring them back");
   await tab.finish("Brought back 60 files");
   assert.equal(ana.read("photos/59"), "59");
+
+  await tab.press("Settings");
+  await tab.press("Set…");
+  await tab.enter({ Sending: "500 kB a second" });
+  await tab.press("Set them");
+  await tab.finish("sent at up to 500.0 kB a second, and fetched at full speed");
+  await tab.press("Pause");
+  await tab.finish("is paused");
+  await tab.press("Overview");
+  await bothSay("stopped");
+  await tab.press("Resume");
+  await bothSay("in-sync");
+});
+
+test("a store that refuses its key gets a new one, and a second store is added", async (t) => {
+  const { ana, store } = await newsroom(t, { "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  await tab.isIn("in-sync");
+  store.setToken("the-next-token");
+  await tab.press("Enter the new key…");
+  await tab.enter({ Token: "the-next-token" });
+  await tab.press("Use this key");
+  await tab.finish("This device now uses its own key");
+  await tab.isIn("in-sync");
+
+  await tab.press("Stores");
+  await tab.press("Add a store…");
+  await tab.enter({ Store: "A folder on a disk or a network drive", "The store’s folder": "~/spare disk" });
+  await tab.press("Add it");
+  await tab.finish("is part of the space");
+  assert.notDeepEqual(fs.readdirSync(`${ana.dir}/spare disk`), []);
 });
 
 test("a lock or a stop clears the page, which then carries on", async (t) => {

@@ -1,13 +1,13 @@
 //! One space at a glance.
 
 use cranny_api::{
-    Text,
+    Cure, Text,
     links::{Link, Showing},
     status::{Conflict, Details, Report, Revocation, State, Store},
 };
 use cranny_device::{Session, Slot};
 use cranny_engine::{LinkInfo, LinkStage};
-use cranny_folder::{ConflictKind, FolderStatus};
+use cranny_folder::{ConflictKind, FolderStatus, PAUSED};
 use cranny_format::{DeviceId, Format};
 
 use crate::{
@@ -35,7 +35,10 @@ pub fn of_open(
         folder: session.root().into(),
         state,
         queued: Some(files.queued).filter(|_| files.paused.is_none()),
-        trouble: files.paused.as_ref().map(cranny_api::Failure::unfinished),
+        trouble: files.paused.as_ref().map(|why| cranny_api::Failure {
+            cure: (why == PAUSED).then_some(Cure::Resume),
+            ..cranny_api::Failure::unfinished(why)
+        }),
         open: Some(details(session, files, held)),
     }
 }

@@ -134,6 +134,7 @@ impl Client {
             zone: when::zone_name(),
             timeout: self.deadline.map(|deadline| deadline.duration_since(Instant::now())),
             can_ask: self.can_ask,
+            is_unattended: false,
             consent: self.consent,
         };
         // Someone who has just installed a fix must not be served by a process without it.

@@ -23,6 +23,20 @@ export const BROKEN_OFF = {
   cure: null,
 };
 
+/** A page that is left open for longer no longer has its device look for news quickly, which costs requests. */
+const IDLE_MS = 60_000;
+
+let usedAt = 0;
+for (const kind of ["pointermove", "pointerdown", "keydown", "wheel", "focus"]) {
+  addEventListener(
+    kind,
+    () => {
+      usedAt = performance.now();
+    },
+    { passive: true },
+  );
+}
+
 /** @type {(request: Request, options?: Options) => Promise<Outcome>} */
 export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {}) =>
   new Promise((resolve) => {
@@ -45,7 +59,7 @@ export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {
       });
     });
     signal?.addEventListener("abort", () => end(BROKEN_OFF));
-    line.send({ Call: { request, env, can_ask: Boolean(ask) } });
+    line.send({ Call: { request, env, can_ask: Boolean(ask), is_unattended: performance.now() - usedAt > IDLE_MS } });
   });
 
 /**

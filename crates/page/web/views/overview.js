@@ -89,7 +89,12 @@ const banner = (folder, report) => {
     h("span", { class: "seal" }, icon(it.icon)),
     stack(
       h("div", { role: "status" }, h("h2", {}, it.name), p(it.text)),
-      trouble && aside(prose(`${sentence(trouble.message)} ${nextStep(trouble)}`)),
+      trouble &&
+        aside(
+          trouble.cure === "Resume"
+            ? "You have paused it."
+            : prose(`${sentence(trouble.message)} ${nextStep(trouble)}`),
+        ),
       !trouble && open?.transfer && transfer(open.transfer),
       open?.moving && aside(sentence(movingWords(open.moving))),
     ),
@@ -108,6 +113,7 @@ const transfer = (activity) => [
 /** @type {(folder: string, report: status.Report) => HTMLElement} */
 const remedy = (folder, { state, trouble }) => {
   const cure = trouble?.cure;
+  if (cure === "Resume") return button("Resume", () => task("Resuming", { Pause: { folder, is_paused: false } }));
   if (cure === "JoinAgain") return button("Join again…", () => join(folder));
   for (const url of only(cure ? [cure] : [], "Login")) return button("Enter the new key…", () => logIn(url));
   if (state === "unchecked") return button("Check now", () => task("Checking", { Status: { folder, look: true } }));

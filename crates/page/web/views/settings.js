@@ -4,9 +4,11 @@ import { duration, size } from "../lib/format.js";
 import { aside, bullets, button, list, p, row, section } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
 import { folderField } from "../parts/folder-field.js";
-import { codeInput, field, momentField } from "../parts/form.js";
+import { codeInput, field, momentField, select } from "../parts/form.js";
+import { query } from "../parts/query.js";
 import { task } from "../parts/task.js";
 import { detailsOf, watch } from "../service/live.js";
+import { showReply } from "../words/replies.js";
 import { heldWords } from "../words/status.js";
 
 /** @import { Request, upkeep } from "#api" */
@@ -80,6 +82,18 @@ export const settings = (folder) => [
     "On this device",
     null,
     list(
+      row(
+        "clock",
+        "Pause",
+        "Nothing is saved or fetched until you resume, on the Overview.",
+        run("Pause", "Pausing", { Pause: { folder, is_paused: true } }),
+      ),
+      row(
+        "store",
+        "Speed limits",
+        "For a slow or shared line.",
+        button("Set…", () => limit(folder)),
+      ),
       row(
         "down",
         "Keep every file here",
@@ -155,5 +169,29 @@ const attach = (from) => {
   const folder = folderField("Folder", "Where the space’s files are now.", from);
   formDialog("Find the folder", folder.element, "Sync this folder", () =>
     task("Finding the folder", { Attach: { folder: folder.value(), from: folder.value() === from ? null : from } }),
+  );
+};
+
+/** @type {(folder: string) => void} */
+const limit = (folder) => {
+  const paces = {
+    same: "As now",
+    full: "Full speed",
+    "5e4": "50 kB a second",
+    "5e5": "500 kB a second",
+    "5e6": "5 MB a second",
+  };
+  const [up, down] = [select(paces, "same"), select(paces, "same")];
+  /** @type {(choice: string) => import("#api").upkeep.Rate | null} */
+  const rate = (choice) => {
+    if (choice === "same") return null;
+    return choice === "full" ? "Unlimited" : { BytesPerSecond: Number(choice) };
+  };
+  const present = query(
+    () => ({ Limit: { folder, rate: null, up: null, down: null } }),
+    (replies) => aside(replies.map(showReply)),
+  );
+  formDialog("Speed limits", [present.element, field("Sending", up), field("Fetching", down)], "Set them", () =>
+    task("Setting the limits", { Limit: { folder, rate: null, up: rate(up.value), down: rate(down.value) } }),
   );
 };

@@ -15,6 +15,7 @@ export const nextStep = ({ cure, hint }) =>
         Passphrase: () => "If it is forgotten, this device must start anew and join again. Your files stay.",
         Login: () => "Nothing is lost. If that store’s key has changed, enter the new one on the space’s Overview.",
         Room: () => "Nothing is lost. Raise that store’s quota, or have an admin free old versions under Settings.",
+        Resume: () => "",
         JoinAgain: () => "Your files stay. Get a new invite, and join again with the same folder.",
       })
     : (hint ?? "");

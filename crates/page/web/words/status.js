@@ -39,6 +39,9 @@ export const status = {
 export const heldWords = ({ device, bytes }) =>
   `${size(bytes)} of old versions cannot be freed until ${device} syncs or is revoked.`;
 
+/** @type {(rate: number | null) => string} */
+const paceWords = (rate) => (rate ? `at up to ${size(rate)} a second` : "at full speed");
+
 /** @type {Words<api.upkeep.Reply>} */
 export const upkeep = {
   Checked: (it) =>
@@ -63,7 +66,8 @@ export const upkeep = {
   Format: ({ folder, format, is_new }) => `${folder} has stored format ${format}${is_new ? " now" : " already"}.`,
   Lending: ({ after }) =>
     after ? `This device vaults what is older than ${span(after.secs)}.` : "This device does not lend.",
-  Limit: ({ bytes_per_second: rate }) =>
-    rate ? `Old data moves at up to ${size(rate)} a second.` : "Old data moves as fast as it can.",
+  Limit: ({ up, down }) => `Files are sent ${paceWords(up)}, and fetched ${paceWords(down)}.`,
+  Paused: ({ folder, is_paused }) =>
+    `${baseName(folder)} is ${is_paused ? "paused. Your changes there are not saved until you resume" : "no longer paused"}.`,
   SavedAgain: (path) => `Saved again from this device: ${path}`,
 };

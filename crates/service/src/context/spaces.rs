@@ -108,7 +108,11 @@ impl Context {
 
     /// Every request opens its spaces here, which tells them that their user is present.
     async fn attend(&self, slot: &Slot) -> cranny_device::Result<Session> {
-        self.device().session(slot.id).await.inspect(|session| session.space.attend())
+        let session = self.device().session(slot.id).await?;
+        if !self.caller.is_unattended {
+            session.space.attend();
+        }
+        Ok(session)
     }
 
     async fn briefly(
@@ -153,7 +157,9 @@ impl Context {
 
     /// Whether `cranny run` is keeping a space up to date. That it runs does not show that.
     pub async fn is_kept_current(&self, session: &Session) -> bool {
-        session.space.rouse().await;
+        if !self.caller.is_unattended {
+            session.space.rouse().await;
+        }
         let is_fresh = |age| age <= NEWS_AGE_MAX + session.staleness();
         self.is_running() && session.space.status().news_age.is_some_and(is_fresh)
     }
