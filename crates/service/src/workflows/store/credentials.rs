@@ -87,7 +87,7 @@ pub async fn login(args: Login, cx: &Context) -> Result<()> {
     let mut own = try_store(StoreSpec { url, ..typed }, None, Age::InUse, cx).await?;
     own.can_undelete |= has_trash;
     // A space that opens without it is asked before anything uses it.
-    spaces_showing(&own, cx).await?;
+    spaces_showing(&own, super::place::reached_spaces(cx).await?, cx).await?;
     cx.device().try_own_credential(&own.url, &own.credential, vet(&own, cx)).await?;
     shed_shared(cx).await?;
     cx.reply(Reply::LoggedIn { is_own: cx.device().own_credentials()?.contains_key(&own.url) });
@@ -146,10 +146,14 @@ pub async fn warn_unless_told(session: &Session, cx: &Context) {
     }
 }
 
-/// How each space that opens describes `own`'s store. It fails if one of them is not found there.
-async fn spaces_showing(own: &StoreSpec, cx: &Context) -> Result<Vec<StoreSpec>> {
+/// How each of these spaces describes `own`'s store. It fails if one of them is not found there.
+async fn spaces_showing(
+    own: &StoreSpec,
+    sessions: Vec<Session>,
+    cx: &Context,
+) -> Result<Vec<StoreSpec>> {
     let mut spaces = Vec::new();
-    for session in open_spaces(cx).await? {
+    for session in sessions {
         let Some(store) = session.space.stores().into_iter().find(|it| it.id == own.id) else {
             continue;
         };
@@ -167,7 +171,7 @@ async fn vet(own: &StoreSpec, cx: &Context) -> Result<()> {
     for session in open_spaces(cx).await? {
         cx.catch_up(&session).await?;
     }
-    let shared = spaces_showing(own, cx).await?;
+    let shared = spaces_showing(own, open_spaces(cx).await?, cx).await?;
     if let Some(other) = shared.iter().find(|store| store.url != own.url) {
         cx.reply(Reply::KnownAs(Text::of(&other.url)));
     }

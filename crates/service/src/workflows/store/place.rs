@@ -18,6 +18,13 @@ pub async fn open_spaces(cx: &Context) -> Result<Vec<Session>> {
     Ok(join_all(glances).await.into_iter().flatten().collect())
 }
 
+/// Those of them that would open anew. `cranny run` keeps one open after its stores have begun to refuse it.
+pub async fn reached_spaces(cx: &Context) -> Result<Vec<Session>> {
+    let slots = cx.slots(None)?;
+    let reached = Vec::from_iter(slots.iter().map(|slot| cx.reach(slot, Duration::ZERO)));
+    Ok(join_all(reached).await.into_iter().flatten().collect())
+}
+
 /// The stores that this device's spaces are known to use. No probe may make their folders again.
 pub async fn stores_in_use(cx: &Context) -> Result<Vec<StoreSpec>> {
     let slots = match cx.device().slots() {
