@@ -1,6 +1,6 @@
 //! What one run keeps about logs and grants. Only this module's siblings change it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cranny_format::epoch::EpochId;
 use parking_lot::Mutex;
@@ -91,6 +91,8 @@ pub(crate) struct Reader {
     pub(super) covered: Mutex<Option<Duration>>,
     /// For each log that is being read in several goes, the size of its largest entry so far.
     pub(super) largest_entries: Mutex<BTreeMap<Log, usize>>,
+    /// Each read of a log holds a copy, which counts them.
+    pub(super) reading: Arc<()>,
     /// A second first reading would fetch and check every manifest again.
     pub(super) catching_up: tokio::sync::Mutex<()>,
     /// Reading a closing deletes the manifests that writing one reads.

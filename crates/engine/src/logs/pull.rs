@@ -1,6 +1,6 @@
 //! Reading logs.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
     DeviceId,
@@ -23,8 +23,10 @@ use crate::{
 /// One device's log in one epoch.
 pub(crate) type Log = (EpochId, DeviceId);
 
-/// The most positions of one log that are asked for together.
+/// The most positions of one log that are asked for together, unless it has proved long.
 const READ_AHEAD_MAX: u64 = 32;
+/// A long one may take its share of this many, among the logs that are being read.
+const LONG_READ_AHEAD: u64 = 384;
 /// Up to this many devices, one that has just started reads this many times as far ahead as it has come.
 const GROWTHS: [(usize, u64); 2] = [(32, 16), (150, 4)];
 /// A longer log is taken in several goes, to bound memory.
@@ -317,16 +319,19 @@ impl Space {
         let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
         let is_urgent = self.with(|state| state.holds_up_request(log.1, self.now()));
+        let reading = self.reader.reading.clone();
         while bytes < BYTES_AT_ONCE {
             let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
             let guess = if earlier.is_some() || is_urgent { room } else { (next - start) * growth };
             let reported = length.and_then(|length| length.checked_sub(next));
             let guess = reported.map_or(guess, |left| left.saturating_add(1));
-            let window = next..next + guess.clamp(1, READ_AHEAD_MAX.min(room));
+            let share = LONG_READ_AHEAD / (Arc::strong_count(&reading) as u64 - 1);
+            let most = share.min((next - start) / 2).max(READ_AHEAD_MAX);
+            let window = next..next + guess.clamp(1, most.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))
             });
-            let mut found = try_concurrently(READ_AHEAD_MAX as usize, reads).await?;
+            let mut found = try_concurrently(most as usize, reads).await?;
             found.sort_by_key(|(position, _)| *position);
             for (_, values) in found {
                 if values.is_empty() {
