@@ -1,6 +1,6 @@
 """Times what a user of the real program waits for: idle commands, lone saves, and an old space.
 
-    CRANNY_BIN=target/release PYTHONPATH=tests/harness python3 tests/benchmarks/waits.py commands|saves|age
+CRANNY_BIN=target/release PYTHONPATH=tests/harness python3 tests/benchmarks/waits.py commands|saves|age
 """
 
 import contextlib

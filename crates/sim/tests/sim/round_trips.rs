@@ -1,6 +1,6 @@
 //! What a save, a fetch, a return and a revocation wait for, in young spaces and old ones.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::Stage;
 use cranny_format::{Format, enrolment::Role::*};
@@ -107,4 +107,52 @@ fn on_consistent_stores_done_waits_for_the_long_reading_lease_only_beside_older_
             assert!(expected.contains(&took), "{format:?}: {took:?}");
         });
     }
+}
+
+#[test]
+fn a_note_arrives_while_another_devices_long_log_is_being_read() {
+    play(setup(), async |cluster| {
+        let (ben, [ana, cal]) = team(cluster, [Writer, Writer]).await;
+        ana.write("first", "a").await.unwrap();
+        cluster.world().sleep(secs(5)).await;
+        ben.machine().pause();
+        let files = (0..1500).map(|number| (format!("import/{number}"), Vec::new()));
+        ana.write_together(files.collect()).await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let rest = named(log_of(&ana).split_off(log_end(cluster, &ana)));
+        let slow = on(cluster, Action::HoldReply, (&ben, Verb::Get), rest);
+        ben.machine().resume();
+        caught(cluster, &slow, 1).await;
+        cluster.world().sleep(secs(1)).await;
+        cal.write("note", "Call me.").await.unwrap();
+        assert!(cluster.world().until(secs(7), || ben.entry("note").is_some()).await);
+        slow.release();
+    });
+}
+
+#[test]
+fn a_long_log_is_read_in_fewer_round_trips_than_one_for_each_forty_entries() {
+    simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (admin, [sleeper]) = team(cluster, [ReadOnly]).await;
+        sleeper.crash();
+        for number in 0..1200 {
+            admin.write(&format!("note-{number}"), "").await.unwrap();
+        }
+        world.sleep(secs(120)).await;
+        let (key, mut moments) = (epoch_key(&admin), BTreeSet::new());
+        let log =
+            named(Vec::from_iter((0..2000).map(|position| key.log(admin.id(), position).name)));
+        let rounds = on(cluster, Action::Watch, (&sleeper, Verb::Get), log);
+        sleeper.start_idle();
+        sleeper.opened().await.unwrap();
+        sleeper.sync().await.unwrap();
+        assert_eq!(sleeper.entries().len(), 1200);
+        // A lone request is a slow one's repeat.
+        let caught = rounds.caught();
+        moments.extend(
+            caught.windows(16).filter(|it| it[0].sent_at == it[15].sent_at).map(|it| it[0].sent_at),
+        );
+        assert!((1..30).contains(&moments.len()), "{moments:?}");
+    });
 }
