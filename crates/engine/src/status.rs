@@ -27,6 +27,9 @@ pub(crate) const GAP_PATIENCE_SECONDS: u64 = 300;
 /// Each costs a signature check, and the status must stay quick.
 const GAPS_EXAMINED_MAX: usize = 64;
 
+/// Fewer may be a passing fault, and no limit.
+const SHORTAGES_WORTH_TELLING: u64 = 10;
+
 impl Space {
     /// The space at a glance.
     pub fn status(&self) -> Status {
@@ -139,6 +142,10 @@ impl Space {
         }
         if self.is_resident() && news_age.is_some_and(|age| age > PROMISE) {
             warnings.push(Warning::LateNews);
+        }
+        let spells = self.reach.short_spells(&state.standing.top.stratum.homes);
+        if self.reach.are_homes_short() && spells >= SHORTAGES_WORTH_TELLING {
+            warnings.push(Warning::TooFewRequests(state.active().count()));
         }
         if self.awaits_lender(state) {
             warnings.push(Warning::Obstacle(Obstacle::NoLender));

@@ -4,6 +4,9 @@ use cranny_format::DocPath;
 
 use crate::Error;
 
+/// What a device of a small, active space needs each second, with room for a revocation.
+const REQUESTS_PER_DEVICE: usize = 10;
+
 /// Why writes are queued, why news may be late, or what the stores have lost.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Warning {
@@ -22,6 +25,9 @@ pub enum Warning {
     /// The stores have not been read within the time that is promised.
     #[error("others' changes may arrive late: the stores are slow, out of date or unreachable")]
     LateNews,
+    /// The home stores keep running short of requests.
+    #[error("the stores allow fewer requests than this space's {0} devices need, so saves, others' changes and revocations are slow; raise their limit to {rate} a second", rate = .0 * REQUESTS_PER_DEVICE)]
+    TooFewRequests(usize),
     /// The end of this device's log is gone from the stores.
     #[error(
         "the stores lost saved changes, as if restored from a backup; run `cranny check --repair` on each device"

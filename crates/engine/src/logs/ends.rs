@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use cranny_format::{DeviceId, checkpoint::Head, encode};
+use rand::seq::IteratorRandom;
 
 use super::Log;
 use crate::{
@@ -29,8 +30,10 @@ impl State {
 
 impl Space {
     /// Reads again the ends that no copy can overwrite any more. What fails is left for the next call.
+    ///
+    /// Those who read a large space's logs only through others `share` the work, and each draw one.
     #[boxed]
-    pub(super) async fn confirm_ends(&self) -> Result<()> {
+    pub(super) async fn confirm_ends(&self, shares: bool) -> Result<()> {
         if self.reach.are_homes_short() || !self.is_caught_up() {
             return Ok(());
         }
@@ -48,6 +51,9 @@ impl Space {
         ends.retain(|(chain, ((_, device), _))| {
             tables::get(&*self.db, &Table::ConfirmedEnd.key(*device)) != Ok(Some(chain.head))
         });
+        if shares {
+            ends = ends.into_iter().sample(&mut self.rng(), 1);
+        }
         ends.sort_by_key(|(chain, _)| Reverse(chain.seen_at));
         let reads =
             ends.into_iter().take(ENDS_AT_ONCE).map(|(chain, (log, position))| async move {

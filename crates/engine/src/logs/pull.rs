@@ -92,7 +92,7 @@ impl Space {
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;
-        Box::pin(self.confirm_ends()).await
+        Box::pin(self.confirm_ends(false)).await
     }
 
     /// Sees all that a running device is promised to, without waiting out the stores' staleness. It

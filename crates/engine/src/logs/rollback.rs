@@ -224,7 +224,7 @@ impl Space {
                 self.mend_logs(ends).await?;
                 checked = Some(bell);
             }
-            self.confirm_ends().await?;
+            self.confirm_ends(self.with(State::is_large) && !self.news.is_relaying()).await?;
             let devices = self.with(|state| state.roster.devices.len()) as u32;
             self.clock().sleep(OWN_LOG_PAUSE + OWN_LOG_PAUSE_PER_DEVICE * devices).await;
         }

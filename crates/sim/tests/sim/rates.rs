@@ -293,6 +293,26 @@ fn a_sweeper_that_goes_after_a_limit_is_lifted_makes_no_news_late() {
 }
 
 #[test]
+fn a_status_says_when_the_limit_is_too_low() {
+    simulate(1, async |world| {
+        let (cluster, limit) = on_one_store(&world, secs(3)).await;
+        let (admin, _) = team(&cluster, [Writer; 7]).await;
+        let warns =
+            || admin.space().status().warnings.contains(&cranny_engine::Warning::TooFewRequests(8));
+        limit.per_second.store(10, Relaxed);
+        let saves = async {
+            loop {
+                drop(admin.write("notes", world.now().as_millis().to_string()).await);
+                world.sleep(secs(5)).await;
+            }
+        };
+        tokio::select! { biased; has_warned = world.until(secs(200), warns) => assert!(has_warned), () = saves => {} }
+        limit.per_second.store(u32::MAX, Relaxed);
+        assert!(world.until(secs(10), || !warns()).await);
+    });
+}
+
+#[test]
 fn news_is_quick_again_once_a_limit_is_lifted() {
     simulate(1, async |world| {
         let (cluster, limit) = on_one_store(&world, Duration::ZERO).await;
