@@ -10,7 +10,7 @@ use cranny_format::{
     epoch::StoreSpec,
     epoch::{EpochId, Report},
     layout::Layout,
-    news::{DIGEST_SLOTS, LANES, ROUND_UP_SLOTS},
+    news::{DIGEST_SLOTS, GROUP_BELLS_FROM, LANES, ROUND_UP_SLOTS},
 };
 
 use crate::{Kind, Loot};
@@ -163,6 +163,8 @@ impl Loot {
             targets.extend(key.commits().map(Target::Commit));
             targets.push(Target::Marker(key.marker()));
             targets.extend([key.bell(), key.slow_flag()].map(Target::Bell));
+            let groups = (0..=u8::MAX).filter(|_| self.logs.len() >= GROUP_BELLS_FROM);
+            targets.extend(groups.map(|group| Target::Bell(key.group_bell(group))));
 
             targets.push(Target::Log(key.spare_closing()));
             for lane in 0..LANES {

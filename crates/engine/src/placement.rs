@@ -35,6 +35,10 @@ impl<'a> Placement<'a> {
         self.at_home(self.0.key.bell())
     }
 
+    pub fn group_bell(self, group: u8) -> Site<'a> {
+        self.at_home(self.0.key.group_bell(group))
+    }
+
     pub fn board(self, lane: u8) -> Site<'a> {
         self.at_home(self.0.key.board(lane))
     }

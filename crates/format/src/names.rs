@@ -45,6 +45,11 @@ impl EpochKey {
         Place::derive(&self.0, "bell", &())
     }
 
+    /// The object that a group's writers overwrite, so that relays read its logs.
+    pub fn group_bell(&self, group: u8) -> Place {
+        Place::derive(&self.0, "group bell", &group)
+    }
+
     /// Present if a device on a slow link holds long leases on this epoch.
     pub fn slow_flag(&self) -> Place {
         Place::derive(&self.0, "slow flag", &())

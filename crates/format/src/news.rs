@@ -25,6 +25,14 @@ pub const ROUND_UP_BULLETINS: u32 = 8;
 /// The number of names through which a lane's round-ups cycle.
 pub const ROUND_UP_SLOTS: u32 = 5;
 
+/// In format 3, a device whose chain names this many devices also rings its [group's](group_of) bell.
+pub const GROUP_BELLS_FROM: usize = 500;
+
+/// A device's group.
+pub fn group_of(device: DeviceId) -> u8 {
+    device.0[0]
+}
+
 /// What a writer puts at the bell before its manifest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ring {

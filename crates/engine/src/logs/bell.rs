@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use bytes::Bytes;
 use cranny_format::{
     Hash,
+    envelope::Place,
     epoch::{EpochId, Stratum},
     limits::SMALL_RECORD_BYTES_MAX,
     manifest::{Fact, Manifest},
@@ -27,7 +28,7 @@ use crate::{
 /// A ring announces every manifest that is acknowledged within this long of its being sent.
 pub(crate) const RING_COVERS: Duration = Duration::from_secs(20);
 /// A writer relies on an earlier ring only if this much of its cover is left for the put.
-const RING_MARGIN: Duration = Duration::from_secs(4);
+pub(super) const RING_MARGIN: Duration = Duration::from_secs(4);
 
 /// How long a writer waits for its own ring before each look for another's.
 const OVERHEARING_PAUSE: Duration = Duration::from_millis(700);
@@ -40,6 +41,10 @@ pub(crate) struct Rings {
     pub latest: Option<(EpochId, Duration)>,
     /// When this device last rang.
     pub own: Option<Duration>,
+    /// The highest of its manifests that it has tried to put, and when it first did.
+    pub(super) tried: Option<(u64, Duration)>,
+    /// No later than when it sent its latest saved entry that called for a ring.
+    pub(super) entry_sent: Option<Duration>,
     /// How often it has found the bell changed.
     pub changes: u64,
     /// The epoch whose ancestors' bells it has seen to.
@@ -83,7 +88,8 @@ impl Space {
             return self.leases.while_current(lease, put).await;
         }
         self.announce(lease).await?;
-        let result = self.leases.while_current(lease, put).await?;
+        let put = self.leases.while_current(lease, put);
+        let result = self.announced_to_group(lease, manifest.author, put).await?;
         if !self.is_covered(lease, Duration::ZERO) && self.leases.landed_in_time(lease).await? {
             self.reach.rare("a put outlasted its ring");
             self.ring(&self.leases.hold_epoch().await?).await?;
@@ -134,7 +140,7 @@ impl Space {
         let (since, mut first, mut changed) =
             (self.now().checked_sub(self.staleness())?, Bells::new(), BTreeSet::new());
         while !self.reach.are_homes_short() {
-            let heard = self.read_bell(stratum, Need::Quorum).await.ok()?;
+            let heard = self.read_bell(Placement::of(stratum).bell(), Need::Quorum).await.ok()?;
             if heard.superseded || self.now() + RING_MARGIN >= since + RING_COVERS {
                 break;
             }
@@ -155,7 +161,8 @@ impl Space {
     #[boxed]
     pub(crate) async fn ring(&self, lease: &EpochLease) -> Result<()> {
         let (stratum, sent) = (&lease.epoch.stratum, self.now());
-        let put = self.put_leased(lease, stratum.key.bell().name, self.new_ring(stratum));
+        let place = Placement::of(stratum).bell().place;
+        let put = self.put_leased(lease, place.name, self.new_ring(&place));
         self.leases.while_current(lease, put).await?;
         self.rings.lock().latest = Some((stratum.id, sent));
         let before = self.rings.lock().own.replace(sent);
@@ -174,8 +181,8 @@ impl Space {
     }
 
     /// A retry makes a new ring, so no value can land twice and hide the rings in between.
-    fn new_ring(&self, stratum: &Stratum) -> Bytes {
-        let (place, mut rng) = (stratum.key.bell(), self.rng());
+    pub(super) fn new_ring(&self, place: &Place) -> Bytes {
+        let mut rng = self.rng();
         let ring = Ring { nonce: Hash::random(&mut rng), writer: self.me };
         place.seal(&ring, &mut rng)
     }
@@ -193,7 +200,8 @@ impl Space {
             open.map(|epoch| state.epochs.strata[epoch].clone()).collect()
         });
         for stratum in older {
-            let Heard { bells, superseded, .. } = self.read_bell(&stratum, Need::Quorum).await?;
+            let Heard { bells, superseded, .. } =
+                self.read_bell(Placement::of(&stratum).bell(), Need::Quorum).await?;
             // A reader that finds no bell looks for grants anyway.
             let silent = bells.values().flatten().next().is_some() && !superseded;
             if !silent {
@@ -217,9 +225,12 @@ impl Space {
     }
 
     #[boxed]
-    pub(crate) async fn read_bell(&self, stratum: &Stratum, need: Need) -> Result<Heard> {
+    pub(crate) async fn read_bell(
+        &self,
+        Site { place, stores }: Site<'_>,
+        need: Need,
+    ) -> Result<Heard> {
         self.reach.hold_lease().await?;
-        let Site { place, stores } = Placement::of(stratum).bell();
         let ask =
             |store| self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
         let survey = self.reach.survey(stores, need, ask).await;

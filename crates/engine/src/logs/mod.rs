@@ -10,6 +10,7 @@ mod forgotten;
 mod forward;
 mod gaps;
 mod greeting;
+mod group_bell;
 mod layers;
 mod leaderless;
 mod look;
@@ -35,6 +36,7 @@ mod unread;
 
 pub(crate) use self::{
     bell::{Heard, RING_COVERS, Rings, is_loud},
+    group_bell::ENTRY_COVERS,
     members::MEMBERS_ANSWER_LASTS,
     parts::{Lookout, Reader, Writer},
     publish::Draft,

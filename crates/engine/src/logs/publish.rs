@@ -15,6 +15,7 @@ use cranny_format::{
 use super::{abandoned::ABANDONED, audit::Unaudited, resave::only_saves_again, unheard::is_claim};
 use crate::{
     Error, Result, Safeguard, Space,
+    logs::is_loud,
     reach::Need,
     state::{
         State, Update, bundles::doubt_bundles, chains::Verified, standing::FORKED,
@@ -240,6 +241,7 @@ impl Space {
             let place = stratum.key.log(self.me, manifest.position);
             let bytes = place.seal(&entry, &mut self.rng());
             let put = self.put_own_entry(&lease, manifest.position, bytes);
+            let first_sent = self.first_try(manifest.sequence);
             match self.announced(&lease, &manifest, put).await {
                 Err(_) if self.top().id() != stratum.id => continue,
                 result => result?,
@@ -247,6 +249,9 @@ impl Space {
             if self.leases.landed_in_time(&lease).await? && self.has_kept_seat().await? {
                 Box::pin(self.mend_log_before(&manifest)).await?;
                 Box::pin(self.doubt_uploads_if_held_up(&manifest)).await?;
+                if is_loud(&manifest) {
+                    self.rings.lock().entry_sent = first_sent;
+                }
                 self.note_saved(&Verified { entry, manifest })?;
             }
         }

@@ -116,8 +116,10 @@ impl News<'_> {
     ) -> Result<Duration> {
         let mut calm = listener.calm.take().unwrap_or_else(|| self.new_calm(asked));
         let is_attentive = listener.attention > Attention::Background;
-        let named = self.hot_logs(&listener.named, RING_COVERS + self.staleness(), None);
-        let named = named.into_iter().take(if is_attentive { SMALL_SPACE_DEVICES } else { 0 });
+        let mut named = self.hot_logs(&listener.named, RING_COVERS + self.staleness(), None);
+        // A sweeper's wrong clock can prolong a rest, and must not hide the last ringer's saves.
+        named.retain(|(log, _)| is_attentive || listener.named.contains_key(&log.1));
+        let named = named.into_iter().take(if is_attentive { SMALL_SPACE_DEVICES } else { 1 });
         let (peeked, shared) = tokio::join!(
             biased;
             self.space.scan(named.map(|(log, _)| log).collect(), Need::Quorum),

@@ -15,7 +15,7 @@ use super::{
     pace::{BOARD_PAUSE, HOT_FOR},
     relay::Sweeps,
 };
-use crate::{Result, logs::Log, reach::Need, tasks::Signal};
+use crate::{Result, logs::Log, placement::Placement, reach::Need, tasks::Signal};
 
 /// The most logs that a relay reads for one bulletin, besides its sweep.
 const HOT_LOGS_MAX: usize = 400;
@@ -104,7 +104,11 @@ impl News<'_> {
         hot: &[(Log, Duration)],
         drained: Option<EpochId>,
     ) -> Result<()> {
-        let rings = self.space.read_bell(&self.space.top().stratum, Need::Quorum).await?.rings;
+        let rings = self
+            .space
+            .read_bell(Placement::of(&self.space.top().stratum).bell(), Need::Quorum)
+            .await?
+            .rings;
         let (mut logs, drained) = self.with(|state| {
             (state.logs_of(rings.iter().map(|it| it.writer)), state.drained_epochs(drained))
         });

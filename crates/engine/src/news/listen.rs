@@ -11,8 +11,10 @@ impl News<'_> {
     #[boxed]
     pub(super) async fn listen(&self, listener: &mut Listener) -> Result<Bells> {
         let Some(epoch) = listener.epoch else { return Ok(Bells::new()) };
-        let Heard { bells, rings, superseded } =
-            self.space.read_bell(&self.space.stratum(epoch), Need::Quorum).await?;
+        let Heard { bells, rings, superseded } = self
+            .space
+            .read_bell(Placement::of(&self.space.stratum(epoch)).bell(), Need::Quorum)
+            .await?;
         let now = self.now();
 
         let changed = bells.iter().any(|(store, value)| listener.bells.get(store) != Some(value));
@@ -43,8 +45,10 @@ impl News<'_> {
         if Placement::of(stratum).bell().stores.len() < 3 || self.is_hard_pressed() {
             return;
         }
-        let heard =
-            self.clock().timeout(self.reach.patience(), self.space.read_bell(stratum, Need::All));
+        let heard = self.clock().timeout(
+            self.reach.patience(),
+            self.space.read_bell(Placement::of(stratum).bell(), Need::All),
+        );
         if let Some(Ok(Heard { bells, superseded: false, .. })) = heard.await {
             listener.bells.extend(bells);
             listener.watch(self.now(), self.staleness());

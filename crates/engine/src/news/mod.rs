@@ -13,6 +13,7 @@ mod cadence;
 mod calm;
 mod direct;
 mod follow;
+mod groups;
 mod hot;
 mod lane;
 mod listen;

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::{
     Listener, News, NewsState,
+    groups::Groups,
     pace::{self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE},
     round_up::Latest,
 };
@@ -181,10 +182,11 @@ impl News<'_> {
         lane: u8,
         sweeps: &Signal<Sweeps>,
     ) -> Result<()> {
-        let started = self.now();
+        let (started, mut groups) = (self.now(), Groups::default());
         loop {
             let began = self.now();
-            let swept = self.sweep(listener).await.and_then(|()| self.swept(listener, began));
+            let swept =
+                self.sweep(listener, &mut groups).await.and_then(|()| self.swept(listener, began));
             match swept {
                 Ok(ended) => {
                     let finished = listener
@@ -220,11 +222,15 @@ impl News<'_> {
         std::future::pending().await
     }
 
-    /// Reads every log once.
-    async fn sweep(&self, listener: &mut Listener) -> Result<()> {
+    /// Reads every log that may have grown.
+    async fn sweep(&self, listener: &mut Listener, groups: &mut Groups) -> Result<()> {
         self.notice_epoch(listener);
         let mut swept = self.with(|state| state.logs_to_sweep(listener.drained));
-        let read = self.space.scan(swept.clone(), Need::Quorum);
+        let (began, all) = (self.now(), swept.clone());
+        let read = async {
+            let silent = self.silent_logs(groups, all.clone(), began).await?;
+            self.space.scan(&all - &silent, Need::Quorum).await.map(|()| groups.note_swept(began))
+        };
         // Everyone's news of a new epoch's logs waits for this device to find that epoch.
         let look = async {
             let (bell, epoch) =

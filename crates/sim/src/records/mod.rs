@@ -266,8 +266,11 @@ impl Rotation {
                 .chain([key.board(lane)])
         });
         let hints = [key.bell(), key.slow_flag(), key.knock(), key.spare_closing()];
-        let mut places =
-            [key.commit(), key.full_commit(), key.marker()].into_iter().chain(hints).chain(lanes);
+        let mut places = [key.commit(), key.full_commit(), key.marker()]
+            .into_iter()
+            .chain(hints)
+            .chain(lanes)
+            .chain((0..=u8::MAX).map(|group| key.group_bell(group)));
         places.any(|place| place.name == name)
     }
 }

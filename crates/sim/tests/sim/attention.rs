@@ -161,3 +161,29 @@ fn a_writer_whose_ring_is_held_up_saves_under_a_colleagues() {
         all_see(&world, &nodes, "held up", secs(30)).await;
     });
 }
+
+#[test]
+fn relays_of_a_very_large_space_leave_silent_logs_alone_and_miss_no_first_word() {
+    simulate(1, async |world| {
+        let (cluster, nodes) = idle_space(&world, 6).await;
+        let (admin, founder) = (&nodes[0], nodes[0].space());
+        join_all((0..600).map(|number| {
+            cranny_sim::envelope::ask_to_join(&world, &founder, 100 + number, Writer)
+        }))
+        .await;
+        until(&cluster, "all are in", || founder.devices().len() > 606).await;
+        founder.set_role(nodes[6].id(), cranny_format::enrolment::Role::ReadOnly).unwrap();
+        keep_saving(&world, &nodes[1], 20, secs(3)).await;
+        let mut silent = nodes[2..6].iter().filter(|it| !it.space().is_relaying());
+        let silent = silent.next().unwrap();
+        let reads = world.rule(Action::Watch, named([epoch_key(admin).log(silent.id(), 0).name]));
+        keep_saving(&world, &nodes[1], 20, secs(3)).await;
+        assert!(reads.caught().len() <= 4, "{} reads", reads.caught().len());
+        // It then knows that the relays ring the bell, so nothing names it there.
+        stay_attentive(&world, std::slice::from_ref(silent));
+        keep_saving(&world, &nodes[1], 4, secs(3)).await;
+        silent.write("first word", "").await.unwrap();
+        silent.crash();
+        tokio::join!(biased; all_see(&world, &nodes, "first word", secs(30)), keep_saving(&world, &nodes[1], 10, secs(3)));
+    });
+}
