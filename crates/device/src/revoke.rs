@@ -149,7 +149,11 @@ impl Device {
             taken(&outcome.taken);
             // A refusal stands only if the roster is current.
             first.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })?;
-            session.catch_up().await?;
+            // A full catch-up also waits for this device's saves, and so for the new keys.
+            match session.space.read_first_if_scarce().await? {
+                true => session.note_roster(&session.space.devices())?,
+                false => session.catch_up().await?,
+            }
             let second = session.take_over(&request, &mut outcome.taken).await;
             taken(&outcome.taken);
             second.and_then(|()| session.check_nobody_is_passed_over(&request))

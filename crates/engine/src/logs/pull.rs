@@ -95,6 +95,18 @@ impl Space {
         Box::pin(self.confirm_ends(false)).await
     }
 
+    /// [`Self::read_saved`] for a cut-off, if requests are scarce. It goes before other work, and mends
+    /// nothing. Returns whether they are.
+    #[boxed]
+    pub async fn read_first_if_scarce(&self) -> Result<bool> {
+        if !self.news.shares_sweeps() && !self.reach.are_homes_short() {
+            return Ok(false);
+        }
+        let visible = self.now() + self.staleness();
+        self.clock().sleep_until(visible).await;
+        Urgency::CutOff.over(self.catch_up_from(visible)).await.map(|()| true)
+    }
+
     /// Sees all that a running device is promised to, without waiting out the stores' staleness. It
     /// may miss what was saved in the last few seconds.
     #[boxed]
@@ -115,7 +127,11 @@ impl Space {
         if !fresh.is_zero() && self.reader.has_read_all_from(now.saturating_sub(fresh)) {
             return Ok(true);
         }
-        match self.clock().timeout(patience, Box::pin(self.catch_up_from(now))).await {
+        match self
+            .clock()
+            .timeout(patience, Box::pin(Urgency::CutOff.over(self.catch_up_from(now))))
+            .await
+        {
             Some(Err(error)) if error.is_fatal() => Err(error),
             read => Ok(read == Some(Ok(()))),
         }
