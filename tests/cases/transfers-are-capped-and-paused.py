@@ -48,5 +48,6 @@ def check() -> str:
         ben.do("sync")
         ana.do("sync")
         rig.expect(tree(ana) == tree(ben) and len(tree(ana)) == 4, f"ana has {ana.names()} and ben {ben.names()}")
-        rig.expect(max(line.up.bytes, line.down.bytes) < 69e6, f"he sent {line.up.bytes} bytes and fetched {line.down.bytes}")
+        # Each film is 15 blobs. One may have been on its way at the pause, and the last to arrive holds part of the next chunk.
+        rig.expect(max(line.up.bytes, line.down.bytes) < 76e6, f"he sent {line.up.bytes} bytes and fetched {line.down.bytes}")
         return figure

@@ -185,8 +185,9 @@ impl Transfer {
 
     /// What counts under the user's limit: every copy and shard of her files, and nothing else.
     fn cost_of_put(&self, blob: BlobId, size: u64) -> u64 {
-        let scheme = Scheme::of(self.space.top().stratum.stores.len(), blob.upload.shift);
-        if self.loose.is_some() { size * scheme.kept as u64 / scheme.needed as u64 } else { 0 }
+        let stores = self.space.top().stratum.stores.len();
+        let Scheme { kept, needed, .. } = Scheme::of(stores, blob.upload.shift);
+        if self.loose.is_some() { size * kept.min(stores) as u64 / needed as u64 } else { 0 }
     }
 
     fn large_file(&self, upload: UploadId) -> Option<&Arc<LargeFile>> {

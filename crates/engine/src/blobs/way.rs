@@ -51,8 +51,11 @@ fn has_late_save(space: &Space) -> bool {
     space.freight.small_saves.0.lock().iter().any(|it| LATE.contains(&now.saturating_sub(*it)))
 }
 
+/// One slow renewal of the lease is enough here, since the queue empties between blobs.
 fn is_needed(space: &Space) -> bool {
-    has_late_save(space) && is_queue_deep(space)
+    let reach = &space.reach;
+    has_late_save(space)
+        && reach.round_trip().saturating_sub(reach.quickest_round_trip()) > QUEUE_MAX
 }
 
 async fn stand_by(space: &Space, until: Duration) {

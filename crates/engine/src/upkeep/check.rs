@@ -29,6 +29,8 @@ use crate::{
 const CLOSING_PATIENCE: Duration = Duration::from_secs(30);
 const BLOBS_AT_ONCE: usize = 8;
 const RECORDS_AT_ONCE: usize = 64;
+/// Blobs of up to this size are checked as many at once as records are.
+const SMALL_BLOB_BYTES_MAX: u64 = 128 << 10;
 
 /// What a check covers, and whether it repairs.
 #[derive(Clone, Copy)]
@@ -265,8 +267,16 @@ impl Space {
     ) -> Result<Vec<(Object, Check, bool)>> {
         let (blobs, records): (Vec<_>, Vec<_>) =
             objects.into_iter().partition(|it| it.blob().is_some());
+        let (small, large) = blobs.into_iter().partition(|it| match it {
+            Object::Blob(row, blob) => {
+                row.blob_size(blob.index).is_some_and(|size| size <= SMALL_BLOB_BYTES_MAX)
+            }
+            _ => false,
+        });
         let mut amiss = Vec::new();
-        for (objects, at_once) in [(records, RECORDS_AT_ONCE), (blobs, BLOBS_AT_ONCE)] {
+        for (objects, at_once) in
+            [(records, RECORDS_AT_ONCE), (small, RECORDS_AT_ONCE), (large, BLOBS_AT_ONCE)]
+        {
             let looks = stream::iter(objects).map(|object| self.look_at_one(object, scope).boxed());
             let mut looks = looks.buffer_unordered(at_once).boxed();
             while let Some(found) = looks.next().await {

@@ -102,6 +102,10 @@ impl Space {
         let withdrawals = || {
             let mut facts = Vec::new();
             for &doc in &crossed {
+                // A parting deletes the version that it repeats.
+                if !self.history(doc)?.iter().any(|it| is_live_repack(it) || it.path.is_none()) {
+                    continue;
+                }
                 let versions = self.document(doc)?;
                 let repacks = (doc, Repacks::of(&versions).overtaken());
                 for (doc, parents) in
@@ -185,7 +189,9 @@ impl Space {
         let mut current = Vec::new();
         for &version in base {
             let mut ids = Vec::new();
-            if !self.version_row(version)?.is_live() {
+            if !self.version_row(version)?.is_live()
+                && self.history(version.doc)?.iter().any(is_live_repack)
+            {
                 ids.extend(Repacks::of(&self.document(version.doc)?).standing_for(version.id));
             }
             ids.extend(ids.is_empty().then_some(version.id));
@@ -301,4 +307,8 @@ impl Space {
         self.reach.rare("files were repacked");
         Ok(count)
     }
+}
+
+fn is_live_repack(revision: &crate::Revision) -> bool {
+    revision.live && revision.version.is_repack()
 }
