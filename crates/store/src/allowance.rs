@@ -111,7 +111,7 @@ impl Allowance {
     /// Waits until the store is ready again. It fails at once if that is further off than `patience`.
     #[boxed]
     pub async fn stay_away(&self, urgency: Urgency, patience: Duration) -> Result<(), StoreError> {
-        let refused_at = self.0.lock().refused_at;
+        let refused_at = self.0.lock().last_unready();
         let hold_off = Duration::from_millis(HOLD_OFFS_MS[urgency as usize]);
         if let Some(at) = refused_at.filter(|at| at.elapsed() < hold_off) {
             sleep_until(at + hold_off / 2 + jitter(hold_off)).await;
@@ -190,6 +190,12 @@ impl Allowance {
 }
 
 impl Ledger {
+    /// The last refusal, or the end of the last pause. A retry that has waited that pause out by itself
+    /// would otherwise go first each time, and bring on the next.
+    fn last_unready(&self) -> Option<Instant> {
+        self.refused_at.max(self.resume_at.filter(|at| *at <= Instant::now()))
+    }
+
     /// Takes a turn at once, or gets in line for one.
     fn join(&mut self, urgency: Urgency, now: Instant) -> Option<oneshot::Receiver<()>> {
         if !self.is_serving && self.next_turn(now) <= now {
@@ -324,5 +330,19 @@ mod tests {
         allowance.pause(PATIENCE * 2);
         let refused = allowance.stay_away(Urgency::Save, PATIENCE).now_or_never().unwrap();
         assert_eq!(refused.unwrap_err().kind, StoreErrorKind::Throttled);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_retry_that_comes_as_a_pause_ends_lets_more_urgent_requests_go_first() {
+        let (allowance, pause) = (Allowance::default(), Duration::from_secs(1));
+        allowance.pause(pause);
+        let goes_at = async |urgency, comes_after| {
+            sleep(comes_after).await;
+            allowance.stay_away(urgency, PAUSE_MAX).await.unwrap();
+            Instant::now()
+        };
+        let (save, retry) =
+            tokio::join!(goes_at(Urgency::Save, Duration::ZERO), goes_at(Urgency::Content, pause));
+        assert!(save < retry);
     }
 }
