@@ -28,6 +28,7 @@ impl Space {
     /// Does this device's share of the active job. An admin also starts jobs.
     #[boxed]
     pub(crate) async fn clear(&self) -> Result<Next> {
+        let ahead = self.copy_ahead().await?;
         let is_admin = self.with(State::is_acting_admin);
         let Some((job, progress)) = self.job_at_hand() else {
             return if is_admin && self.may_clear() {
@@ -56,7 +57,7 @@ impl Space {
         let finished = Mutex::new(Vec::new());
         let result = tokio::select! {
             biased;
-            result = self.clear_pieces(&job, &pieces, &finished) => result,
+            result = self.clear_pieces(&job, &pieces, ahead, &finished) => result,
             result = self.keep_reporting(&job, &finished) => result,
         };
         self.report(&job, &finished, false).await?;

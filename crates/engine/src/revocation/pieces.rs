@@ -1,6 +1,7 @@
 //! The move itself: each retained blob is put under the newest key, and then every old copy of it,
 //! and every closed log, is deleted and read back.
 
+mod ahead;
 mod sole;
 
 use std::{
@@ -21,6 +22,7 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+use self::ahead::Ahead;
 use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
@@ -84,6 +86,8 @@ enum Moved {
 /// Which copies a round deletes.
 #[derive(Clone, Copy, PartialEq)]
 enum Pass {
+    /// None, since the epochs are [not closed yet](ahead).
+    Ahead,
     /// All, or else those on the [one store that stays](sole).
     First,
     /// Those that the first has spared.
@@ -98,6 +102,7 @@ struct Round {
     /// The one store that stays, if others are left.
     last_store: Option<StoreId>,
     recipes: Recipes,
+    ahead: Arc<Ahead>,
     window: Window,
     leeway: Leeway,
     slots: Semaphore,
@@ -118,6 +123,7 @@ impl Space {
         &self,
         job: &Job,
         pieces: &[u16],
+        ahead: Arc<Ahead>,
         finished: &Mutex<Vec<u16>>,
     ) -> Result<()> {
         // If the closing is this device's own, the logs must not go before the stores have it.
@@ -130,7 +136,7 @@ impl Space {
         let recipes = self.recipes_for(job, pieces, &tasks).await?;
         let covered = (0..).zip(pieces).take_while(|(turn, _)| recipes.covers(*turn));
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
-        let (round, count) = (&Round::new(self, job, recipes, Pass::First), queue.len());
+        let (round, count) = (&Round::new(self, job, recipes, Pass::First, ahead), queue.len());
 
         let cleared = stream::iter(queue)
             .map(|(piece, tasks)| async move { (piece, round.try_all(piece, tasks).await) });
@@ -276,7 +282,7 @@ fn progress<'a>(state: &'a State, job: &Job) -> Option<&'a JobState> {
 }
 
 impl Round {
-    fn new(space: &Space, job: &Job, recipes: Recipes, pass: Pass) -> Arc<Self> {
+    fn new(space: &Space, job: &Job, recipes: Recipes, pass: Pass, ahead: Arc<Ahead>) -> Arc<Self> {
         let workers = if pass == Pass::First { job.helpers.len() } else { 1 };
         Arc::new(Self {
             space: space.clone(),
@@ -284,6 +290,7 @@ impl Round {
             pass,
             last_store: space.last_store_of(job),
             recipes,
+            ahead,
             window: space.freight.budget.for_move(),
             leeway: Leeway::new(workers, &space.reach),
             slots: Semaphore::new(OBJECTS_AT_ONCE),
@@ -442,6 +449,7 @@ impl Round {
     }
 
     /// Copies a blob to the newest epoch.
+    #[boxed]
     async fn move_blob(
         &self,
         piece: u16,
@@ -450,6 +458,9 @@ impl Round {
         from: &[EpochId],
     ) -> Result<Moved> {
         let space = &self.space;
+        if let Some(_deposit) = self.ahead.take(space, blob) {
+            return self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced);
+        }
         let (size, stores) =
             (row.blob_size(blob.index).unwrap_or(0), space.top().stratum.stores.len());
         let scheme = Scheme::of(stores, blob.upload.shift);
@@ -492,11 +503,18 @@ impl Round {
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
         space.note_found(blob)?;
         let Some(store) = sole.or(space.sole_store()).filter(|_| !self.is_finished(piece)) else {
+            if self.pass == Pass::Ahead {
+                self.ahead.note(space, blob, None);
+            }
             return Ok(Moved::Copied);
         };
         let plain = offload(&space.runtime(), move || sealed.reopen()).await?;
-        let _deposit = space.deposit(blob, (store, name), plain).await?;
+        let deposit = space.deposit(blob, (store, name), plain).await?;
         drop(room);
+        if self.pass == Pass::Ahead {
+            self.ahead.note(space, blob, Some(deposit));
+            return Ok(Moved::Copied);
+        }
         self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced)
     }
 
@@ -537,7 +555,7 @@ impl Round {
                 let release = async {
                     match self.pass {
                         Pass::First => space.release_ripe_deposits().await,
-                        Pass::Last => Ok(()),
+                        Pass::Ahead | Pass::Last => Ok(()),
                     }
                 };
                 let move_again = self.try_all(piece, cleared).map(|tried| tried.map(drop));

@@ -145,7 +145,7 @@ impl Space {
     }
 
     /// The small uploads that lie only in closed epochs, if they are worth a bundle, and how many others
-    /// there are. Each writer's are together, since they tend to be fetched together.
+    /// there are.
     async fn small_uploads(&self) -> Result<(Vec<Arc<UploadRow>>, u64)> {
         let (space, least) = (self.clone(), (self.reach.env.loose_max / LEAST_PART).max(2));
         let survey = move || {
@@ -167,10 +167,30 @@ impl Space {
             if (closed.len() as u64) < least {
                 closed.clear();
             }
-            closed.sort_by_key(|row| row.reserved.map(|(owner, ..)| owner));
             Ok((closed, open))
         };
         offload(&self.runtime(), survey).await
+    }
+
+    /// Sorts uploads so that those which are fetched together share a blob: by path, and history last.
+    async fn by_path(&self, mut rows: Vec<Arc<UploadRow>>) -> Result<Vec<Arc<UploadRow>>> {
+        let versions = self.version_rows(Table::Version.key(()));
+        let sort = move || {
+            let mut places = BTreeMap::from_iter(rows.iter().map(|row| (row.id, None)));
+            for version in versions.take_while(|_| !rows.is_empty()) {
+                let (_, version) = version?;
+                for chunk in version.content().iter().flat_map(|content| &content.chunks) {
+                    if let Some(place) = places.get_mut(&chunk.upload)
+                        && (place.is_none() || version.is_live())
+                    {
+                        *place = Some((!version.is_live(), version.path().cloned()));
+                    }
+                }
+            }
+            rows.sort_by_key(|row| &places[&row.id]);
+            Ok(rows)
+        };
+        offload(&self.runtime(), sort).await
     }
 
     /// Bundles uploads that were chosen in the epoch `top`, and deletes their own names.
@@ -183,7 +203,7 @@ impl Space {
             (state.may_bundle() && state.standing.top.id() == top).then_some(()).ok_or(OVERTAKEN)
         };
         let mut saved = Vec::new();
-        for rows in in_bundles(rows).into_iter().chain([Vec::new()]) {
+        for rows in in_bundles(self.by_path(rows).await?).into_iter().chain([Vec::new()]) {
             let earlier = std::mem::replace(&mut saved, rows.clone());
             let (deleted, made) = tokio::join!(biased; self.delete_bundled(earlier), self.bundle_stored(rows, &check));
             deleted.and(made)?;

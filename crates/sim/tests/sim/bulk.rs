@@ -8,7 +8,7 @@ use cranny_format::{DocPath, Name, enrolment::Role};
 use cranny_sim::{Action, Cluster, Exchange, Node, Setup, Verb, World, simulate};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
-use crate::script::secs;
+use crate::script::{epoch, epoch_key, is_content, is_move, is_stored, named, on, secs, until};
 
 const MIB: usize = 1 << 20;
 const FILM: &str = "interview.mov";
@@ -256,4 +256,36 @@ fn slow_helper_is_relieved() {
     let (shares, blobs) = share_a_move(|helper| helper.space().limit_moves(crawl));
     assert_eq!(blobs, NOTES);
     assert!(shares[3] < NOTES / 12 && shares.iter().sum::<usize>() < NOTES + 10, "{shares:?}");
+}
+
+#[test]
+fn an_admin_with_no_helper_copies_large_blobs_during_the_drain_and_only_then() {
+    for stores in [1, 3] {
+        crate::script::play(Setup { stores, ..crate::script::setup() }, async |cluster| {
+            let (admin, [lost]) = crate::script::team(cluster, [Role::Writer]).await;
+            let (film, first) = (crate::script::noise(17 * MIB), epoch(&admin));
+            let old = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+            admin.write("film", film.clone()).await.unwrap();
+            old.release();
+            admin.revoke(&lost).await.unwrap();
+            // The drain ends with a look for this flag.
+            let flag = named([epoch_key(&admin).slow_flag().name]);
+            let fail = Action::Fail(cranny_engine::StoreErrorKind::Unreachable);
+            let drain = on(cluster, fail, (&admin, Verb::Get), flag);
+            until(cluster, "a rotation", || epoch(&admin) != first).await;
+            cluster.world().sleep(secs(10)).await;
+            let copies = || {
+                let is_copy = |it: &&Exchange| {
+                    it.request.verb == Verb::Put && is_move(&it.request) && it.size > Some(1 << 19)
+                };
+                cluster.world().with_log(|log| log.iter().filter(is_copy).count())
+            };
+            assert_eq!(copies(), old.caught().len());
+            assert!(old.caught().iter().all(|put| is_stored(cluster, put.name)));
+            drain.release();
+            admin.reach(&lost, Stage::Done).await;
+            assert_eq!(copies(), old.caught().len());
+            assert_eq!(admin.read("film").await.unwrap(), film);
+        });
+    }
 }

@@ -272,3 +272,21 @@ fn format_2_is_never_bundled() {
         assert!(names.iter().all(|name| is_stored(cluster, *name)));
     });
 }
+
+#[test]
+fn a_folders_files_share_a_blob_of_their_bundle() {
+    play(bundling(), async |cluster| {
+        let (_, [writer, reader]) = team(cluster, [Writer, ReadOnly]).await;
+        for (number, (one, other)) in paths("a").zip(paths("b")).enumerate().take(NOTES / 2) {
+            writer.write(&one, noise(20_000 + number)).await.unwrap();
+            writer.write(&other, noise(100_000 + number)).await.unwrap();
+        }
+        until(cluster, "a bundling", || took(cluster, "small blobs were bundled")).await;
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        let gets = on(cluster, Action::Watch, (&reader, Verb::Get), is_content);
+        for path in paths("a").take(NOTES / 2) {
+            reader.read(&path).await.unwrap();
+        }
+        assert!(gets.caught().iter().all(|get| get.name == gets.caught()[0].name));
+    });
+}

@@ -52,7 +52,7 @@ impl Space {
         }
         self.release_deposits().await?;
         let (key, emptied) = (&key, &Mutex::new(emptied));
-        let round = &Round::new(self, job, Recipes::default(), Pass::Last);
+        let round = &Round::new(self, job, Recipes::default(), Pass::Last, Arc::default());
         let pieces = self.tasks(job, &due)?.into_iter().map(|(piece, tasks)| async move {
             round.confirm(piece, round.try_all(piece, tasks).await).await?;
             let mut emptied = emptied.lock();

@@ -2,6 +2,8 @@
 
 use cranny_engine::Stage;
 use cranny_format::{
+    bundle::{BUNDLE_SHIFT, Bundle},
+    document::UploadId,
     enrolment::Role,
     epoch::{Epoch, StoreState},
     manifest::{Fact, JOB_PIECES},
@@ -215,6 +217,33 @@ fn done_is_withdrawn_once_a_device_that_called_the_move_finished_is_revoked_too(
             admin.reach(&stolen, Stage::CutOff).await;
             admin.reach(&first, Stage::Done).await;
             assert!(!is_stored(cluster, blob));
+        });
+    }
+}
+
+#[test]
+fn an_upload_that_a_stolen_admin_calls_bundled_is_neither_left_nor_lost() {
+    for is_dated_back in [false, true] {
+        theft(async |cluster| {
+            let (admin, [stolen, writer, other]) =
+                team(cluster, [Role::Admin, Role::Writer, Role::Writer]).await;
+            writer.write("plan", "a source").await.unwrap();
+            let member = last_upload(cluster, &writer);
+            admin.space().set_role(other.id(), Role::ReadOnly).unwrap();
+            cluster.world().sleep(secs(60)).await;
+            let epoch = epoch(&admin);
+            if is_dated_back {
+                revoke(&admin, &other).await;
+            }
+            stolen.write("note", "").await.unwrap();
+            cluster.settle().await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            let upload = UploadId { shift: BUNDLE_SHIFT, ..member };
+            let bundle = Bundle { upload, epoch, rank: u32::MAX, members: vec![(member, 4096)] };
+            forger.append(vec![Fact::Bundle(bundle)], Vec::new()).await;
+            admin.sync().await.unwrap();
+            revoke_and_check(&admin, &stolen, &forger).await;
+            assert!(crate::script::took(cluster, "a bundle did not hold its members"));
         });
     }
 }

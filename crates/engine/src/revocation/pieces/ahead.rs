@@ -1,0 +1,116 @@
+//! Copying large blobs during the drain, on an admin that will have no helper. Nothing is deleted before
+//! the closing, but the link would stand idle until then.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cranny_format::{document::BlobId, layout::SHARDED_SHIFT_MIN, manifest::Job};
+use futures::FutureExt;
+use parking_lot::Mutex;
+
+use super::{COPIES, Pass, Round, piece_of};
+use crate::{
+    Result, Space,
+    blobs::Deposit,
+    state::{State, epochs::must_leave, uploads},
+    tasks::concurrently,
+};
+
+/// Less is not worth a second pass, and a sole store's mover keeps no more on its disk.
+const BYTES: [u64; 2] = [16 << 20, 1 << 30];
+const BLOBS_AT_ONCE: usize = 48;
+/// How long the copies that are on their way may keep the job waiting.
+const GRACE: Duration = Duration::from_secs(2);
+/// An older copy is made again, since the stores may have gone back meanwhile.
+const AGE_MAX: Duration = Duration::from_secs(30);
+
+/// The blobs that are copied already: when, and with what a sole store needs kept.
+#[derive(Default)]
+pub(in crate::revocation) struct Ahead(Mutex<BTreeMap<BlobId, (Duration, Option<Deposit>)>>);
+
+impl Ahead {
+    pub(super) fn note(&self, space: &Space, blob: BlobId, deposit: Option<Deposit>) {
+        self.0.lock().insert(blob, (space.now(), deposit));
+    }
+
+    /// Returns something if a blob's old copies may be deleted while that lives.
+    pub(super) fn take(&self, space: &Space, blob: BlobId) -> Option<Option<Deposit>> {
+        let (at, deposit) = self.0.lock().remove(&blob)?;
+        let is_safe = deposit.is_some() || space.sole_store().is_none();
+        (is_safe && space.now() < at + AGE_MAX).then_some(deposit)
+    }
+}
+
+impl State {
+    /// The move that this admin will do alone once it has closed the older epochs.
+    fn coming_job(&self) -> Option<Job> {
+        let top = &self.standing.top.stratum;
+        let is_coming = top.receives_moves
+            && self.totals.bytes >= BYTES[0]
+            && !self.has_vault()
+            && self.undrained().iter().any(|epoch| epoch.id() == top.id)
+            && self.check_writable().is_ok();
+        let stays = |old: &_| !must_leave(&self.epochs.strata[old], top);
+        let is_plain =
+            |job: &Job| job.moves && job.helpers.len() == 1 && job.from.iter().all(stays);
+        is_coming.then(|| self.next_job(top.id)).flatten().filter(is_plain)
+    }
+}
+
+impl Space {
+    /// Copies blobs for as long as a move of this admin's own is coming. The job does what fails here.
+    #[boxed]
+    pub(in crate::revocation) async fn copy_ahead(&self) -> Result<Arc<Ahead>> {
+        let ahead = Arc::<Ahead>::default();
+        let Some(job) = &self.with(State::coming_job).filter(|_| self.is_caught_up()) else {
+            return Ok(ahead);
+        };
+        let is_coming = &|| self.with(State::coming_job).is_some_and(|it| it.below == job.below);
+        let (mut blobs, mut room) = (BTreeMap::new(), BYTES[1]);
+        for row in uploads::stored(&self.db) {
+            let row = Arc::new(row?);
+            for blob in row.blobs().filter(|_| row.id.shift >= SHARDED_SHIFT_MIN) {
+                let size = row.blob_size(blob.index).filter(|_| row.is_wanted(blob.index));
+                if let Some(size) = size.filter(|size| *size <= room) {
+                    room -= size;
+                    blobs.insert(blob, (row.clone(), size));
+                }
+            }
+        }
+        let copy_all = async {
+            let wanted = Vec::from_iter(blobs.keys().copied());
+            let recipes = self.recipes(move |it| wanted.binary_search(&it).ok().map(|_| 0)).await?;
+            let round = &Round::new(self, job, recipes, Pass::Ahead, ahead.clone());
+            let copies = blobs.into_iter().map(|(blob, (row, size))| async move {
+                let _room = round.leeway.admit(&self.reach, COPIES, COPIES * size).await;
+                let (round, mut from) = (round.clone(), job.from.clone());
+                self.with(|state| from.retain(|epoch| state.may_hold(&row, *epoch)));
+                if is_coming() && !from.is_empty() {
+                    let copy =
+                        async move { round.move_blob(piece_of(&blob), &row, blob, &from).await };
+                    let _ = self.reach.apart(copy).await;
+                }
+            });
+            concurrently(BLOBS_AT_ONCE, copies).boxed().await;
+            Ok::<_, crate::Error>(())
+        };
+        // The job is known a moment before its closing is read.
+        let is_closing = |state: &State| {
+            state.active_job().is_some_and(|(active, _)| active.below == job.below)
+                && state.undrained().iter().any(|epoch| epoch.id() == job.below)
+        };
+        let until_over = || async {
+            while let changes = self.reach.changed.get()
+                && (is_coming() || self.with(is_closing))
+            {
+                self.clock().timeout(GRACE, self.reach.changed.wait_for(|it| *it != changes)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            copied = copy_all => copied?,
+            () = until_over().then(|()| self.clock().sleep(GRACE)) => {}
+        }
+        until_over().await;
+        Ok(ahead)
+    }
+}
