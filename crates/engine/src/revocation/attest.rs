@@ -12,11 +12,12 @@ use cranny_format::{DeviceId, StoreId, envelope::Place, epoch::EpochId};
 use futures::FutureExt;
 use rand::RngExt;
 
-use super::batches::{Batch, Subject};
+use super::batches::{Batch, Look, Subject};
 use crate::{
     Error, Result, Space, Traffic,
     reach::{Cover, Need},
     tasks::{concurrently, try_concurrently},
+    trace,
 };
 
 /// The most batches that an attestation lists. Older ones are looked at again if they are needed.
@@ -89,6 +90,16 @@ impl Space {
         if try_concurrently(BATCHES_AT_ONCE, measures).boxed().await?.contains(&true) {
             return Ok(false);
         }
+        // A backup may have the first half together with what was swept, so that needs a new one.
+        let swept = self.look_between_halves(due, Look::First).await?;
+        self.look_between_halves(&swept, Look::ReadBack).await?;
+        trace::step(self.me, "attested");
+        Ok(true)
+    }
+
+    /// Attests what no name is served of, and returns the rest.
+    #[boxed]
+    async fn look_between_halves(&self, due: &Due, look: Look) -> Result<Due> {
         let all = self.all_batches().await?;
         let known = &BTreeSet::from_iter(all.iter().rev().take(BATCHES_MAX).map(tag));
         let (number, mut new) = (self.rng().random(), BTreeMap::<StoreId, Half>::new());
@@ -104,11 +115,12 @@ impl Space {
         // A store that takes no put is asked for these names again the next time.
         let begun = concurrently(REQUESTS_AT_ONCE, beginnings).boxed().await;
         let looks = due.iter().map(|(batch, stores)| async move {
-            Ok((tag(batch), self.sweep_batch(batch, stores).await?))
+            Ok((batch.clone(), self.look_at_batch(batch, stores, look).await?))
         });
-        for (tag, swept) in try_concurrently(BATCHES_AT_ONCE, looks).boxed().await? {
-            // A backup may have the first half together with what was swept.
-            swept.iter().for_each(|store| _ = new.entry(*store).or_default().remove(&tag));
+        let mut swept = try_concurrently(BATCHES_AT_ONCE, looks).boxed().await?;
+        swept.retain(|(_, stores)| !stores.is_empty());
+        for (batch, stores) in &swept {
+            stores.iter().for_each(|store| _ = new.entry(*store).or_default().remove(&tag(batch)));
         }
         let new = &new;
         let ends = begun.into_iter().flatten().map(|store| async move {
@@ -118,7 +130,7 @@ impl Space {
             self.put_half(store, true, &half).await
         });
         let ends = concurrently(REQUESTS_AT_ONCE, ends).boxed().await;
-        ends.into_iter().try_for_each(|it| it.or_else(Error::unless_transient)).map(|()| true)
+        ends.into_iter().try_for_each(|it| it.or_else(Error::unless_transient)).map(|()| swept)
     }
 
     fn attesters(&self) -> BTreeSet<DeviceId> {

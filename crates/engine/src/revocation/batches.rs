@@ -42,6 +42,14 @@ pub(crate) enum Subject {
     Members(EpochId),
 }
 
+/// What a look at a batch follows.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Look {
+    First,
+    /// This device has deleted what the first found.
+    ReadBack,
+}
+
 /// Some names that are looked for together.
 #[derive(Clone)]
 pub(crate) struct Batch {
@@ -157,12 +165,20 @@ impl Space {
         self.for_each_name(names, erase).await.map(drop)
     }
 
-    /// Asks `stores` for every name of a batch. Sweeps those that serve any, and returns them.
+    /// Deletes whatever `stores` serve of a batch, and reads that back.
     #[boxed]
-    pub(crate) async fn sweep_batch(
+    pub(crate) async fn sweep_batch(&self, batch: &Batch, stores: &[StoreId]) -> Result<()> {
+        let swept = self.look_at_batch(batch, stores, Look::First).await?;
+        self.look_at_batch(batch, &swept, Look::ReadBack).await.map(drop)
+    }
+
+    /// Asks `stores` for every name of a batch. Deletes what they serve, and returns those that served any.
+    #[boxed]
+    pub(super) async fn look_at_batch(
         &self,
         batch: &Batch,
         stores: &[StoreId],
+        look: Look,
     ) -> Result<Vec<StoreId>> {
         let mut stores = self.reach.existing(stores);
         stores.retain(|store| batch.stores.contains(store));
@@ -171,18 +187,19 @@ impl Space {
         }
         let (members, mut names) = self.names_of(batch.subject).await?;
         names.retain(|store, _| stores.contains(store));
-        let look = |space: Space, store, name| async move {
+        let holds = |space: Space, store, name| async move {
             space.reach.holds(store, name, Traffic::Move).await
         };
-        let served = self.for_each_name(names.clone(), look).await?;
-        let mut shown = Names::new();
-        served.into_iter().for_each(|(store, name)| shown.entry(store).or_default().push(name));
+        let (served, mut shown) = (self.for_each_name(names, holds).await?, Names::new());
+        served.iter().for_each(|(store, name)| shown.entry(*store).or_default().push(*name));
         let stores = Vec::from_iter(shown.keys().copied());
         if stores.is_empty() {
             return Ok(stores);
+        } else if look == Look::ReadBack {
+            let _deposits = self.secure_members(members).await?;
+            return self.confirm_gone(served, Traffic::Move).await.map(|()| stores);
         }
         self.reach.rare("a store served what was archived or bundled");
-        names.retain(|store, _| stores.contains(store));
         // Stores that went back to a backup may have lost the archive that stands in for these logs.
         if matches!(batch.subject, Subject::Logs(_)) && self.with(State::is_acting_admin) {
             self.secure_commit().await?;
@@ -191,13 +208,7 @@ impl Space {
         self.delete_names(shown, members).await?;
         let staleness = self.with(|state| state.staleness_of(batch.epochs.iter().copied()));
         self.clock().sleep_until(self.now() + staleness.max(self.staleness())).await;
-        self.release_deposits().await?;
-        let back = self.for_each_name(names, look).await?;
-        if !back.is_empty() {
-            let _deposits = self.secure_members(self.names_of(batch.subject).await?.0).await?;
-            self.confirm_gone(back, Traffic::Move).await?;
-        }
-        Ok(stores)
+        self.release_deposits().await.map(|()| stores)
     }
 
     /// [`Self::sweep_batch`] for each with names in these epochs, whatever has been attested.

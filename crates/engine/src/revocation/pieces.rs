@@ -106,7 +106,7 @@ struct Round {
     window: Window,
     leeway: Leeway,
     slots: Semaphore,
-    /// The pieces of which some blob was made from local files.
+    /// The pieces of which some blob may have been made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
 }
 
@@ -459,6 +459,7 @@ impl Round {
     ) -> Result<Moved> {
         let space = &self.space;
         if let Some(_deposit) = self.ahead.take(space, blob) {
+            self.rebuilt.lock().insert(piece);
             return self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced);
         }
         let (size, stores) =

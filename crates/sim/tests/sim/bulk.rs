@@ -266,6 +266,7 @@ fn an_admin_with_no_helper_copies_large_blobs_during_the_drain_and_only_then() {
             let (film, first) = (crate::script::noise(17 * MIB), epoch(&admin));
             let old = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
             admin.write("film", film.clone()).await.unwrap();
+            cluster.world().sleep(secs(5)).await;
             old.release();
             admin.revoke(&lost).await.unwrap();
             // The drain ends with a look for this flag.

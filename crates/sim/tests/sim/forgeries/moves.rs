@@ -228,6 +228,7 @@ fn an_upload_that_a_stolen_admin_calls_bundled_is_neither_left_nor_lost() {
             let (admin, [stolen, writer, other]) =
                 team(cluster, [Role::Admin, Role::Writer, Role::Writer]).await;
             writer.write("plan", "a source").await.unwrap();
+            cluster.world().sleep(STALENESS).await;
             let member = last_upload(cluster, &writer);
             admin.space().set_role(other.id(), Role::ReadOnly).unwrap();
             cluster.world().sleep(secs(60)).await;
