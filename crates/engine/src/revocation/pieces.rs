@@ -255,10 +255,10 @@ impl Space {
         }
     }
 
-    /// [`Self::log_names`], unless those are a [batch](super::batches).
+    /// [`Self::log_names`], less those of a [batch](super::batches).
     pub(super) fn unarchived_log_names(&self, stratum: &Stratum) -> Result<Vec<Name>> {
         match self.with(State::archived_epochs).contains(&stratum.id) {
-            true => Ok(Vec::new()),
+            true => Ok(vec![stratum.key.bell().name]),
             false => self.log_names(stratum),
         }
     }
