@@ -30,7 +30,7 @@ use super::{
 use crate::{
     host::protocol::{Config, Disk, Request},
     record::{Fact, Fault, Manner, Part, Who},
-    trace::{DeviceNo, Op, StoreNo, Trace},
+    trace::{DeviceNo, Op, Setup, StoreNo, Trace},
 };
 
 /// Up to this many devices on a machine each get a process.
@@ -119,7 +119,9 @@ impl Rig {
         }
         let signalled = self.trace.events.iter().filter(|event| event.op.signals_device());
         let apart = signalled.filter_map(|event| event.op.device());
-        let apart: BTreeSet<_> = apart.chain(self.trace.setup.measure.iter().copied()).collect();
+        // Everybody waits for an admin, which must not queue for a thread behind dozens of others.
+        let Setup { measure, admins, .. } = &self.trace.setup;
+        let apart: BTreeSet<_> = apart.chain(measure.iter().chain(admins).copied()).collect();
         let (alone, together): (Vec<_>, Vec<_>) =
             self.devices().partition(|device| apart.contains(device));
         let cores = thread::available_parallelism()?.get();
