@@ -56,10 +56,13 @@ struct Reader<'a> {
 }
 
 impl Run {
-    /// Whether it may have a change to a key.
-    pub(super) fn may_hold(&self, tables: &Tables, key: Print) -> Result<bool, DiskError> {
+    /// Tells whether it may have a change to a key.
+    pub(super) fn filter(
+        &self,
+        tables: &Tables,
+    ) -> Result<impl Fn(Print) -> bool + use<>, DiskError> {
         let index = tables.block(self.index)?;
-        Ok(index.at(0).and_then(|row| row.1).is_none_or(|filter| key.passes(filter)))
+        Ok(move |key: Print| index.at(0).and_then(|row| row.1).is_none_or(|bits| key.passes(bits)))
     }
 
     /// Its changes from `start` to before `end`.

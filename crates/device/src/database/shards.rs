@@ -59,7 +59,7 @@ impl Shards {
     pub(super) fn get(&self, tables: &Tables, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         let print = Print::of(key);
         for run in self.stack_of(key).1.iter().rev() {
-            if run.may_hold(tables, print)?
+            if run.filter(tables)?(print)
                 && let Some((found, value)) = run.cursor(tables, key, None)?.current()
                 && found == key
             {
@@ -126,22 +126,22 @@ impl Shard<'_> {
     /// Stores its part of the changes, and gives the stacks that take its place.
     fn fold(&self, tables: &Tables, overlays: &[&Overlay]) -> Result<Stacks, DiskError> {
         let changes = || overlays.iter().map(|it| it.cursor(&self.start, self.end.as_deref()));
-        let mut new = Run::default();
+        let (mut new, may_be_stored) = (Run::default(), filter_of_all(tables, self.runs)?);
         merge(changes().collect(), |(key, value)| {
             new.bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u32;
             new.rows += u32::from(value.is_some());
-            new.hiding += u32::from(any_may_hold(tables, self.runs, key)?);
+            new.hiding += u32::from(may_be_stored(key));
             Ok(true)
         })?;
         let (kept, merged) = self.runs.split_at(runs_to_keep(self.runs, new));
-        let mut cursors = Vec::from_iter(changes());
+        let (mut cursors, may_be_kept) = (Vec::from_iter(changes()), filter_of_all(tables, kept)?);
         for run in merged.iter().rev() {
             cursors.push(run.cursor(tables, &[], None)?);
         }
         let (mut written, mut start, mut writer) =
             (Vec::new(), self.start.clone(), Writer::default());
         merge(cursors, |change @ (key, value)| {
-            let hides = any_may_hold(tables, kept, key)?;
+            let hides = may_be_kept(key);
             if value.is_some() || hides {
                 if kept.is_empty() && writer.bytes() >= SHARD_BYTES {
                     let run = mem::take(&mut writer).finish(tables)?;
@@ -176,7 +176,14 @@ fn runs_to_keep(runs: &[Run], new: Run) -> usize {
     (0..runs.len()).find(is_outgrown).unwrap_or(runs.len())
 }
 
-fn any_may_hold(tables: &Tables, runs: &[Run], key: &[u8]) -> Result<bool, DiskError> {
-    let print = Print::of(key);
-    runs.iter().try_fold(false, |holds, run| Ok(holds || run.may_hold(tables, print)?))
+/// Tells whether any of these runs may have a change to a key.
+fn filter_of_all(
+    tables: &Tables,
+    runs: &[Run],
+) -> Result<impl Fn(&[u8]) -> bool + use<>, DiskError> {
+    let filters = runs.iter().map(|run| run.filter(tables)).collect::<Result<Vec<_>, _>>()?;
+    Ok(move |key: &[u8]| {
+        let print = Print::of(key);
+        filters.iter().any(|passes| passes(print))
+    })
 }

@@ -63,6 +63,11 @@ const PACKED_BYTES_MIN: usize = 2 * PAGE_BYTES;
 /// How a compressed batch begins. In a plain one this would announce a key longer than any.
 const PACKED_MAGIC: [u8; 4] = zstd::zstd_safe::MAGICNUMBER.to_le_bytes();
 
+thread_local! {
+    /// Making one takes about as long as unpacking a block.
+    static UNPACKER: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default();
+}
+
 /// The runs, and the journal of batches that they do not hold yet.
 pub(super) struct Tables {
     connection: Connection,
@@ -173,7 +178,10 @@ impl Tables {
         self.cache.borrow_mut().get(id, || {
             let unpack = |row: &Row| {
                 let (size, packed) = (row.get::<_, u32>(0)?, row.get_ref(1)?.as_blob()?);
-                Ok(zstd::bulk::decompress(packed, size as usize).ok().and_then(Block::parse))
+                Ok(UNPACKER
+                    .with_borrow_mut(|it| it.decompress(packed, size as usize))
+                    .ok()
+                    .and_then(Block::parse))
             };
             let query =
                 self.connection.prepare_cached("SELECT size, packed FROM blocks WHERE id = ?");
