@@ -33,6 +33,8 @@ pub struct Follow {
 pub struct Deletions {
     pub folder: LocalPath,
     pub verdict: Option<Verdict>,
+    /// How many deletions and overwrites the user saw. If those have changed, the verdict is refused.
+    pub shown: Option<(u64, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

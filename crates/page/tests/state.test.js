@@ -152,3 +152,21 @@ test("an invite is made with the keyboard alone, in a narrow window", async (t) 
   await tab.finish("has ended");
   assert.deepEqual(await ana.json("invite", ana.space, "--list"), []);
 });
+
+test("an answer covers only the held changes that were shown", async (t) => {
+  const files = Array.from({ length: 60 }, (_, index) => [`${index < 30 ? "junk" : "photos"}/${index}`, `${index}`]);
+  const { ana } = await newsroom(t, { ...Object.fromEntries(files), "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  fs.renameSync(`${ana.space}/junk`, `${ana.dir}/junk`);
+  await tab.press("Review…");
+  await tab.sees("30 deleted files");
+  fs.renameSync(`${ana.space}/photos`, `${ana.dir}/photos`);
+  await tab.sees("60 changes are held back");
+  await tab.press("I meant it, for everyone");
+  await tab.sees(/look at them again|Deleted \d+ files|All your work is saved/);
+  assert.equal((await ana.json("ls", ana.space)).length, 61);
+  await tab.press("Close");
+  await tab.sees("60 deleted files");
+  await tab.press("I meant it, for everyone");
+  await until("all are deleted", async () => (await ana.json("ls", ana.space)).length === 1);
+});

@@ -22,6 +22,6 @@ impl Args {
     pub fn request(self) -> Request {
         let verdict =
             self.confirm.then_some(Verdict::Confirm).or(self.undo.then_some(Verdict::Undo));
-        Request::Deletions(Deletions { folder: self.folder.into(), verdict })
+        Request::Deletions(Deletions { folder: self.folder.into(), verdict, shown: None })
     }
 }

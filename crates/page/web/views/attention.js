@@ -154,17 +154,22 @@ const reviewDevices = (folder, { notices }) => {
 
 /** @type {(folder: string) => void} */
 const reviewHeld = (folder) => {
-  /** @type {(title: string, verdict: import("#api").files.Verdict) => Promise<unknown>} */
-  const settle = async (title, verdict) => (await task(title, { Deletions: { folder, verdict } })) && element.close();
+  /** @type {(title: string, verdict: import("#api").files.Verdict, shown: [number, number]) => Promise<unknown>} */
+  const settle = async (title, verdict, shown) =>
+    (await task(title, { Deletions: { folder, verdict, shown } })) ? element.close() : held.reload();
   const held = query(
-    () => ({ Deletions: { folder, verdict: null } }),
+    () => ({ Deletions: { folder, verdict: null, shown: null } }),
     (replies) =>
       only(only(replies, "Files"), "Held").map(({ deletions, overwrites, holds }) => [
         p(`${count(deletions, "deleted file")} and ${count(overwrites, "overwritten file")} wait for your word.`),
         longList(holds, (it) => row("file", it.path, prose(sentence(it.reason.text))), ROWS_AT_ONCE),
         actions(
-          button("I meant it, for everyone", () => settle("Confirming", "Confirm"), { class: "danger" }),
-          button("Bring them back", () => settle("Bringing them back", "Undo"), { class: "primary" }),
+          button("I meant it, for everyone", () => settle("Confirming", "Confirm", [deletions, overwrites]), {
+            class: "danger",
+          }),
+          button("Bring them back", () => settle("Bringing them back", "Undo", [deletions, overwrites]), {
+            class: "primary",
+          }),
         ),
       ]),
   );

@@ -6,7 +6,7 @@ import { only } from "../lib/variants.js";
 import { aside, badge, longList, section, stack } from "../parts/blocks.js";
 import { field, folded, form, input, momentField, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
-import { detailsOf, live, spaces, watch } from "../service/live.js";
+import { detailsOf, live, spaces, watch, whileShown } from "../service/live.js";
 import { showRemembered } from "../words/revoke.js";
 import { revocationCard, revoke } from "./revocation.js";
 
@@ -84,6 +84,8 @@ const lossForm = () => {
       return choices;
     },
   );
+  // The stores may have been out.
+  whileShown(rosters.element, () => choices.isConnected || rosters.freshen());
   const since = momentField(
     "When did it go missing?",
     "Devices that it has let in since then go too. If in doubt, choose earlier.",

@@ -1,4 +1,4 @@
-use anyhow::Result;
+use anyhow::{Result, bail};
 use cranny_api::{
     Text,
     files::{Deletions, Hold, Reply, Verdict},
@@ -16,6 +16,10 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let folder = &session.folder;
     let status = folder.scan().await?;
+    let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
+    if args.shown.is_some_and(|shown| shown != (deletions, overwrites)) {
+        bail!("the held changes are no longer those that you saw; look at them again");
+    }
     if args.verdict == Some(Verdict::Confirm) {
         let Answered { deletions: deleted, overwrites: overwritten } =
             cx.retry(|| folder.answer(Answer::Confirm)).await?;
@@ -35,7 +39,6 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
             is_deletion: it.change == HeldChange::Deletion,
             reason: describe::reason(&it.reason),
         });
-        let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
         cx.reply(Reply::Held { deletions, overwrites, holds: holds.collect() });
     }
     Ok(())

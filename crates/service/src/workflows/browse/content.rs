@@ -21,9 +21,11 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
         }
         None => space.entry(&path)?.map(|it| space.revision(it.version)).transpose()?.flatten(),
     };
-    let (size, revision) = revision
-        .and_then(|it| Some((it.file?.size, it)))
-        .with_context(|| format!("that version of {path} is not kept"))?;
+    let (size, revision) =
+        revision.and_then(|it| Some((it.file?.size, it))).with_context(|| match args.version {
+            Some(_) => format!("that version of {path} is not kept"),
+            None => format!("{path} is a folder, or has been moved or deleted"),
+        })?;
     let mut text = None;
     if size <= PREVIEW_BYTES_MAX {
         // Whoever takes the device now may find it on the screen, so it counts as exposed.
