@@ -1,11 +1,13 @@
-"""One space's credential can list. Another's store starts to keep deleted objects after the card was printed.
+"""One space's credential can list. Another's store lists for a while, and starts to keep deleted objects after the card was printed.
 
-Right: no card carries the first credential, `status` names that space, and the card says `pending` for both.
+Right: no card is printed with a credential that lists, `status` names the first space, and the card says `pending` for both.
 CONTROL=1: the second store keeps nothing, and is cut off.
 """
 
 import contextlib
 import subprocess
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 from rig import CONTROL, NOT_FINISHED, Rig, bar, expect, present, program, wait_until
 
@@ -24,11 +26,22 @@ def check() -> str:
             laptop.do("create", laptop.folder / space, "--store", url, "--staleness", "0s")
             return store, url
 
+        def can_list(url: str) -> bool:
+            with contextlib.closing(HTTPConnection(urlsplit(url).netloc)) as connection:
+                connection.request("GET", "/s/")
+                return connection.getresponse().status == 200
+
         _, listing = create("listed", "--listing")
         for options in [], ["--store", listing]:
             status, lines = laptop.attempt("card", "new", *options)
             expect(status == 1 and not lines, f"`card new` with only a credential that lists exits {status}")
-        store, _ = create("kept")
+        store, kept = create("kept")
+        print('["--listing"]', file=store.stdin, flush=True)
+        wait_until(lambda: can_list(kept), 30, "the store begins to list")
+        status, lines = laptop.attempt("card", "new")
+        expect(status == 1 and not lines, f"`card new` with a credential that has begun to list exits {status}")
+        print("[]", file=store.stdin, flush=True)
+        wait_until(lambda: not can_list(kept), 30, "the store stops listing")
         card = laptop.field("card", "card", "new")
         expect(laptop.field("card_uncovered", "status").endswith("listed"), "`status` names another space")
         if not CONTROL:

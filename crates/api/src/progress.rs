@@ -43,6 +43,7 @@ pub enum Progress {
     LookingForDevice,
     WaitingFor(Text),
     DestroyingKeys,
+    UsingCard,
     RetiringOldKeys,
     LookingForChanges,
 }

@@ -43,6 +43,8 @@ pub struct Stub {
     pub next: Cursor,
     /// The record before that, sealed, until the stores have acknowledged it.
     pub unsent: Option<(Name, Bytes)>,
+    /// The position of an earlier receipt that did not show when the last record was added.
+    pub missed: Option<u64>,
     /// The hash of each space's latest acknowledged [`Sheet`].
     pub recorded: BTreeMap<SpaceId, Hash>,
 }
@@ -88,7 +90,7 @@ pub struct Sheet {
     pub device: Identity,
     /// The pickup that the device's disk names.
     pub present: Ticket,
-    /// The others that it has not retired.
+    /// The others that a cut-off must destroy.
     pub others: Vec<Ticket>,
     /// How many pickups it has announced. A [`Trail`] tells of each later one.
     pub announced: u32,
@@ -190,7 +192,15 @@ impl Card {
     /// The stub of a card whose log is empty.
     pub fn stub(&self) -> Stub {
         let (card, stores) = (self.keys().identity(), self.stores.clone());
-        Stub { card, stores, tie: self.tie(), next: self.log(), unsent: None, recorded: [].into() }
+        Stub {
+            card,
+            stores,
+            tie: self.tie(),
+            next: self.log(),
+            unsent: None,
+            missed: None,
+            recorded: [].into(),
+        }
     }
 }
 

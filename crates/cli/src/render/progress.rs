@@ -36,6 +36,7 @@ pub fn in_words(progress: Progress) -> String {
         Progress::MovingData(moving) => format!("Moving data: {moving}"),
         Progress::LookingForDevice => "Looking for that device".into(),
         Progress::WaitingFor(what) => format!("Waiting for {what}"),
+        Progress::UsingCard => "Cutting off the card's device".into(),
         Progress::DestroyingKeys => "Destroying this device's keys".into(),
         Progress::RetiringOldKeys => "Making the old keys worthless".into(),
         Progress::LookingForChanges => "Looking for changes".into(),

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{
     DeviceId, Format,
     card::{Flaw, Issued, Record, Stub, Trail, Withdrawn, credential_hint},
+    epoch::StoreState,
     keys::Identity,
     manifest::Fact,
     pickup::{Anchor, Ticket},
@@ -25,6 +26,8 @@ pub enum CardGap {
     Behind,
     /// This disk knows nothing of a card that the device has made, so it is an older backup.
     Forgotten,
+    /// It is kept on a store that the space has given up, and that will not last.
+    StoreRemoved,
 }
 
 /// Tells the card of a first pickup.
@@ -79,7 +82,7 @@ impl Space {
             if stub.recorded.get(&self.space) != Some(&hash_of(&sheet)) {
                 // The sheet counts on the announcement, which may still be queued.
                 self.flush().await?;
-                wallet.append(&stub.card, Record::Sheet(sheet.into())).await?;
+                self.under_lease(wallet.append(&stub.card, Record::Sheet(sheet.into()))).await?;
             }
         }
         ended
@@ -108,6 +111,10 @@ impl Space {
             return Ok(Some(CardGap::Forgotten));
         }
         let Some(stub) = stubs.live else { return Ok(None) };
+        let mut stores = stub.stores.iter().filter_map(|it| self.reach.spec(it.id));
+        if stores.any(|it| it.state != StoreState::Active) {
+            return Ok(Some(CardGap::StoreRemoved));
+        }
         let sheet = self.sheet(&stub.card)?;
         let is_behind = stub.recorded.get(&self.space) != Some(&hash_of(&sheet));
         Ok(sheet.flaw.map(CardGap::Flaw).or(is_behind.then_some(CardGap::Behind)))

@@ -15,7 +15,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
-    Connector, Db, Disk, DiskError, Env, Result, Runtime, Traffic,
+    Connector, Db, Disk, DiskError, Env, Power, Result, Runtime, Traffic,
     reach::{Cover, Reach},
 };
 
@@ -24,6 +24,9 @@ const OBJECT_BYTES_MAX: usize = 128 << 10;
 
 /// How long the last store is awaited. It matters only if another has lost data.
 const STRAGGLER_TIME: Duration = Duration::from_millis(400);
+
+/// How long a silent store may hold a new card up.
+const TRIAL_TIME: Duration = Duration::from_secs(15);
 
 /// All that a card needs of the world.
 #[derive(Clone)]
@@ -42,6 +45,21 @@ pub(super) struct Homes {
 }
 
 impl Outside {
+    /// A store's description, with any power that its credential turns out to have gained. One that
+    /// does not answer stays as its last probe found it.
+    #[boxed]
+    pub async fn try_powers(&self, store: StoreSpec) -> StoreSpec {
+        let client = self.connector.connect(&store);
+        let grants =
+            |power| self.runtime.timeout(TRIAL_TIME, client.grants(power, Traffic::Control));
+        let (lists, undeletes) = futures::join!(grants(Power::List), grants(Power::Undelete));
+        StoreSpec {
+            can_list: store.can_list || lists == Some(Ok(true)),
+            can_undelete: store.can_undelete || undeletes == Some(Ok(true)),
+            ..store
+        }
+    }
+
     /// It uses these very credentials, and never a device's own.
     pub(super) fn reach(&self, stores: &[StoreSpec]) -> Reach {
         let env = Env::new(self.runtime.clone(), self.connector.clone(), Arc::new(NoDisk));

@@ -47,8 +47,9 @@ impl Space {
     /// How things stand, for this card.
     pub fn sheet(&self, card: &Identity) -> Result<Sheet> {
         let (top, present) = (self.top(), self.reach.anchor().ok_or(Error::Closed)?.ticket);
-        let ((_, announced), mut others) =
-            (self.tickets(self.me)?, self.unretired_tickets(self.me)?);
+        let (_, announced) = self.tickets(self.me)?;
+        // Restored stores can bring a retired pickup back.
+        let mut others = self.standing_tickets(self.me, &announced);
         others.retain(|ticket| ticket.seed != present.seed);
         let tickets = || others.iter().chain([&present]);
         let stores =

@@ -56,7 +56,7 @@ pub enum CardHealth {
     Works,
     /// Somebody has used it.
     Used,
-    /// They have lost the end of its log, or that is too long.
+    /// They have lost some of its log, or that is too long.
     Broken,
 }
 
@@ -145,6 +145,8 @@ impl Wallet {
             self.disk.save_stubs(&Stubs { live: Some(stub.clone()), ending: ending.clone() })
         };
         let homes = self.outside.homes(&stub.stores);
+        // The next receipt must not hide a loss. One that is only stale shows by the next look.
+        stub.missed = missing_receipt(&homes, &stub).await?;
         catch_up(&homes, &mut stub).await?;
         // A put that fails may land later, so nothing else may ever be put under this name.
         let place = stub.next.advance();
@@ -159,14 +161,13 @@ impl Wallet {
     #[boxed]
     pub async fn health(&self, stub: &Stub) -> Result<CardHealth> {
         let homes = self.outside.homes(&stub.stores);
-        let last = stub.tie.receipt(stub.next.position - 1 - u64::from(stub.unsent.is_some()));
-        let (is_used, mut receipts) =
-            futures::try_join!(self.is_used(stub), homes.read::<()>(&last))?;
-        if receipts.is_empty() {
+        let (is_used, mut missing) =
+            futures::try_join!(self.is_used(stub), missing_receipt(&homes, stub))?;
+        if missing.is_some() {
             homes.settle().await;
-            receipts = homes.read(&last).await?;
+            missing = missing_receipt(&homes, stub).await?;
         }
-        Ok(match receipts.is_empty() || stub.next.position >= RECORDS_MAX {
+        Ok(match missing.is_some() || stub.next.position >= RECORDS_MAX {
             _ if is_used => CardHealth::Used,
             true => CardHealth::Broken,
             false => CardHealth::Works,
@@ -184,6 +185,17 @@ impl Wallet {
 
 pub(super) fn hash_of(sheet: &Sheet) -> Hash {
     Hash::of(&encode(sheet))
+}
+
+/// The receipt that was missed before, or else the latest, if the stores do not show it.
+async fn missing_receipt(homes: &Homes, stub: &Stub) -> Result<Option<u64>> {
+    let latest = stub.next.position - 1 - u64::from(stub.unsent.is_some());
+    for position in stub.missed.into_iter().chain([latest]) {
+        if homes.read::<()>(&stub.tie.receipt(position)).await?.is_empty() {
+            return Ok(Some(position));
+        }
+    }
+    Ok(None)
 }
 
 /// Moves to the end of the log, since this disk may be a backup.

@@ -38,6 +38,7 @@ export const progressWords = (progress) =>
     TryingKit: () => "Trying the kit",
     TryingKitsStores: () => "Trying its stores",
     TryingStores: () => "Trying each store",
+    UsingCard: () => "Cutting off the card’s device",
     WaitingFor: (what) => `Waiting for ${what}`,
   });
 

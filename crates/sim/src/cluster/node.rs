@@ -256,7 +256,10 @@ impl Node {
         process.clone().start(async move {
             let fate = loop {
                 match enter(node.clone(), env.clone()).await {
-                    Err(error) if error.is_transient() => node.0.world.sleep(RETRY_DELAY).await,
+                    Err(error) if error.is_transient() => {
+                        node.tell(format_args!("does not open yet: {error}"));
+                        node.0.world.sleep(RETRY_DELAY).await;
+                    }
                     Err(error) => break error,
                     Ok(_) if !process.is_alive() => return,
                     Ok(space) => {

@@ -315,3 +315,25 @@ fn a_silent_home_hardly_delays_a_card() {
         assert!(cluster.world().now() - began <= STALENESS + setup().lease + secs(2));
     });
 }
+
+#[test]
+fn a_card_destroys_a_retired_pickup_that_restored_stores_brought_back() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let (card, old) = (card_apart(cluster, &laptop).await, anchor(&laptop).ticket);
+        admin.crash();
+        let backups = [0, 1].map(|index| (cluster.store(index), cluster.store(index).backup()));
+        laptop.call(async |space| space.renew_pickup().await).await.unwrap();
+        laptop.call(async |space| space.retire_pickups().await).await.unwrap();
+        laptop.call(async |space| space.keep_card().await).await.unwrap();
+        laptop.go_away();
+        backups.into_iter().for_each(|(store, backup)| store.restore(backup));
+        cluster.world().sleep(STALENESS).await;
+        let is_kept = |index: &usize| {
+            cluster.world().stores().iter().any(|it| it.may_serve(old.share_name(*index)))
+        };
+        assert_eq!((0..3).filter(is_kept).count(), 2);
+        assert_eq!(doubt(&laptop, &card).await, None);
+        assert!((0..3).filter(is_kept).count() < 2, "an earlier copy of the disk opens");
+    });
+}

@@ -34,7 +34,7 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     }
     let sessions = Vec::from_iter(sessions.into_iter().flatten());
     let stores = match args.stores.is_empty() {
-        true => home_stores(&sessions)?,
+        true => home_stores(&sessions, cx).await?,
         false => chosen_stores(&args.stores, cx).await?,
     };
     let begin = || async {
@@ -102,15 +102,23 @@ async fn current_sessions(cx: &Context) -> Result<Vec<Result<Session, Failure>>>
 }
 
 /// The homes of whichever space has most that a card may name.
-fn home_stores(sessions: &[Session]) -> Result<Vec<StoreSpec>, Failure> {
-    let homes = sessions.iter().map(|session| session.space.homes_for_card());
+async fn home_stores(sessions: &[Session], cx: &Context) -> Result<Vec<StoreSpec>, Failure> {
+    let mut choices = Vec::from_iter(sessions.iter().map(|it| it.space.homes_for_card()));
     let remote =
         |homes: &[StoreSpec]| homes.iter().filter(|it| !it.url.starts_with("file:")).count();
-    let best = homes.max_by_key(|homes| (remote(homes), homes.len()));
-    best.filter(|homes| !homes.is_empty()).ok_or_else(|| {
-        Failure::error("a card carries its stores' credentials, and those of this device can all list or undelete")
-            .hint("Give its spaces narrower ones with `cranny store credential`.")
-    })
+    choices.sort_by_key(|homes| (remote(homes), homes.len()));
+    let outside = cx.device().options().outside();
+    while let Some(homes) = choices.pop() {
+        let trials = join_all(Vec::from_iter(homes.into_iter().map(|it| outside.try_powers(it))));
+        let mut homes = cx.showing(|| Progress::TryingStores, trials).await;
+        homes.retain(suits_cards);
+        if !homes.is_empty() {
+            return Ok(homes);
+        }
+    }
+    let why =
+        "a card carries its stores' credentials, and those of this device can all list or undelete";
+    Err(Failure::error(why).hint("Give its spaces narrower ones with `cranny store credential`."))
 }
 
 async fn chosen_stores(urls: &[String], cx: &Context) -> Result<Vec<StoreSpec>> {
@@ -179,6 +187,9 @@ pub fn tell_of_gap(session: &Session, cx: &Context) {
         }
         Ok(Some(CardGap::Forgotten)) => {
             Text::of("this disk is a backup from before it was made; run `cranny card new`")
+        }
+        Ok(Some(CardGap::StoreRemoved)) => {
+            Text::of("it is kept on a store that has been removed; run `cranny card new`")
         }
         Ok(None) | Err(_) => return,
     };

@@ -95,7 +95,7 @@ pub async fn run(args: UseCard, cx: &Context) -> Result<()> {
         }
     };
     let uses = join_all(cards.into_iter().map(|(device, card)| use_one(device, card, since, cx)));
-    let uses = cx.showing(|| Progress::DestroyingKeys, uses).await;
+    let uses = cx.showing(|| Progress::UsingCard, uses).await;
     cx.reply(Reply::Used);
     Ok(Failure::unless_all(uses)?)
 }
