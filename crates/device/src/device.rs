@@ -252,6 +252,16 @@ impl Device {
         berth.close().await;
     }
 
+    /// Leaves the space open if someone has opened it anew since.
+    #[boxed]
+    pub(crate) async fn close_session(&self, session: &Session) {
+        let berth = self.berth(session.slot);
+        let _turn = berth.turn.lock().await;
+        if self.open_session(session.slot).is_some_and(|open| open.is(session)) {
+            berth.close().await;
+        }
+    }
+
     pub(crate) fn open_sessions(&self) -> Vec<Session> {
         self.0.berths.lock().values().filter_map(|berth| berth.session.lock().clone()).collect()
     }

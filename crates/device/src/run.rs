@@ -78,7 +78,7 @@ impl Device {
                     (wait, last_told) = (REOPEN_WAIT.0, None);
                     observe(Event::Running(&session));
                     let error = self.run_session(&session, &observe).await;
-                    self.close_slot(slot.id).await;
+                    self.close_session(&session).await;
                     error
                 }
             };

@@ -234,6 +234,11 @@ impl Session {
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
 
+    /// Whether both come from one opening of the space.
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.disk, &other.disk)
+    }
+
     pub(crate) fn home(&self) -> &Home {
         self.disk.home()
     }

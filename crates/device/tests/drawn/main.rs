@@ -7,7 +7,9 @@ mod checks;
 mod computer;
 mod story;
 
-use std::{env, ops::Range, panic::catch_unwind};
+use std::{env, ops::Range, panic::catch_unwind, time::Duration};
+
+use cranny_sim::{StoreProfile, simulate};
 
 const SEEDS: Range<u64> = 0..12;
 
@@ -24,4 +26,18 @@ fn paired_devices_share_their_spaces_and_one_revocation_covers_them_all() {
 #[test]
 fn a_seed_replays_exactly() {
     assert_eq!(story::run(SEEDS.end), story::run(SEEDS.end));
+}
+
+/// `store login` does this to a running device.
+#[test]
+fn a_space_that_is_closed_and_opened_at_once_stays_open() {
+    simulate(0, async |world| {
+        world.add_store(StoreProfile::default());
+        let desk = computer::Computer::new(&world, "desk", "Ana").await;
+        let (device, slot) = (desk.device(), desk.create("notes").await.unwrap().slot);
+        world.sleep(Duration::from_secs(10)).await;
+        let ((), session) = tokio::join!(biased; device.close(), device.session(slot));
+        world.sleep(Duration::from_secs(10)).await;
+        session.unwrap().space.refresh().await.unwrap();
+    });
 }
