@@ -84,6 +84,8 @@ pub enum Safeguard {
     Drain,
     /// An admin reads the others' votes only once its own must show.
     BallotWait,
+    /// A device that finds a hold calls nothing saved.
+    Hold,
     /// A device tells the admins which epoch it saves in.
     Report,
     /// A device's head never goes down.

@@ -14,6 +14,7 @@ pub mod envelope;
 pub mod epoch;
 pub mod former;
 pub mod gate;
+pub mod hold;
 pub mod keys;
 pub mod layout;
 pub mod limits;

@@ -1,6 +1,6 @@
 //! An admin drains during its ballot, by a hold at a writer's next grant name.
 //!
-//! A thief may show the writer an epoch of its own, and the writer also puts hints. A rival admin has
+//! A thief may show the writer an epoch of its own. A rival admin has
 //! lost the closer's letters to a restored store, and the closer its, so only the hold and the last
 //! look stand between them. The stores appear as one. An event is the ticks since it happened.
 
@@ -11,11 +11,13 @@ use crate::count_down;
 /// For this many ticks after a put, a get may return the state before it.
 const STALENESS: u8 = 2;
 /// The lease for puts. Only in its first tick does an acknowledgement need no further look.
-const LEASE: u8 = 3;
+const LEASE: u8 = 4;
+/// What a hold leaves of it.
+const HELD_LEASE: u8 = 2;
 /// A timer here ends on a tick rather than just after it, so one fewer than the protocol's must do.
 const DRAIN: u8 = STALENESS + LEASE - 1;
 /// For how long a device obeys a hold, from when it first sees it.
-const HOLD: u8 = DRAIN + STALENESS;
+const HOLD: u8 = DRAIN + 1;
 
 const KEPT: &str = "the closer finds every saved write, or its report";
 const CLEAN: &str = "nothing is sent to a name that has been deleted";
@@ -42,8 +44,9 @@ pub enum Safeguard {
     HoldOnce,
     /// An epoch of a thief's does not lift a hold.
     OutlastThief,
-    /// Hints, which a hold lets through, are deleted only a drain after the commit.
-    HintsLast,
+
+    /// Deletions also wait for what a hold leaves of a lease.
+    HeldLease,
     /// A rival counts a hold as its issuer's vote.
     HoldIsVote,
     /// A vote that the last look finds has the closer wait for the whole drain.
@@ -66,7 +69,7 @@ pub struct State {
     is_replaced: bool,
     committed: Event,
     closing: Option<Closing>,
-    are_hints_deleted: bool,
+    is_deleted: bool,
     writer: Writer,
     written: Event,
     is_saved: bool,
@@ -88,10 +91,10 @@ pub enum Action {
     Replace,
     /// The closer puts its commit.
     Commit,
-    /// It takes its last look, closes, and deletes all but the hints.
+    /// It takes its last look.
     Close,
-    /// It deletes the hints.
-    DeleteHints,
+    /// It publishes the closing, and deletions begin.
+    Delete,
     /// The writer looks for grants.
     Look(Sight),
     /// The writer follows a thief's grant.
@@ -102,8 +105,7 @@ pub enum Action {
     Write,
     /// It calls that saved.
     Confirm,
-    /// It puts a hint.
-    Hint,
+
     /// The rival votes: at once for its own value if it leads, or else in a higher round.
     Vote {
         /// Whether it signed the record before.
@@ -138,7 +140,6 @@ struct Writer {
     has_moved_on: bool,
     first_held: Event,
     lease: u8,
-    hint_lease: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -162,10 +163,10 @@ fn happen(event: &mut Event, may: bool) -> Option<()> {
 impl State {
     fn tick(&mut self) {
         let Self { held, counted_on, committed, written, rival_voted, writer, .. } = self;
-        let Writer { first_held, lease, hint_lease, .. } = writer;
+        let Writer { first_held, lease, .. } = writer;
         let events = [held, counted_on, committed, written, rival_voted, first_held];
         events.into_iter().flatten().for_each(|age| *age = HOLD.min(*age + 1));
-        [lease, hint_lease].into_iter().for_each(count_down);
+        count_down(lease);
     }
 }
 
@@ -191,10 +192,7 @@ impl Hold {
         let holds =
             sight == Sight::Hold && (!writer.follows_thief || self.keeps(Safeguard::OutlastThief));
         happen(&mut writer.first_held, holds);
-        writer.hint_lease = LEASE;
-        if !holds || is_over(writer.first_held, HOLD) {
-            writer.lease = LEASE;
-        }
+        writer.lease = if holds && !is_over(writer.first_held, HOLD) { HELD_LEASE } else { LEASE };
     }
 
     fn close(&self, state: &mut State) -> Option<()> {
@@ -204,12 +202,12 @@ impl Hold {
         let has_rival =
             is_over(state.rival_voted, STALENESS) && self.keeps(Safeguard::LookForVotes);
         let closing = Closing { is_early, has_write: is_over(state.written, STALENESS) };
-        let may = state.committed.is_some() && (!is_early || has_drained && !has_rival);
+        let may = is_over(state.committed, STALENESS) && (!is_early || has_drained && !has_rival);
         (may && state.closing.is_none()).then(|| state.closing = Some(closing))
     }
 
     fn conclude(&self, state: &State, sight: Sight) -> Option<Rival> {
-        let bound = STALENESS - u8::from(!self.keeps(Safeguard::AgreedBound));
+        let bound = STALENESS * u8::from(self.keeps(Safeguard::AgreedBound));
         let is_outbid = match state.rival {
             Rival::Leading => sight == Sight::Hold && self.keeps(Safeguard::HoldIsVote),
             Rival::Outbidding if is_over(state.rival_voted, 2 * bound) => false,
@@ -229,14 +227,14 @@ impl Model for Hold {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Tick, PutHold, Grant, Replace, Commit, Close, DeleteHints]);
+        actions.extend([Tick, PutHold, Grant, Replace, Commit, Close, Delete]);
         let sights = [Sight::Nothing, Sight::Hold, Sight::Grant, Sight::Commit];
         let sights = sights.into_iter().filter(|sight| self.may_see(state, *sight));
         if state.has_rival {
             actions.extend([Vote { leads: true }, Vote { leads: false }]);
             actions.extend(sights.map(Conclude));
         } else if !state.writer.has_moved_on {
-            actions.extend([FollowThief, Restart, Write, Confirm, Hint]);
+            actions.extend([FollowThief, Restart, Write, Confirm]);
             actions.extend(sights.map(Look));
         }
     }
@@ -261,24 +259,22 @@ impl Model for Hold {
                 state.counted_on.take_if(|age| checks && *age + STALENESS > HOLD);
             }
             Action::Close => self.close(&mut state)?,
-            Action::DeleteHints => {
-                let may = is_over(state.committed, DRAIN) || !self.keeps(Safeguard::HintsLast);
-                state.are_hints_deleted = may && state.closing.is_some();
+            Action::Delete => {
+                let lease = (HELD_LEASE - 1) * u8::from(self.keeps(Safeguard::HeldLease));
+                state.is_deleted =
+                    state.closing.is_some() && is_over(state.committed, STALENESS + lease);
             }
             Action::Look(sight) => self.look(&mut state.writer, sight),
             Action::FollowThief => state.writer.follows_thief = true,
             Action::Restart => {
-                state.writer = Writer { first_held: None, lease: 0, hint_lease: 0, ..state.writer };
+                state.writer = Writer { first_held: None, lease: 0, ..state.writer };
             }
             Action::Write => {
                 happen(&mut state.written, state.writer.lease > 0)?;
-                state.has_stray |= state.closing.is_some();
+                state.has_stray |= state.is_deleted;
             }
             Action::Confirm => {
                 state.is_saved |= state.written.is_some() && state.writer.lease == LEASE;
-            }
-            Action::Hint => {
-                state.has_stray |= state.writer.hint_lease > 0 && state.are_hints_deleted;
             }
             Action::Vote { leads } => {
                 happen(&mut state.rival_voted, true)?;
@@ -329,7 +325,7 @@ mod tests {
             (CommitInTime, KEPT),
             (HoldOnce, KEPT),
             (OutlastThief, KEPT),
-            (HintsLast, CLEAN),
+            (HeldLease, CLEAN),
             (HoldIsVote, ALONE),
             (LookForVotes, ALONE),
             (AgreedBound, ALONE),

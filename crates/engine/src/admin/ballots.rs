@@ -13,6 +13,7 @@ use crate::{
     Error, Result, Safeguard, Space,
     reach::Need,
     state::{State, succession::Motion},
+    tasks::Signal,
     trace,
 };
 
@@ -66,13 +67,36 @@ impl Space {
         let Some(wish) = self.proposal(entrant)? else { return Ok(()) };
         let leads = self.admin.leads_after.lock().take() == Some(head)
             && !self.with(|it| it.authority.is_forked);
-        let mut ballot = match leads {
+        let ballot = match leads {
             true => Ballot::lead(self.me, wish),
             false => Ballot::open(self.me, &self.await_turn(place).await?),
         };
         *self.admin.prepared_at.lock() = None;
+        let round = Signal::new(0);
+        let holds = async {
+            // One that leads does not wait. Without holds, the drain only takes longer.
+            let _ = self.put_holds(place, round.wait_for(|round| *round > 0).await).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            outcome = self.vote(outboxes, entrant, (place, moved), ballot, &round) => outcome,
+            never = holds => never,
+        }
+    }
+
+    /// Takes a ballot on `place` to its end, and opens another whenever it is outbid.
+    async fn vote(
+        &self,
+        outboxes: &mut Outboxes,
+        entrant: Option<&Enrolment>,
+        (place, moved): (Hash, Duration),
+        mut ballot: Ballot<Records>,
+        round: &Signal<u64>,
+    ) -> Result<()> {
         let began = self.now();
         while self.is_undecided(place) {
+            round.change(|round| *round = ballot.vote().round);
             self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
             trace::step(self.me, "voted");
             if self.keeps(Safeguard::BallotWait) {

@@ -429,12 +429,16 @@ impl Space {
         let mut tally = Tally::default();
         for peer in peers {
             let (sender, inbox) = (peer.identity.id(), self.inbox(peer)?);
+            let by_hold = self.vote_by_hold(sender, place);
             self.with(|state| {
                 let is_sound = |vote: &&Vote<Records>| {
                     vote.value.iter().all(|it| it.records.len() == 1 && state.follows_a_side(it))
                 };
                 if !state.standing.revoked.contains(&sender) {
-                    tally.add(sender, inbox.votes.on(place).iter().filter(is_sound).cloned());
+                    tally.add(
+                        sender,
+                        inbox.votes.on(place).iter().filter(is_sound).cloned().chain(by_hold),
+                    );
                 }
             });
         }

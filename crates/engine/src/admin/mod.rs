@@ -2,6 +2,7 @@
 
 mod ballots;
 mod changes;
+mod hold;
 mod lacks;
 mod last_look;
 mod mail;
@@ -61,6 +62,7 @@ pub(crate) struct Admin {
     sent_at: Mutex<Option<Duration>>,
     /// For each device, what lives for as long as a put that gives it keys is under way.
     granting: Mutex<BTreeMap<DeviceId, Weak<()>>>,
+    holding: Mutex<Option<hold::Holding>>,
     lacks: lacks::Lacks,
 }
 

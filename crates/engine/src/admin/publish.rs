@@ -24,9 +24,18 @@ use crate::{
     tasks::{concurrently, try_concurrently},
 };
 
-const GRANTS_AT_ONCE: usize = 256;
+pub(super) const GRANTS_AT_ONCE: usize = 256;
 
 const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
+
+/// Where a grant is put.
+#[derive(Clone, Copy)]
+pub(super) enum Under {
+    /// Where its device looks.
+    FirstName,
+    /// Where that looks next, if it finds a [hold](super::hold).
+    SecondName,
+}
 
 impl State {
     /// The latest epoch that this admin has committed and that is still open, with its chain.
@@ -206,6 +215,18 @@ impl Space {
         numbers: RangeInclusive<u32>,
         everywhere: bool,
     ) -> Result<Vec<Rest>> {
+        self.put_grants_under(epoch, numbers, everywhere, None).await
+    }
+
+    /// The same, under `only` one of each grant's names if that is given.
+    #[boxed]
+    pub(super) async fn put_grants_under(
+        &self,
+        epoch: &Epoch,
+        numbers: RangeInclusive<u32>,
+        everywhere: bool,
+        only: Option<Under>,
+    ) -> Result<Vec<Rest>> {
         // A device looks on the home stores of the epoch that it is in.
         let (mut places, devices, offer) = self.with(|state| {
             let open =
@@ -220,9 +241,14 @@ impl Space {
         let (offer, places) = (&offer, &places);
         let grants =
             Vec::from_iter(devices.flat_map(|to| numbers.clone().map(move |number| (to, number))));
-        let puts = grants.into_iter().map(|(to, number)| async move {
+        let grants = Vec::from_iter(grants.into_iter().flat_map(|(to, number)| {
+            let names =
+                only.map_or_else(|| self.names_for_grant(to, number).to_vec(), |it| vec![it]);
+            names.into_iter().map(move |under| (to, number, under))
+        }));
+        let puts = grants.into_iter().map(|(to, number, under)| async move {
             let grant = Grant { to, number, offer: offer.clone(), format: epoch.format };
-            self.put_grant(grant, places, everywhere).await
+            self.put_grant(grant, under, places, everywhere).await
         });
         Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
     }
@@ -230,12 +256,15 @@ impl Space {
     async fn put_grant(
         &self,
         grant: Grant,
+        under: Under,
         places: &BTreeSet<Vec<StoreId>>,
         everywhere: bool,
     ) -> Result<Vec<Rest>> {
         let to = grant.to;
         let _granting = self.admin.begin_granting(to);
-        let Some((name, bytes)) = self.wrap_grant(grant).await? else { return Ok(Vec::new()) };
+        let Some((name, bytes)) = self.wrap_grant(grant, under).await? else {
+            return Ok(Vec::new());
+        };
         let cover = self.cover_grants(to).await?.repeatable();
         let mut rests = Vec::new();
         for homes in places {
@@ -253,6 +282,7 @@ impl Space {
     pub(super) async fn wrap_grant(
         &self,
         mut grant: Grant,
+        under: Under,
     ) -> Result<Option<(Name, bytes::Bytes)>> {
         let to = grant.to;
         // Its grants are withdrawn once only, and the next rotation leaves it out.
@@ -271,7 +301,11 @@ impl Space {
         grant.offer.warden = warden;
         let (space, runtime, mut rng) = (self.clone(), self.runtime(), self.rng());
         let wrapped = offload(&runtime, move || {
-            let name = space.keys.pair(&identity).grant(space.me, to, grant.number);
+            let pair = space.keys.pair(&identity);
+            let name = match under {
+                Under::FirstName => pair.grant(space.me, to, grant.number),
+                Under::SecondName => pair.held_grant(space.me, to, grant.number),
+            };
             Some((
                 name,
                 wrap(&key, name, &Signed::new(&grant, space.space, &space.keys), &mut rng).ok()?,

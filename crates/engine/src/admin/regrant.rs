@@ -8,10 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cranny_format::{
     DeviceId, Hash, Name, Signed, StoreId, chain::Change, encode, envelope::unwrap, epoch::Grant,
-    keys::Identity,
+    hold::Hold, keys::Identity,
 };
 use serde::{Deserialize, Serialize};
 
+use super::publish::Under;
 use crate::{
     Batch, Check, Result, Space, Traffic,
     state::State,
@@ -153,9 +154,15 @@ impl Space {
         repair: bool,
     ) -> Result<(Check, bool)> {
         let (is_mine, to) = (site.issuer.id() == self.me, site.to.id());
+        if is_mine && self.is_holding(to, site.number) {
+            return Ok((Check::default(), false));
+        }
         let name = self.grant_name(site);
+        let hold =
+            self.reach.pair(&self.keys, &site.issuer).hold(site.issuer.id(), to, site.number);
         let put = self.hashes_put(name)?;
         let is_good = |bytes: &Bytes| match to == self.me {
+            true if !is_mine && hold.open::<Hold>(bytes.clone()).is_ok() => true,
             true => unwrap::<Signed<Grant>>(&self.keys, name, bytes)
                 .is_ok_and(|it| it.open(self.space, &site.issuer).is_ok()),
             false => put.is_empty() || put.contains(&Hash::of(bytes)),
@@ -222,7 +229,7 @@ impl Space {
             (state.offer(epoch), epoch.format)
         });
         let grant = Grant { to: site.to.id(), number: site.number, offer, format };
-        Ok(self.wrap_grant(grant).await?.map(|(_, bytes)| bytes))
+        Ok(self.wrap_grant(grant, Under::FirstName).await?.map(|(_, bytes)| bytes))
     }
 
     /// Whether a kit may go by grants of format 1, which nobody can make again.

@@ -21,7 +21,7 @@ use tokio::sync::OwnedMutexGuard;
 
 use super::Clearance;
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Obstacle, Result, Space, Traffic,
     content::{SMALL_SHIFT, offload},
     leases::EpochLease,
     state::{State, uploads},
@@ -90,7 +90,12 @@ impl Space {
         let deadline = self.now() + ROTATION_WAIT;
         let mut lease = self.leases.hold_epoch().await?;
         loop {
-            match self.with(|state| check(state).map(|()| state.standing.top.id())) {
+            let top = match self.leases.is_held() {
+                // It would be put again under the new keys, and the move would have to look twice.
+                true => Err(Obstacle::KeysUnchanged.error()),
+                false => self.with(|state| check(state).map(|()| state.standing.top.id())),
+            };
+            match top {
                 Ok(top) if top == lease.epoch.id() => return Ok(lease),
                 Ok(_) => {}
                 Err(error) if self.now() >= deadline => return Err(error),

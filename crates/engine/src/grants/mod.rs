@@ -6,14 +6,16 @@ mod leads;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    Signed, SpaceId,
+    DeviceId, Signed, SpaceId,
     chain::Commit,
     envelope::unwrap,
     epoch::{Epoch, Grant, Offer},
+    hold::Hold,
     keys::{DeviceKeys, Identity, Secret},
     pickup::{WardenKey, read_quorum},
 };
 use cranny_protocol::proven::Proven;
+use parking_lot::Mutex;
 
 pub(crate) use self::leads::{Granted, Lead, Trail, follow_leads};
 use crate::{
@@ -37,6 +39,8 @@ pub(crate) struct Walk {
     /// The chains of the epochs that are committed, lowest first.
     pub commits: Vec<Branch>,
     pub warden: Option<Secret>,
+    /// The holds that were met, with their issuers.
+    pub holds: Vec<(DeviceId, Hold)>,
 }
 
 impl Grants {
@@ -53,8 +57,9 @@ impl Grants {
         kit: Identity,
         leads: BTreeSet<Lead>,
     ) -> Result<Walk> {
+        let holds = Mutex::default();
         let Trail { found, wardens, .. } =
-            follow_leads(leads, kit, |lead| self.follow(known, lead)).await?;
+            follow_leads(leads, kit, |lead| self.follow(known, lead, &holds)).await?;
         let mut commits = Vec::new();
         for (commit, read_at) in found {
             match commit {
@@ -70,7 +75,7 @@ impl Grants {
         let is_void = |branch: &Branch| {
             tips.iter().map(|it| &*it.chain).chain(known).any(|chain| branch.is_void_beside(chain))
         };
-        let mut walk = Walk::default();
+        let mut walk = Walk { holds: holds.into_inner(), ..Walk::default() };
         for ((branch, found), read_at) in commits {
             let Epoch { stratum, settings, .. } = &found.values[0].epoch;
             // A commit that something follows or makes void may be half deleted, and must not be put back.
@@ -124,11 +129,14 @@ impl Grants {
         &self,
         known: Option<&Proven>,
         lead: Lead,
+        holds: &Mutex<Vec<(DeviceId, Hold)>>,
     ) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
         // An admin that follows its own grant may have gone back to a backup, and the first home with it.
         let need = if lead.issuer == self.keys.identity() { Need::Wary } else { Need::Quorum };
         let mut followed = Vec::new();
-        for offer in self.read_offers(&lead).await? {
+        let (offers, held) = self.read_lead(&lead).await?;
+        holds.lock().extend(held.into_iter().map(|hold| (lead.issuer.id(), hold)));
+        for offer in offers {
             let commit = self.read_commit(known, &offer, need).await?;
             followed.push((Some(offer), (commit, self.reach.now())));
         }
@@ -138,19 +146,35 @@ impl Grants {
     /// What the grants at a lead offer.
     #[boxed]
     pub async fn read_offers(&self, lead: &Lead) -> Result<Vec<Offer>> {
-        let name = self.reach.pair(&self.keys, &lead.issuer).grant(
-            lead.issuer.id(),
-            self.keys.id(),
-            lead.number,
-        );
-        let open = |bytes: bytes::Bytes| {
-            let grant = unwrap::<Signed<Grant>>(&self.keys, name, &bytes)
-                .ok()?
-                .open(self.space, &lead.issuer)
-                .ok()?;
-            (grant.to == self.keys.id() && grant.number == lead.number).then_some(grant.offer)
+        Ok(self.read_lead(lead).await?.0)
+    }
+
+    /// The same, with the holds there. Behind a hold the grant has a second name, which no late put of
+    /// that hold can overwrite.
+    async fn read_lead(&self, lead: &Lead) -> Result<(Vec<Offer>, Vec<Hold>)> {
+        let (pair, me) = (self.reach.pair(&self.keys, &lead.issuer), self.keys.id());
+        let offer_in = |name, bytes: &[u8]| {
+            let signed = unwrap::<Signed<Grant>>(&self.keys, name, bytes).ok()?;
+            let grant = signed.open(self.space, &lead.issuer).ok()?;
+            (grant.to == me && grant.number == lead.number).then_some(grant.offer)
+        };
+        let place = pair.hold(lead.issuer.id(), me, lead.number);
+        let open = |bytes: bytes::Bytes| match offer_in(place.name, &bytes) {
+            None => Some((None, Some(place.open::<Hold>(bytes).ok()?))),
+            offer => Some((offer, None)),
         };
         let need = self.reach.for_absence(Need::Quorum);
-        Ok(self.reach.find(&lead.homes, name, need, Traffic::Control, open).await?.values)
+        let found = self.reach.find(&lead.homes, place.name, need, Traffic::Control, open).await?;
+        let (offers, holds): (Vec<_>, Vec<_>) = found.values.into_iter().unzip();
+        let mut offers = Vec::from_iter(offers.into_iter().flatten());
+        let holds = Vec::from_iter(holds.into_iter().flatten());
+        if !holds.is_empty() {
+            let name = pair.held_grant(lead.issuer.id(), me, lead.number);
+            let open = |bytes: bytes::Bytes| offer_in(name, &bytes);
+            let behind = self.reach.find(&lead.homes, name, need, Traffic::Control, open).await?;
+            offers.extend(behind.values);
+            offers.dedup();
+        }
+        Ok((offers, holds))
     }
 }

@@ -3,6 +3,7 @@
 //!
 //! It rests on the read lease, which [`Reach`] holds for every request.
 
+mod holds;
 mod slow;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -14,6 +15,7 @@ use cranny_format::{
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
+use self::holds::Holds;
 pub(crate) use self::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Traffic, Urgency,
@@ -45,8 +47,9 @@ pub(crate) trait Holder: Send + Sync {
     fn reading_lease_length(&self) -> Duration;
     /// Whether a lease serves only for reading.
     fn is_contested(&self) -> bool;
-    /// Looks for grants with requests sent from now on, and adopts what they lead to.
-    fn look(&self) -> BoxFuture<'_, Result<()>>;
+    /// Looks for grants with requests sent from now on, and adopts what they lead to. Says whether it
+    /// has found a hold that it must obey.
+    fn look(&self) -> BoxFuture<'_, Result<bool>>;
     /// Remembers to delete an object from an epoch's home stores when that has been emptied.
     fn delete_later(&self, epoch: &Stratum, name: Name) -> Result<()>;
 }
@@ -57,12 +60,13 @@ pub(crate) struct Leases {
     /// The holder owns its leases, so they must not keep it alive.
     holder: Box<dyn Fn() -> Option<Box<dyn Holder>> + Send + Sync>,
     looking: SingleFlight,
-    /// When the latest look that succeeded was sent.
-    looked_at: Mutex<Option<Duration>>,
+    /// When the latest look that succeeded was sent, and whether it found a hold to obey.
+    looked_at: Mutex<Option<(Duration, bool)>>,
     /// How long it took.
     look_took: Mutex<Duration>,
     /// Since when this run's slow flag has been up in each epoch.
     slow_flags: Mutex<BTreeMap<EpochId, Duration>>,
+    pub holds: Mutex<Holds>,
 }
 
 impl Leases {
@@ -71,20 +75,26 @@ impl Leases {
         holder: impl Fn() -> Option<H> + Send + Sync + 'static,
     ) -> Arc<Self> {
         let holder = Box::new(move || Some(Box::new(holder()?) as Box<dyn Holder>));
-        let (looking, looked_at, look_took, slow_flags) = Default::default();
-        Arc::new(Self { reach, holder, looking, looked_at, look_took, slow_flags })
+        let (looking, looked_at, look_took, slow_flags, holds) = Default::default();
+        Arc::new(Self { reach, holder, looking, looked_at, look_took, slow_flags, holds })
     }
 
     /// When the latest look that succeeded was sent.
     pub fn looked_at(&self) -> Option<Duration> {
-        *self.looked_at.lock()
+        self.looked_at.lock().map(|(sent, _)| sent)
+    }
+
+    /// Whether the latest look found a hold to obey.
+    pub fn is_held(&self) -> bool {
+        self.looked_at.lock().is_some_and(|(_, is_held)| is_held)
     }
 
     /// Returns a lease for puts with at least a quarter of its time left, looking for grants if need be.
     #[boxed]
     pub async fn hold_epoch(self: &Arc<Self>) -> Result<EpochLease> {
         let length = self.holder()?.put_lease_length();
-        self.hold_epoch_of(length, length / 4).await
+        let margin = if self.is_held() { sure_part(length) } else { length } / 4;
+        self.hold_epoch_of(length, margin).await
     }
 
     /// Returns once what has been read may be accepted, looking for grants if that is so for less
@@ -110,7 +120,9 @@ impl Leases {
             // Under a rate limit, looks for a short lease would take a third of the allowance, and
             // many would come too late to give one.
             let has_flag = self.had_slow_flag(self.holder()?.newest_epoch().id(), self.reach.now());
-            if attempt == LOOKS_BEFORE_SLOW || is_short && !has_flag && self.is_look_slow() {
+            let is_slow =
+                attempt == LOOKS_BEFORE_SLOW || is_short && !has_flag && self.is_look_slow();
+            if is_slow && !self.is_held() {
                 self.raise_slow_flag().await?;
             }
             self.look_for_grants().await?;
@@ -156,6 +168,9 @@ impl Leases {
             }
             let is_stale = |it: &EpochLease| it.sure_until <= acknowledged;
             if self.epoch_lease(self.holder()?.put_lease_length()).as_ref().is_none_or(is_stale) {
+                if self.is_held() {
+                    self.reach.runtime().sleep(self.reach.lease_length() / 2).await;
+                }
                 self.look_for_grants().await?;
             }
             latest = self.epoch_lease(self.holder()?.put_lease_length());
@@ -209,8 +224,15 @@ impl Leases {
     /// The lease from the latest look, which may have run out.
     fn epoch_lease(&self, mut length: Duration) -> Option<EpochLease> {
         // Read in this order, the epoch is at least as new as the look.
-        let checked = self.looked_at()?;
-        let epoch = self.holder().ok()?.newest_epoch();
+        let (checked, is_held) = (*self.looked_at.lock())?;
+        let holder = self.holder().ok()?;
+        let epoch = holder.newest_epoch();
+        if is_held {
+            // Every lease loses as much as the one for puts, of which only the sure part is left.
+            let for_puts = holder.put_lease_length();
+            let until = checked + length.saturating_sub(for_puts) + sure_part(for_puts);
+            return Some(EpochLease { until, sure_until: Duration::ZERO, epoch });
+        }
         if self.had_slow_flag(epoch.id(), checked) {
             length = length.max(SLOW_EPOCH_LEASE);
         }
@@ -236,8 +258,8 @@ impl Leases {
     async fn look(&self) -> Result<()> {
         self.reach.hold_lease().await?;
         let sent = self.reach.now();
-        self.holder()?.look().await?;
-        *self.looked_at.lock() = Some(sent);
+        let is_held = self.holder()?.look().await?;
+        *self.looked_at.lock() = Some((sent, is_held));
         *self.look_took.lock() = self.reach.now() - sent;
         Ok(())
     }

@@ -3,8 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    Name,
+    DeviceId, Name,
     epoch::{Epoch, EpochId, Stratum},
+    hold::Hold,
 };
 use futures::{FutureExt, future::BoxFuture};
 
@@ -43,7 +44,7 @@ impl Holder for Space {
         self.with(State::is_contested)
     }
 
-    fn look(&self) -> BoxFuture<'_, Result<()>> {
+    fn look(&self) -> BoxFuture<'_, Result<bool>> {
         self.walk_grants().boxed()
     }
 
@@ -61,14 +62,15 @@ impl Space {
         })
     }
 
-    async fn walk_grants(&self) -> Result<()> {
+    async fn walk_grants(&self) -> Result<bool> {
+        let sent = self.now();
         let (onward, top) = (self.follow_former_format().await?, self.top());
         let (leads, former) = self.with(|state| (&state.leads() | &onward, state.former_leads()));
         // The lease does not rest on former homes, which may be out. Only a closing waits for them.
         let former = self.clock().timeout(self.reading_lease_length() / 4, self.walk_from(former));
         let (walk, former, has_sign) =
             tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
-        let Walk { mut commits, warden } = walk?;
+        let Walk { mut commits, warden, holds } = walk?;
         let mut former = former.and_then(Result::ok).unwrap_or_default();
         if !has_sign && commits.is_empty() && former.commits.is_empty() {
             former = self.walk_from_each_home().await;
@@ -88,7 +90,28 @@ impl Space {
             }
             Ok(())
         })?;
-        self.judge_life(&top, has_sign).await
+        self.judge_life(&top, has_sign).await?;
+        Ok(self.heed_holds(holds, sent))
+    }
+
+    /// Notes the holds that a look has found, and says whether it must obey any.
+    fn heed_holds(&self, found: Vec<(DeviceId, Hold)>, sent: Duration) -> bool {
+        let (top, mut is_held) = (self.top(), false);
+        for (issuer, hold) in found {
+            // A thief must not hold up the request to revoke it, after which its closings are doubted.
+            let is_void = self.with(|state| {
+                hold.is_lifted_by(&state.offer(&top).rotations)
+                    || state.local.intents.contains_key(&issuer)
+            });
+            let mut holds = self.leases.holds.lock();
+            if issuer == self.me {
+                let number = hold.rotations.get(&issuer).map(|count| count.saturating_add(1));
+                holds.own_number = holds.own_number.max(number);
+                holds.own.take_if(|nonce| !is_void && *nonce != hold.nonce);
+            }
+            is_held |= !is_void && holds.note(top.id(), (issuer, hold), [sent, self.now()]);
+        }
+        is_held && self.keeps(Safeguard::Hold)
     }
 
     /// Looks on each home store apart. A grant that missed one and was lost by another is on the third

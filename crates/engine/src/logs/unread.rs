@@ -50,7 +50,7 @@ impl State {
 impl Space {
     /// Takes in what was saved in such logs, like any manifests that a closing has missed.
     #[boxed]
-    pub(super) async fn read_logs_closed_by_hearsay(&self) -> Result<()> {
+    pub(crate) async fn read_logs_closed_by_hearsay(&self) -> Result<()> {
         let epochs = self.with(State::closed_by_hearsay);
         if epochs.is_empty() {
             return Ok(());

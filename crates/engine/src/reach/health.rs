@@ -10,6 +10,9 @@ const PATIENCE_MIN: Duration = Duration::from_millis(250);
 /// A request is slow once it has taken this many times the mean. About one in ten does.
 const PATIENCE_PER_MEAN: u32 = 2;
 
+/// Requests that are sent within this time of each other count as sent together.
+const BATCH_TIME: Duration = Duration::from_millis(10);
+
 /// A store that is out is asked seldom, and news of a save takes up to 30 s.
 const OUTAGE_NEWS_TIME: Duration = Duration::from_secs(60);
 
@@ -22,6 +25,8 @@ pub(super) struct Health {
     slow_until: Duration,
     /// When the latest request that it has answered was sent.
     answered: Duration,
+    /// When its latest answer came.
+    heard_at: Duration,
     /// When it was last asked something again that it had not answered.
     probed_at: Duration,
     /// When it was last unreachable.
@@ -29,7 +34,8 @@ pub(super) struct Health {
 }
 
 impl Health {
-    pub fn note_answer(&mut self, sent: Duration) {
+    pub fn note_answer(&mut self, sent: Duration, now: Duration) {
+        self.heard_at = now;
         (self.out_until, self.answered) = (Duration::ZERO, self.answered.max(sent));
     }
 
@@ -70,6 +76,15 @@ impl Health {
     /// Whether it has answered a request that was sent after `sent`.
     pub fn has_overtaken(&self, sent: Duration) -> bool {
         self.answered > sent
+    }
+
+    /// Whether a request that is `patience` old is a straggler, and not in a queue. The store has then
+    /// answered a later one, or else those that were sent with it, and since then nothing.
+    pub fn has_left_behind(&self, sent: Duration, now: Duration, patience: Duration) -> bool {
+        self.has_overtaken(sent)
+            || self.heard_at > sent
+                && self.answered + BATCH_TIME > sent
+                && now >= self.heard_at + patience / 4
     }
 
     /// Claims the one repeat that a store gets in each `pause` while it answers nothing. A store that
@@ -116,10 +131,10 @@ mod tests {
     fn an_answer_clears_an_outage_but_not_a_slow_transfer() {
         let mut health = Health::default();
         health.note_out(SECOND);
-        health.note_answer(SECOND);
+        health.note_answer(SECOND, SECOND);
         assert!(!health.is_shunned(SECOND));
         health.note_slow(SECOND);
-        health.note_answer(SECOND);
+        health.note_answer(SECOND, SECOND);
         assert!(health.is_shunned(SECOND) && !health.is_shunned(SECOND + SHUN_FOR));
     }
 
@@ -128,6 +143,15 @@ mod tests {
         let mut health = Health::default();
         let claims = [2, 2, 3, 4].map(|at| health.claim_probe(SECOND * at, 2 * SECOND));
         assert_eq!(claims, [true, false, false, true]);
+    }
+
+    #[test]
+    fn the_last_of_a_batch_is_left_behind_only_once_the_answers_have_stopped() {
+        let (mut health, sent, patience) = (Health::default(), 10 * SECOND, 4 * SECOND);
+        assert!(!health.has_left_behind(sent, sent + patience, patience), "the store is silent");
+        health.note_answer(sent, sent + patience);
+        assert!(!health.has_left_behind(sent, sent + patience, patience), "they come in turn");
+        assert!(health.has_left_behind(sent, sent + 2 * patience, patience));
     }
 
     #[test]

@@ -329,7 +329,7 @@ impl Reach {
         let sent = self.now();
         let result = self.client(store)?.get(name, limit, traffic).await;
         if result.is_ok() {
-            self.with_health(store, |health| health.note_answer(sent));
+            self.with_health(store, |health| health.note_answer(sent, self.now()));
         }
         if result.is_ok() && traffic <= Traffic::Control {
             // The device may have slept meanwhile.

@@ -50,11 +50,12 @@ impl Reach {
                 false => Some(flight.next().await),
             };
             if let Some(outcome) = outcome.flatten() {
-                let note = |_: &T| self.with_health(store, |it| it.note_answer(first));
+                let note = |_: &T| self.with_health(store, |it| it.note_answer(first, self.now()));
                 return (outcome.inspect(note), flight);
             }
             // Where requests queue, none overtakes another, and more would only lengthen the queue.
-            if self.with_health(store, |health| health.has_overtaken(latest))
+            let (now, patience) = (self.now(), self.patience());
+            if self.with_health(store, |health| health.has_left_behind(latest, now, patience))
                 && !self.is_short(store)
             {
                 latest = self.now();

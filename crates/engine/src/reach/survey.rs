@@ -90,7 +90,7 @@ impl Call {
         if !is_open || now < self.sent + pause.saturating_mul(1 << self.overtaken.min(16)) {
             return false;
         }
-        if !health.has_overtaken(self.sent) {
+        if !health.has_left_behind(self.sent, now, pause) {
             // The first request stays, so that a store that remains silent is found to be.
             return health.claim_probe(now, pause) || is_urgent;
         }
@@ -200,8 +200,11 @@ impl Reach {
                 }
                 hedges += 1;
                 // With no other store to turn to, the slowest of many such reads holds a whole phase.
-                let pause =
-                    if need == Need::All { patience } else { REPEAT_PAUSE_MIN.max(patience) };
+                let pause = if need == Need::All || is_urgent {
+                    patience
+                } else {
+                    REPEAT_PAUSE_MIN.max(patience)
+                };
                 if next_call(&calls).is_none() && !is_large() {
                     for (place, call) in calls.iter_mut().enumerate() {
                         let store = call.store;

@@ -1,11 +1,12 @@
 //! Clearing closed epochs: who does which piece of a job.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     DeviceId,
     manifest::{Fact, Job},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
 use super::share::{Crew, owner};
@@ -55,13 +56,43 @@ impl Space {
             return Ok(Next::After(if leads { self.reach.patience() } else { REPORT_PAUSE }));
         }
         let finished = Mutex::new(Vec::new());
+        let round = |pieces: Vec<u16>| {
+            let (job, ahead, finished) = (&job, ahead.clone(), &finished);
+            async move { self.clear_pieces(job, &pieces, ahead, finished).await }
+        };
         let result = tokio::select! {
             biased;
-            result = self.clear_pieces(&job, &pieces, ahead, &finished) => result,
+            result = self.clear_and_relieve(&job, pieces, leads, round) => result,
             result = self.keep_reporting(&job, &finished) => result,
         };
         self.report(&job, &finished, false).await?;
         result.map(|()| Next::Again)
+    }
+
+    /// Clears some pieces. While they wait to be read back, an admin that `leads` takes on neglected ones.
+    async fn clear_and_relieve<F: Future<Output = Result<()>>>(
+        &self,
+        job: &Job,
+        pieces: Vec<u16>,
+        leads: bool,
+        round: impl Fn(Vec<u16>) -> F,
+    ) -> Result<()> {
+        let (mut taken, mut outcome) = (BTreeSet::from_iter(pieces.clone()), Ok(()));
+        let mut rounds = FuturesUnordered::from_iter([round(pieces)]);
+        loop {
+            match self.clock().timeout(self.reach.patience(), rounds.next()).await {
+                Some(None) => return outcome,
+                Some(Some(result)) => outcome = outcome.and(result),
+                None => {}
+            }
+            let has_swept =
+                |(active, it): &(Job, JobState)| active == job && taken.is_subset(&it.swept);
+            if leads && let Some((_, progress)) = self.job_at_hand().filter(has_swept) {
+                let mut more = self.neglected_pieces(job, &progress);
+                more.retain(|piece| taken.insert(*piece));
+                rounds.extend((!more.is_empty()).then(|| round(more)));
+            }
+        }
     }
 
     /// The active job, if this device can work on it now.
@@ -147,8 +178,7 @@ impl Space {
         let own_took = age.saturating_sub(idle);
         let is_overdue = idle >= self.helper_patience(job).max(own_took);
         // By then a helper has had twice this admin's time to delete, and time to say so.
-        let is_late =
-            age >= 2 * own_took.saturating_sub(self.staleness()) + 4 * self.reach.patience();
+        let is_late = idle >= (own_took + 4 * self.reach.patience()).max(self.staleness());
         self.with(|state| {
             let is_neglected = |piece: &u16| {
                 let owner = owner(&job.helpers, *piece);

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, enrolment::Role, epoch::EpochId, manifest::Fact};
+use cranny_format::{DeviceId, Format, enrolment::Role, epoch::EpochId, manifest::Fact};
 
 use super::turns::draw;
 use crate::{
-    Result, Space,
+    Obstacle, Result, Space,
     reach::Need,
     state::{State, jobs::HELPERS_MAX},
     upkeep::Next,
@@ -21,10 +21,37 @@ const WATCH_TIME: Duration = Duration::from_secs(180);
 const BYTES_WORTH_WAITING: u64 = 2 << 30;
 /// A device looks for news quickly for at least this long after it has saved.
 const AWAKE_FOR: Duration = Duration::from_secs(60);
+/// A move of more than this for each helper is worth a whole drain, in which more may offer.
+const BLOBS_WORTH_A_DRAIN: u64 = 200;
 /// Every idle device has heard of a new epoch by then.
 const WAKING_TIME: Duration = Duration::from_secs(25);
 
 impl State {
+    /// What offers and the draw call an epoch. From format 3 that is only its depth, so that a device
+    /// can offer during the ballot on it.
+    fn crew_name(&self, epoch: EpochId) -> EpochId {
+        if self.format() >= Format::Three { EpochId { tag: [u8::MAX; _], ..epoch } } else { epoch }
+    }
+
+    /// The epoch below which the next move will be, if one is coming.
+    fn coming_move(&self) -> Option<EpochId> {
+        let top = self.standing.top.id();
+        match self.check_writable() {
+            Ok(()) => (self.standing.open.len() > 1).then_some(top),
+            Err(error) => {
+                let is_due = error == Obstacle::KeysUnchanged.error()
+                    && self.format() >= Format::Three
+                    && !self.is_acting_admin()
+                    && !self.standing.revoked.is_subset(&self.standing.top.stratum.excluded);
+                is_due.then(|| EpochId { depth: top.depth.saturating_add(1), ..top })
+            }
+        }
+    }
+
+    fn volunteers(&self, epoch: EpochId) -> Option<&BTreeSet<DeviceId>> {
+        self.jobs.volunteers.get(&self.crew_name(epoch))
+    }
+
     /// Tells whether a device offers to move what lies below an epoch. [`HELPERS_MAX`] or so are drawn from
     /// those that hear of it at once, and as many from all, for a move that is worth waiting for them.
     fn draw_crew(&self, epoch: EpochId, now: Duration) -> impl Fn(DeviceId) -> bool {
@@ -37,14 +64,14 @@ impl State {
                 role == Role::Admin || self.chains.heard.get(&device).filter(is_recent).is_some();
             let odds = HELPERS_MAX as f64 / if is_awake { awake.min(all) } else { all } as f64;
             self.totals.blobs >= BLOBS_WORTH_SHARING
-                && self.epochs.strata[&epoch].receives_moves
-                && draw("volunteer", epoch, device) < odds
+                && self.epochs.strata.get(&epoch).is_none_or(|it| it.receives_moves)
+                && draw("volunteer", self.crew_name(epoch), device) < odds
                 && role >= Role::Writer
         }
     }
 
     fn has_offered(&self, device: DeviceId, epoch: EpochId) -> bool {
-        self.jobs.volunteers.get(&epoch).is_some_and(|heard| heard.contains(&device))
+        self.volunteers(epoch).is_some_and(|heard| heard.contains(&device))
     }
 
     /// The devices whose offers may still come.
@@ -60,16 +87,19 @@ impl Space {
     /// Offers to help with the move that the newest epoch will bring, and watches for its job.
     #[boxed]
     pub(crate) async fn volunteer(&self) -> Result<Next> {
-        let top = self.top().id();
-        let is_wanted = self.with(|state| {
-            state.standing.open.len() > 1
-                && state.draw_crew(top, self.now())(self.me)
-                && !state.has_offered(self.me, top)
-                && state.check_writable().is_ok()
+        let wanted = self.with(|state| {
+            let epoch = state.coming_move()?;
+            let is_wanted =
+                state.draw_crew(epoch, self.now())(self.me) && !state.has_offered(self.me, epoch);
+            is_wanted.then(|| state.crew_name(epoch))
         });
-        if is_wanted && self.is_resident() && self.is_caught_up() {
+        if let Some(epoch) = wanted.filter(|_| self.is_resident() && self.is_caught_up()) {
             self.attend();
-            self.publish(vec![Fact::Volunteer(top)]).await?;
+            self.publish(vec![Fact::Volunteer(epoch)]).await?;
+        }
+        if self.awaits_keys_to_help() && !self.reach.are_homes_short() {
+            let pause = self.clock().sleep(self.reach.lease_length() / 2);
+            return tokio::join!(biased; self.leases.look_afresh(), pause).0.map(|()| Next::Again);
         }
         let awaited = [self.awaited_starters(), self.awaited_finisher().map(|admin| vec![admin])];
         let admins = BTreeSet::from_iter(awaited.into_iter().flatten().flatten());
@@ -83,6 +113,15 @@ impl Space {
         Ok(Next::Again)
     }
 
+    /// Whether this device has offered to help below an epoch that it has yet to be granted.
+    fn awaits_keys_to_help(&self) -> bool {
+        let offer = self.with(|state| {
+            let next = state.coming_move().filter(|it| *it != state.standing.top.id());
+            next.filter(|it| state.has_offered(self.me, *it))
+        });
+        offer.is_some_and(|offer| self.waited(Wait::Volunteer, offer) < WATCH_TIME)
+    }
+
     /// The admins that may be about to start a job that this device has offered to help with: the
     /// one that is finishing the job before it, or else the one that closes the newest epoch.
     fn awaited_starters(&self) -> Option<Vec<DeviceId>> {
@@ -90,8 +129,9 @@ impl Space {
             let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
             let (offer, _) = offers.next_back()?;
             let plan = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
-            let is_to_come = plan.is_none_or(|(_, job)| job.below < *offer)
-                && state.live_epochs().any(|epoch| epoch < *offer);
+            let is_to_come = plan.is_none_or(|(_, job)| job.below.depth < offer.depth)
+                && offer.depth <= state.standing.top.id().depth
+                && state.live_epochs().any(|epoch| epoch.depth < offer.depth);
             let admins =
                 plan.map(|(admin, _)| *admin).into_iter().chain([state.standing.top.issuer]);
             let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
@@ -125,11 +165,16 @@ impl Space {
 
     /// How much longer a large move is worth putting off for more volunteers.
     pub(super) fn muster_left(&self, epoch: EpochId) -> Option<Duration> {
-        let is_short = self.with(|state| {
-            let crew = 1 + state.jobs.volunteers.get(&epoch).map_or(0, |it| it.len() as u64);
-            state.totals.bytes > crew * BYTES_WORTH_WAITING
-                && state.awaited_volunteers(epoch, self.now()).len() as u64 > crew / 4
+        let worth = self.with(|state| {
+            let crew = 1 + state.volunteers(epoch).map_or(0, |it| it.len() as u64);
+            let worth = match state.totals.bytes > crew * BYTES_WORTH_WAITING {
+                true => Some(WAKING_TIME),
+                false => (state.totals.blobs > crew * BLOBS_WORTH_A_DRAIN
+                    && crew < HELPERS_MAX as u64 / 2)
+                    .then(|| state.drain_time()),
+            };
+            worth.filter(|_| state.awaited_volunteers(epoch, self.now()).len() as u64 > crew / 4)
         });
-        self.wait_left(WAKING_TIME, Wait::Drain, epoch).filter(|_| is_short)
+        self.wait_left(worth?, Wait::Drain, epoch)
     }
 }

@@ -140,7 +140,7 @@ impl Space {
         self.clock().sleep_until(unseen).await;
 
         let look_for_announcements = async || {
-            self.leases.recheck_epoch().await?;
+            self.leases.look_afresh().await?;
             self.look_for_closings().await?;
             // The announcement may survive only in a closing by an admin that is revoked too.
             let logs = |state: &State| {
@@ -250,9 +250,12 @@ impl Space {
         let (pair, top) = (self.keys.pair(&identity), self.top());
         let homes = tickets.iter().flat_map(|ticket| &ticket.homes).chain(&top.stratum.homes);
         let homes = Vec::from_iter(homes.copied().collect::<BTreeSet<_>>());
-        let names =
-            (1..=count.map_or(0, |it| it + 1)).map(|number| pair.grant(self.me, device, number));
-        let names = names.chain(self.former_names(&pair, tickets));
+        let last = count.map(|it| it + 1).max(self.leases.holds.lock().own_number);
+        let numbers = 1..=last.unwrap_or(0);
+        let held = numbers.clone().filter(|_| self.with(State::may_have_had_holds));
+        let held = held.map(|number| pair.held_grant(self.me, device, number));
+        let names = numbers.map(|number| pair.grant(self.me, device, number));
+        let names = names.chain(held).chain(self.former_names(&pair, tickets));
 
         let deletions = names.map(|name| self.reach.delete_all(&homes, name, Traffic::Control));
         try_concurrently(REQUESTS_AT_ONCE, deletions).await.map(drop)

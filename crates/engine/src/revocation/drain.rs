@@ -13,7 +13,10 @@ use futures::FutureExt;
 use crate::{
     Result, Safeguard, Space, Traffic,
     reach::Need,
-    state::{State, lease_lengths::put_lease},
+    state::{
+        State,
+        lease_lengths::{put_lease, sure_part},
+    },
     trace,
     upkeep::Next,
     waits::Wait,
@@ -63,6 +66,7 @@ impl Space {
             return Ok(Next::Idle);
         }
 
+        self.replace_holds().await;
         let (mut ready, mut soonest) = (None, self.take_over().await?);
         for epoch in self.with(State::undrained) {
             let is_noticed = self.waits.has_begun(Wait::Drain, epoch.id());
@@ -71,7 +75,7 @@ impl Space {
                 continue;
             }
             match self
-                .wait_left(self.drain_time(), Wait::Drain, epoch.id())
+                .wait_left(self.drain_time(epoch.id()), Wait::Drain, epoch.id())
                 .or(last_saves)
                 .or_else(|| self.muster_left(epoch.id()))
             {
@@ -139,8 +143,26 @@ impl Space {
         Ok(None)
     }
 
-    fn drain_time(&self) -> Duration {
-        if self.keeps(Safeguard::Drain) { self.with(State::drain_time) } else { Duration::ZERO }
+    /// How long after an epoch's commit is on every home store the last look below it may begin.
+    fn drain_time(&self, epoch: EpochId) -> Duration {
+        let whole = self.with(State::drain_time);
+        match self.lead_of_holds(epoch) {
+            _ if !self.keeps(Safeguard::Drain) => Duration::ZERO,
+            Some(lead) => whole.saturating_sub(lead).max(self.staleness()),
+            None => whole,
+        }
+    }
+
+    /// Waits until no put can be sent under what a hold leaves of a lease, or under this admin's own.
+    async fn outlast_held_leases(&self, epoch: EpochId) {
+        let (whole, longest) = self.with(|state| (state.drain_time(), state.longest_put_lease()));
+        if self.keeps(Safeguard::Drain) && self.waited(Wait::Drain, epoch) < whole {
+            self.reach.rare("holds let an epoch close early");
+            let last =
+                (self.staleness() + sure_part(longest)).max(put_lease(self.announced_lease()));
+            let left = self.wait_left(last, Wait::Drain, epoch).unwrap_or_default();
+            self.clock().sleep_until(self.now() + left).await;
+        }
     }
 
     /// Reads the logs below an epoch on every home store, and closes them if a drain that has `waited`
@@ -163,6 +185,7 @@ impl Space {
             self.look_for_closings(),
             self.scan(first.clone(), Need::All),
             self.look_for_rivals(epoch),
+            self.read_logs_closed_by_hearsay(),
             self.hear_volunteers(epoch).map(Ok),
             // If this fails, the archive makes its own reservation.
             self.reserve_spare(epoch).map(|_| Ok(())),
@@ -177,9 +200,10 @@ impl Space {
             self.look_for_rivals(epoch).await?;
         }
         self.empty_hidden_epochs().await?;
+        self.outlast_held_leases(epoch).await;
         // The looks may have shown a fork, or a device with a longer lease.
         let is_undrained = self.with(State::undrained).iter().any(|other| other.id() == epoch);
-        if waited >= self.drain_time() && is_undrained {
+        if waited >= self.drain_time(epoch) && is_undrained {
             trace::drained(self.me, epoch);
             self.write_closing(epoch).await?;
         }
@@ -229,6 +253,7 @@ impl Space {
         let (commit, grants) = (self.put_commit(&own, true), self.spread_grants());
         let (decisions, signs) = (self.spread_decisions(), self.spread_stop_signs());
         tokio::try_join!(biased; commit, grants, decisions, signs)?;
+        self.note_drain_begun(epoch.id());
         trace::step(self.me, "drain began");
         Ok(true)
     }

@@ -90,8 +90,9 @@ impl Space {
     async fn hear_helpers(&self, job: &Job, goes_on: impl Fn() -> bool) -> Result<()> {
         let hear = async |helper: DeviceId, due: Duration| {
             self.clock().sleep_until(due).await;
-            let (log, sent) = ((helper != self.me).then(|| (self.top().id(), helper)), self.now());
-            self.scan(log.into_iter().collect(), Need::Quorum).await.map(|()| (helper, sent))
+            let (mut logs, sent) = (self.with(|state| state.logs_of([helper])), self.now());
+            logs.retain(|_| helper != self.me);
+            self.scan(logs, Need::Quorum).await.map(|()| (helper, sent))
         };
         // This admin's own turns read nothing, and go on when no helper is left.
         let busy = || {

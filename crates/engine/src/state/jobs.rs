@@ -90,7 +90,7 @@ impl Jobs {
     /// Records a plan. If two admins start the same job, every device follows the same one.
     pub fn start(&mut self, update: &mut Update, admin: DeviceId, job: &Job) {
         let now = update.now;
-        self.volunteers.retain(|epoch, _| *epoch > job.below);
+        self.volunteers.retain(|epoch, _| epoch.depth > job.below.depth);
         self.edit(update, (job.below, job.moves), |state| {
             if state.plan.as_ref().is_none_or(|(first, _)| admin < *first) {
                 state.plan = Some((admin, job.clone()));

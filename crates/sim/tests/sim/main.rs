@@ -23,6 +23,7 @@ mod forgeries;
 mod forks;
 mod gaps;
 mod garbage;
+mod holds;
 mod hostile;
 mod leftovers;
 mod lies;

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use cranny_engine::Stage;
-use cranny_format::enrolment::Role::{Admin, ReadOnly, Writer};
-use cranny_sim::{Action, Cluster, Node, Verb};
+use cranny_format::{
+    Format,
+    enrolment::Role::{Admin, ReadOnly, Writer},
+};
+use cranny_sim::{Action, Cluster, Node, Setup, Verb};
 use futures::future::join_all;
 
 use crate::script::*;
 
 /// Three admins, and writers too many to read each other's logs.
-async fn large_team(cluster: &Cluster, writers: usize) -> ([Node; 3], Vec<Node>) {
+pub async fn large_team(cluster: &Cluster, writers: usize) -> ([Node; 3], Vec<Node>) {
     let (founder, [second, third]) = team(cluster, [Admin; 2]).await;
     let writers = join_all((0..writers).map(|_| cluster.join(&founder, Writer))).await;
     cluster.settle().await;
@@ -27,7 +30,11 @@ async fn keep_busy(cluster: &Cluster, writers: &[Node]) {
     }
 }
 
-async fn while_busy<T>(cluster: &Cluster, writers: &[Node], work: impl Future<Output = T>) -> T {
+pub async fn while_busy<T>(
+    cluster: &Cluster,
+    writers: &[Node],
+    work: impl Future<Output = T>,
+) -> T {
     tokio::select! {
         biased;
         outcome = work => outcome,
@@ -169,6 +176,34 @@ fn one_admin_steps_in_when_the_rotating_one_dies() {
         // The rotation that was decided, and one heir's.
         assert_eq!(epoch(&heirs[0]).depth, before.depth + 2);
     });
+}
+
+#[test]
+fn another_admin_takes_over_after_one_wait_when_the_revoker_dies_in_its_ballot() {
+    play(setup(), async |cluster| {
+        let ([heir, dying, _], writers) = large_team(cluster, 15).await;
+        let (before, world) = (epoch(&heir), cluster.world());
+        while_busy(cluster, &writers[1..3], world.sleep(secs(15))).await;
+        dying.revoke(&writers[0]).await.unwrap();
+        world.sleep(secs(1)).await;
+        dying.crash();
+        until(cluster, "the request is heard", || heir.stage(&writers[0]).is_some()).await;
+        // One silence of under 2S, and a ballot.
+        assert!(world.until(4 * STALENESS + secs(2), || epoch(&heir) != before).await);
+        assert_eq!(epoch(&heir).depth, before.depth + 1);
+    });
+}
+
+#[test]
+fn the_last_signer_decides_without_a_wait_only_in_format_3() {
+    for (format, waits) in [(Format::Two, true), (Format::Three, false)] {
+        play(Setup { format, ..setup() }, async |cluster| {
+            let (admin, [lost]) = team(cluster, [Writer]).await;
+            let before = epoch(&admin);
+            admin.revoke(&lost).await.unwrap();
+            assert_eq!(cluster.world().until(STALENESS, || epoch(&admin) != before).await, !waits);
+        });
+    }
 }
 
 #[test]

@@ -1,0 +1,107 @@
+//! In a large space, the drain passes during the ballot.
+
+use cranny_engine::{Safeguard, Stage};
+use cranny_format::{Name, enrolment::Role, hold::HOLD_MAX};
+use cranny_sim::{Action, Cluster, Node, Promise, Verb};
+
+use crate::{rotations::large_team, script::*};
+
+const EARLY: &str = "holds let an epoch close early";
+
+/// The other admins, one that has never rotated, a device for it to revoke, and a writer that stays.
+async fn scene(cluster: &Cluster) -> ([Node; 2], [Node; 3]) {
+    let ([founder, admin, third], writers) = large_team(cluster, 14).await;
+    ([founder, third], [admin, writers[0].clone(), writers[1].clone()])
+}
+
+/// The name of an admin's first grant to a device, where that finds a hold.
+fn second_name(admin: &Node, to: &Node) -> Name {
+    keys(admin).pair(&keys(to).identity()).held_grant(admin.id(), to.id(), 1)
+}
+
+#[test]
+fn a_write_that_lands_after_the_commit_is_not_called_saved_before_an_early_closing() {
+    play_needing(Safeguard::Hold, Promise::Revocation, setup(), async |cluster| {
+        let (_, [admin, lost, writer]) = scene(cluster).await;
+        writer.write("first", "").await.unwrap();
+        let old = epoch(&admin);
+        let entry = on(cluster, Action::Defer, (&writer, Verb::Put), named(log_of(&writer)));
+        let last_words = async {
+            writer.write("last", "").await.unwrap();
+            writer.go_away();
+        };
+        let revocation = async {
+            caught(cluster, &entry, 3).await;
+            let stale = all_stale(cluster);
+            admin.revoke(&lost).await.unwrap();
+            until(cluster, "the commit", || epoch(&admin) != old).await;
+            cluster.world().sleep(STALENESS - secs(1) / 2).await;
+            entry.release();
+            admin.reach(&lost, Stage::CutOff).await;
+            cluster.world().sleep(2 * STALENESS).await;
+            stale.release();
+        };
+        futures::join!(last_words, revocation);
+        assert!(took(cluster, EARLY));
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+    });
+}
+
+#[test]
+fn a_hold_that_lands_late_hides_no_grant_and_both_names_go_with_their_device() {
+    play(setup(), async |cluster| {
+        let (_, [admin, lost, sleeper]) = scene(cluster).await;
+        let names = [grants(&admin, &sleeper)[0], second_name(&admin, &sleeper)];
+        sleeper.crash();
+        admin.revoke(&lost).await.unwrap();
+        until(cluster, "the hold", || cluster.store(0).peek(names[0]).is_some()).await;
+        let hold = cluster.store(0).peek(names[0]);
+        admin.reach(&lost, Stage::Done).await;
+        assert!(took(cluster, EARLY));
+        assert_ne!(cluster.store(0).peek(names[0]), hold, "the grant has replaced it");
+
+        cluster.world().stores().iter().for_each(|store| store.poke(names[0], hold.clone()));
+        cluster.world().sleep(STALENESS).await;
+        sleeper.start();
+        agree(cluster, &sleeper, &admin).await;
+        revoke(&admin, &sleeper).await;
+        assert!(!names.into_iter().any(|name| is_stored(cluster, name)));
+    });
+}
+
+#[test]
+fn a_hold_ends_by_itself_and_then_shortens_no_drain() {
+    play(setup(), async |cluster| {
+        let (others, [admin, lost, writer]) = scene(cluster).await;
+        let phone = cluster.join_mine(&writer, Role::Writer).await;
+        others.iter().for_each(Node::crash);
+        let name = second_name(&admin, &writer);
+        let grant = on(cluster, Action::Defer, (&admin, Verb::Put), named([name]));
+        admin.revoke(&lost).await.unwrap();
+        caught(cluster, &grant, 3).await;
+        cluster.world().sleep(secs(2)).await;
+        let asked = cluster.world().now();
+        writer.revoke(&phone).await.unwrap();
+        writer.reach(&phone, Stage::CutOff).await;
+        let wait = cluster.world().now() - asked;
+        assert!((3 * STALENESS..HOLD_MAX).contains(&wait), "{wait:?}");
+        grant.release();
+        admin.reach(&lost, Stage::Done).await;
+        assert!(!took(cluster, EARLY));
+    });
+}
+
+#[test]
+fn an_admin_that_starts_again_counts_on_no_second_hold() {
+    play(setup(), async |cluster| {
+        let (others, [admin, lost, writer]) = scene(cluster).await;
+        others.iter().for_each(Node::crash);
+        let hold = grants(&admin, &writer)[0];
+        admin.revoke(&lost).await.unwrap();
+        until(cluster, "the hold", || is_stored(cluster, hold)).await;
+        admin.start();
+        admin.reach(&lost, Stage::Done).await;
+        assert!(!took(cluster, EARLY));
+        agree(cluster, &writer, &admin).await;
+    });
+}
