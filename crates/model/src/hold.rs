@@ -294,9 +294,12 @@ impl Model for Hold {
             Property::<Self>::always(ALONE, |_, state| {
                 state.rival != Rival::Decided || state.closing.is_none_or(|it| !it.is_early)
             }),
-            Property::<Self>::sometimes("a saved write is closed with the commit", |_, state| {
-                state.is_saved && state.closing.is_some() && state.committed == Some(0)
-            }),
+            Property::<Self>::sometimes(
+                "a saved write is closed once the commit shows",
+                |_, state| {
+                    state.is_saved && state.closing.is_some() && state.committed == Some(STALENESS)
+                },
+            ),
             Property::<Self>::sometimes("a hold ends by itself", |_, state| {
                 let is_left = is_over(state.held, HOLD) && (!state.is_granted);
                 is_left && state.writer.lease == LEASE

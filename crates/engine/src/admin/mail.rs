@@ -305,12 +305,13 @@ impl Space {
         let spreads = peers.iter().map(|peer| async move {
             let from = self.spread_length(peer)?;
             let letters = self.letters((peer, true), from, Need::All).await?;
-            for (position, found) in (from..).zip(&letters).filter(|(_, it)| !it.lacking.is_empty())
-            {
+            let scarce = (from..).zip(&letters).filter(|(_, it)| !it.lacking.is_empty());
+            let puts = scarce.map(|(position, found)| async move {
                 let (name, bytes) = (self.letter(peer, true, position).name, found.bytes.clone());
                 let stores = (&peer.homes[..], &found.lacking[..]);
-                self.reach.put_everywhere(&cover(), stores, name, bytes).await?;
-            }
+                self.reach.put_everywhere(&cover(), stores, name, bytes).await
+            });
+            try_concurrently(READ_AHEAD_MAX as usize, puts).await?;
             self.update(|_, update| {
                 update.tx.put(self.row(Table::Sent, peer), &(from + letters.len() as u64));
                 Ok(())
