@@ -67,10 +67,16 @@ impl Space {
     /// Holds every device that is to stay, beside a ballot that has just been opened.
     #[boxed]
     pub(super) async fn put_holds(&self, place: Hash, round: u64) -> Result<()> {
+        if !self.with(State::suits_holds) {
+            return Ok(());
+        }
         // No closing follows its commit by less than S, so the saves that are under way may finish.
         self.clock().sleep(self.staleness() / 2).await;
         // A hold would stop an earlier revocation's closing, or its move.
-        while self.with(|state| state.standing.open.len() > 1 || state.active_job().is_some()) {
+        let is_busy = |state: &State| {
+            state.standing.open.len() > 1 || state.active_job().is_some_and(|(job, _)| job.moves)
+        };
+        while self.with(is_busy) {
             tokio::join!(biased; self.read_signs(), self.clock().sleep(self.reach.patience()));
         }
         let top = self.leases.hold_epoch().await?.epoch;
