@@ -213,9 +213,9 @@ impl Loot {
         // Any device may have become an admin since the theft.
         for (&issuer, identity) in &self.identities {
             let pair = keys.pair(identity);
-            targets.extend(numbers(issuer).map(|number| {
-                let name = pair.grant(issuer, keys.id(), number);
-                Target::Grant { name, issuer, number }
+            targets.extend(numbers(issuer).flat_map(|number| {
+                [pair.grant(issuer, keys.id(), number), pair.held_grant(issuer, keys.id(), number)]
+                    .map(|name| Target::Grant { name, issuer, number })
             }));
             targets.extend(numbers(issuer).filter(|_| self.began_in_format_1).map(|number| {
                 let name = pair.former_grant(self.anchor.space, issuer, number);

@@ -162,7 +162,7 @@ impl Space {
 
     async fn read_open_logs(&self) -> Result<()> {
         let began = self.now();
-        self.leases.recheck_epoch().await?;
+        self.leases.look_afresh().await?;
         // With one open epoch no log can have closed, and the admins' are read with the rest.
         let is_plain = |state: &State| {
             state.standing.open.len() == 1 && state.roster.devices.contains_key(&self.me)
