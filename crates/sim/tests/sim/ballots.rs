@@ -401,10 +401,17 @@ async fn revoke_after_unseen(
     (hidden, commit)
 }
 
+/// Writers that have never known a sole admin do not ask the members for keys, so `done` must name them.
+async fn two_admins_and_then_writers(cluster: &Cluster) -> (Node, [Node; 3]) {
+    let (_, [ben]) = team(cluster, [Admin]).await;
+    let (ana, [first, second]) = team(cluster, [Writer, Writer]).await;
+    (ana, [ben, first, second])
+}
+
 #[test]
 fn done_covers_a_revoked_admins_last_rotation_though_its_revoker_is_lost_on_appointing_a_deputy() {
     play(setup(), async |cluster| {
-        let (ana, [ben, deputy, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (ana, [ben, deputy, reader]) = two_admins_and_then_writers(cluster).await;
         [&deputy, &reader].into_iter().for_each(Node::crash);
         let (first, grant) = (epoch(&ana), unwritten(cluster, grants(&ben, &deputy)));
         let demote = || ben.space().set_role(reader.id(), ReadOnly).unwrap();
@@ -433,7 +440,7 @@ fn done_covers_a_revoked_admins_last_rotation_though_its_revoker_is_lost_on_appo
 #[test]
 fn a_deputy_keeps_a_rival_that_was_passed_on_before_a_later_letter() {
     play(setup(), async |cluster| {
-        let (ana, [ben, deputy, reader]) = team(cluster, [Admin, Writer, Writer]).await;
+        let (ana, [ben, deputy, reader]) = two_admins_and_then_writers(cluster).await;
         reader.crash();
         let demote = || ben.space().set_role(reader.id(), ReadOnly).unwrap();
         let commit = appoint_beside_unseen(cluster, [&ana, &ben, &deputy], demote).await;
