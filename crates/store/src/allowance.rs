@@ -163,7 +163,9 @@ impl Allowance {
     /// Sends nothing for `duration`, as the store asked.
     pub fn pause(&self, duration: Duration) {
         let mut ledger = self.0.lock();
-        ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX)));
+        if !duration.is_zero() {
+            ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX)));
+        }
         if duration <= BRIEF_PAUSE_MAX {
             ledger.episode = Some((Episode::Rationing, Instant::now()));
         }
