@@ -1,5 +1,6 @@
 //! An admin's work on the chain: deciding each record with the others, and then publishing it.
 
+mod backlog;
 mod ballots;
 mod changes;
 mod hold;
@@ -58,6 +59,8 @@ pub(crate) struct Admin {
     passed_on: Mutex<BTreeSet<Hash>>,
     /// When it last got ready for a ballot, unless one has begun since.
     prepared_at: Mutex<Option<Duration>>,
+    /// The length of the chain when it last cleared its backlog of letters.
+    mail_cleared_to: Mutex<usize>,
     /// When a letter last failed or was acknowledged.
     sent_at: Mutex<Option<Duration>>,
     /// For each device, what lives for as long as a put that gives it keys is under way.
@@ -135,6 +138,7 @@ impl Space {
                 return Ok(Next::Again);
             }
             self.waits.reset_all(Wait::Decide);
+            self.clear_backlog().await;
             return Ok(hearing?.map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));

@@ -195,6 +195,23 @@ fn another_admin_takes_over_after_one_wait_when_the_revoker_dies_in_its_ballot()
 }
 
 #[test]
+fn a_revocation_reads_none_of_the_letters_that_admitted_a_crowd() {
+    play(setup(), async |cluster| {
+        let ([founder, other, _], writers) = large_team(cluster, 14).await;
+        let to_other = mailbox(cluster, &keys(&founder), &keys(&other));
+        let first = unwritten(cluster, to_other)[0];
+        for _ in 0..4 {
+            cluster.join(&founder, Writer).await;
+        }
+        cluster.world().sleep(secs(20)).await;
+        let reads = cluster.world().rule(Action::Watch, named([first]));
+        revoke(&other, &writers[0]).await;
+        revoke(&founder, &writers[1]).await;
+        assert_eq!(reads.caught(), []);
+    });
+}
+
+#[test]
 fn the_last_signer_decides_without_a_wait_only_in_format_3() {
     for (format, waits) in [(Format::Two, true), (Format::Three, false)] {
         play(Setup { format, ..setup() }, async |cluster| {
