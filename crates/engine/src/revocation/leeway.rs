@@ -19,7 +19,7 @@ const REQUESTS: [f64; 2] = [4.0, 1024.0];
 /// So many bytes count as one more request.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
 /// A store is kept busy by the rate of requests, and not by how many are on their way. So one counts
-/// in full on a link whose quickest round trip is this or less, and for less on a longer one.
+/// in full on a link whose usual round trip is this or less, and for less on a longer one.
 const FULL_WEIGHT_TRIP: Duration = Duration::from_millis(4);
 const WEIGHT_MIN: f64 = 1.0 / 16.0;
 /// The permits that stand for a helper's whole share, however wide it is.
@@ -65,13 +65,15 @@ impl Share {
 impl Leeway {
     pub fn new(helpers: usize, reach: &Reach) -> Self {
         let quickest = reach.quickest_round_trip().max(FULL_WEIGHT_TRIP);
-        let weight = FULL_WEIGHT_TRIP.div_duration_f64(quickest).max(WEIGHT_MIN);
+        // On an uneven link the quickest is far below the usual. A longer mean is that of a queue.
+        let usual = reach.mean_latency().clamp(quickest, quickest.saturating_mul(6));
+        let weight = FULL_WEIGHT_TRIP.div_duration_f64(usual).max(WEIGHT_MIN);
         let share = Share::new(FIRST_REQUESTS / helpers.max(1) as f64, weight, reach.now());
         Self {
             permits: Semaphore::new(PERMITS as usize),
             share: Mutex::new(share),
 
-            spread: reach.mean_latency().min(quickest.saturating_mul(6)).saturating_sub(quickest),
+            spread: usual - quickest,
         }
     }
 
