@@ -343,13 +343,14 @@ impl Client {
     }
 
     /// Finishes when a get has taken unusually long and a second may be sent.
-    async fn hedge_due(&self, traffic: Traffic) {
+    async fn hedge_due(&self, traffic: Traffic, limit: usize) {
         let delay = self.get_times[traffic.lane()].lock().unusual();
         if let Some(delay) = delay.filter(|_| self.may_hedge) {
             let shortages = self.shortages();
             sleep(delay.max(HEDGE_DELAY_MIN)).await;
             let spend = |credit: u32| credit.checked_sub(GETS_PER_HEDGE);
             if self.shortages() == shortages
+                && !self.pacer.is_crowded(traffic, limit)
                 && self.hedge_credit.fetch_update(Relaxed, Relaxed, spend).is_ok()
             {
                 return;
@@ -379,7 +380,7 @@ impl Store for Client {
         let outcome = tokio::select! {
             biased;
             outcome = &mut first => outcome,
-            () = self.hedge_due(traffic) => tokio::select! {
+            () = self.hedge_due(traffic, limit) => tokio::select! {
                 biased;
                 outcome = &mut first => outcome,
                 Ok(object) = Box::pin(get()) => Ok(object),

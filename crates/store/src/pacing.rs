@@ -103,12 +103,7 @@ impl Pacer {
         bytes: usize,
         patience: Duration,
     ) -> Result<Slot<'_>, StoreError> {
-        let window = match traffic {
-            Traffic::Content if bytes >= BULKY_BYTES_MIN => &self.large_windows[1],
-            Traffic::Content if bytes >= LARGE_BYTES_MIN => &self.large_windows[0],
-            Traffic::Move | Traffic::Repair if bytes >= LARGE_BYTES_MIN => &self.large_windows[2],
-            _ => &self.windows[traffic.lane()],
-        };
+        let window = self.window(traffic, bytes);
         // A window lets requests through in order, so they are ranked before it.
         let urgency = Urgency::of(traffic);
         self.allowance.take_turn(urgency).await;
@@ -116,6 +111,20 @@ impl Pacer {
         self.allowance.stay_away(urgency, patience).await?;
         slot.taken_at = Instant::now();
         Ok(slot)
+    }
+
+    /// Whether a large transfer would have to queue.
+    pub fn is_crowded(&self, traffic: Traffic, bytes: usize) -> bool {
+        bytes >= LARGE_BYTES_MIN && self.window(traffic, bytes).slots.available_permits() == 0
+    }
+
+    fn window(&self, traffic: Traffic, bytes: usize) -> &Window {
+        match traffic {
+            Traffic::Content if bytes >= BULKY_BYTES_MIN => &self.large_windows[1],
+            Traffic::Content if bytes >= LARGE_BYTES_MIN => &self.large_windows[0],
+            Traffic::Move | Traffic::Repair if bytes >= LARGE_BYTES_MIN => &self.large_windows[2],
+            _ => &self.windows[traffic.lane()],
+        }
     }
 }
 

@@ -112,8 +112,15 @@ fn a_file_that_loses_its_name_as_it_is_saved_is_never_under_both() {
             b.machine.set_online(true);
             b.world.sleep(Duration::from_millis(wait_ms)).await;
             b.rescan();
+            // The first of her two manifests may be read a round trip before the second.
+            let mut was_draft_latest = false;
             while b.contents() != ["\0a's", "\0b's"] {
-                assert_eq!(b.contents(), ["\0b's"], "after {wait_ms} ms");
+                let hers =
+                    b.space().revisions().filter(|it| it.as_ref().unwrap().author == a.0.device);
+                was_draft_latest |= hers.count() == 1;
+                if !was_draft_latest || b.contents() != ["\0a's draft", "\0b's"] {
+                    assert_eq!(b.contents(), ["\0b's"], "after {wait_ms} ms");
+                }
                 b.world.sleep(Duration::from_millis(5)).await;
             }
         });
