@@ -54,4 +54,4 @@ The third was built. An admin has just let her in, so one is at hand.
 
 ## Not built
 
-The card does not finish a cut-off whose device has an earlier entry on stores that are gone: it stays `pending` there, and `card check` says so. `store remove` does not name the cards that are kept on that store.
+The card does not finish a cut-off whose device has an earlier entry on stores that are gone: it stays `pending` there, and `card check` says so. `store remove` does not name the cards that are kept on that store: only each device's `status` does. See also [the trial](trial-of-cards-and-page.md).

@@ -85,7 +85,7 @@ const lossForm = () => {
     },
   );
   // The stores may have been out.
-  whileShown(rosters.element, () => choices.isConnected || rosters.freshen());
+  whileShown(rosters.element, () => all.length > 0 || rosters.freshen());
   const since = momentField(
     "When did it go missing?",
     "Devices that it has let in since then go too. If in doubt, choose earlier.",
