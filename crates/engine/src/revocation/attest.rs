@@ -156,7 +156,7 @@ impl Space {
             return Ok(Half::new());
         };
         let (stores, open) = ([store], |bytes| place.open::<Half>(bytes).ok());
-        let found = self.reach.find(&stores, place.name, Need::All, Traffic::Move, open).await?;
+        let found = self.reach.find(&stores, place.name, Need::All, Traffic::Repair, open).await?;
         Ok(found.values.into_iter().next().unwrap_or_default())
     }
 
@@ -165,7 +165,7 @@ impl Space {
         let places = places.filter_map(|to| self.half_place(to, (self.me, to), store, is_second));
         let puts = places.map(|place| async move {
             let sealed = place.seal(half, &mut self.rng());
-            self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Move).await
+            self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Repair).await
         });
         try_concurrently(REQUESTS_AT_ONCE, puts).boxed().await.map(drop)
     }
