@@ -351,6 +351,7 @@ impl Client {
             let spend = |credit: u32| credit.checked_sub(GETS_PER_HEDGE);
             if self.shortages() == shortages
                 && !self.pacer.is_crowded(traffic, limit)
+                && !self.pacer.allowance.is_rationed()
                 && self.hedge_credit.fetch_update(Relaxed, Relaxed, spend).is_ok()
             {
                 return;
@@ -387,8 +388,9 @@ impl Store for Client {
             },
         };
         let earn = |credit| (credit < GETS_PER_HEDGE * HEDGES_SAVED_MAX).then_some(credit + 1);
-        let _ = self.hedge_credit.fetch_update(Relaxed, Relaxed, earn);
-        match outcome? {
+        let object = outcome?;
+let _ = self.hedge_credit.fetch_update(Relaxed, Relaxed, earn);
+match object {
             Some(object) if object.len() > limit => Err(too_large()),
             object => Ok(object),
         }

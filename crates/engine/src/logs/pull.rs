@@ -129,7 +129,7 @@ impl Space {
         }
         match self
             .clock()
-            .timeout(patience, Box::pin(Urgency::CutOff.over(self.catch_up_from(now))))
+            .timeout(patience, Box::pin(self.catch_up_from(now)))
             .await
         {
             Some(Err(error)) if error.is_fatal() => Err(error),
