@@ -144,7 +144,9 @@ impl Space {
             warnings.push(Warning::LateNews);
         }
         let spells = self.reach.short_spells(&state.standing.top.stratum.homes);
-        if self.reach.are_homes_short() && spells >= SHORTAGES_WORTH_TELLING {
+        let short_at = self.reach.short_at(&state.standing.top.stratum.homes);
+        if short_at.is_some_and(|at| self.now() < at + PROMISE) && spells >= SHORTAGES_WORTH_TELLING
+        {
             warnings.push(Warning::TooFewRequests(state.active().count()));
         }
         if self.awaits_lender(state) {

@@ -128,12 +128,12 @@ impl Allowance {
         Ok(())
     }
 
-    /// Whether the store has lately been rationing its requests.
-pub fn is_rationed(&self) -> bool {
-self.0.lock().is_rationed(Instant::now())
-}
+    /// Whether the store has lately refused requests in close succession.
+    pub fn is_rationed(&self) -> bool {
+        self.0.lock().refused_at.is_some_and(|at| at.elapsed() <= EPISODE_GAP)
+    }
 
-/// Whether the store has served a request lately. One that refuses them all is out.
+    /// Whether the store has served a request lately. One that refuses them all is out.
     pub fn is_in_service(&self) -> bool {
         self.0.lock().answered_at.is_some_and(|at| at.elapsed() < IN_SERVICE_FOR)
     }
@@ -167,11 +167,9 @@ self.0.lock().is_rationed(Instant::now())
 
     /// Sends nothing for `duration`, as the store asked.
     pub fn pause(&self, duration: Duration) {
-// After exactly a second, it would meet the same used-up part of the store's next one.
-let drift = jitter(duration.min(BRIEF_PAUSE_MAX) * knob("JIT", 50) as u32 / 100);
         let mut ledger = self.0.lock();
         if !duration.is_zero() {
-            ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX) + drift));
+            ledger.resume_at = ledger.resume_at.max(Some(Instant::now() + duration.min(PAUSE_MAX)));
         }
         if duration <= BRIEF_PAUSE_MAX {
             ledger.episode = Some((Episode::Rationing, Instant::now()));
@@ -198,18 +196,16 @@ let drift = jitter(duration.min(BRIEF_PAUSE_MAX) * knob("JIT", 50) as u32 / 100)
     }
 }
 
-
-pub(crate) fn knob(name: &str, default: u64) -> u64 { std::env::var(name).ok().or_else(|| std::env::var("PATH").ok()?.split(':').find_map(|it| Some(it.strip_prefix(&format!("/{name}="))?.to_owned()))).map_or(default, |it| it.parse().unwrap()) }
 impl Ledger {
-fn is_rationed(&self, now: Instant) -> bool {
-let is_short = self.refused_at.is_some_and(|at| now <= at + EPISODE_GAP);
-is_short && matches!(self.episode, Some((Episode::Rationing, _)))
-}
+    /// The last refusal, or the end of the last pause. A retry that has waited that pause out by itself
+    /// would otherwise go first each time, and bring on the next.
+    fn last_unready(&self) -> Option<Instant> {
+        self.refused_at.max(self.resume_at.filter(|at| *at <= Instant::now()))
+    }
 
     /// Takes a turn at once, or gets in line for one.
     fn join(&mut self, urgency: Urgency, now: Instant) -> Option<oneshot::Receiver<()>> {
-        let is_exempt = self.interval.is_zero() && urgency <= Urgency::CutOff;
-if is_exempt || !self.is_serving && self.next_turn(now) <= now {
+        if !self.is_serving && self.next_turn(now) <= now {
             self.pay(now);
             return None;
         }
@@ -248,8 +244,7 @@ if is_exempt || !self.is_serving && self.next_turn(now) <= now {
     }
 
     fn pay(&mut self, now: Instant) {
-        let least = if self.is_rationed(now) { Duration::from_millis(knob("SPACE", 0)) } else { Duration::ZERO };
-self.paid_at = Some(self.paid_at.map_or(now, |at| at.max(now)) + self.interval.max(least));
+        self.paid_at = Some(self.paid_at.map_or(now, |at| at.max(now)) + self.interval);
     }
 }
 

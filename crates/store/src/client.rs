@@ -389,8 +389,8 @@ impl Store for Client {
         };
         let earn = |credit| (credit < GETS_PER_HEDGE * HEDGES_SAVED_MAX).then_some(credit + 1);
         let object = outcome?;
-let _ = self.hedge_credit.fetch_update(Relaxed, Relaxed, earn);
-match object {
+        let _ = self.hedge_credit.fetch_update(Relaxed, Relaxed, earn);
+        match object {
             Some(object) if object.len() > limit => Err(too_large()),
             object => Ok(object),
         }

@@ -34,7 +34,7 @@ impl Space {
     /// Those who read a large space's logs only through others `share` the work, and each draw one.
     #[boxed]
     pub(super) async fn confirm_ends(&self, shares: bool) -> Result<()> {
-        if self.reach.are_homes_short() || crate::news::knob("LAZY", 0) >= 1 && self.news.shares_sweeps() || !self.is_caught_up() {
+        if self.reach.are_homes_short() || self.news.shares_sweeps() || !self.is_caught_up() {
             return Ok(());
         }
         let (wall, contest) = (self.wall(), self.contest_time().as_secs());

@@ -127,11 +127,7 @@ impl Space {
         if !fresh.is_zero() && self.reader.has_read_all_from(now.saturating_sub(fresh)) {
             return Ok(true);
         }
-        match self
-            .clock()
-            .timeout(patience, Box::pin(self.catch_up_from(now)))
-            .await
-        {
+        match self.clock().timeout(patience, Box::pin(self.catch_up_from(now))).await {
             Some(Err(error)) if error.is_fatal() => Err(error),
             read => Ok(read == Some(Ok(()))),
         }

@@ -220,7 +220,7 @@ impl Space {
         while self.is_resident() {
             let (bell, ends) = (self.rings().changes, self.latest_ends());
             self.clock().sleep(self.staleness()).await;
-            if checked != Some(bell) && !(crate::news::knob("LAZY", 0) == 1 && self.news.shares_sweeps()) {
+            if checked != Some(bell) {
                 self.mend_logs(ends).await?;
                 checked = Some(bell);
             }

@@ -270,8 +270,7 @@ impl News<'_> {
             }
         };
         self.kept.is_dozing.change(|it| *it = listener.attention == Attention::Background);
-        if std::env::var("DBG").is_ok() { eprintln!("DBG {} {:.1?} took {:.1?} {:?} calm {is_calm} rest {} pause {pause:.1?} age {:.1?} watch {:?} backlog {} {:?}", self.space.me, self.clock().wall().as_millis() % 1000000, self.now() - began, listener.attention, listener.is_resting, self.space.reader.covered().map(|it| self.now() - it), listener.watch_until.is_some(), !listener.backlog.is_empty(), listener.lanes.each_ref().map(|l| (l.is_alive(self.now()), l.latest, l.latest_time % 1000))); }
-// Someone who has just saved is likely to get an answer soon.
+        // Someone who has just saved is likely to get an answer soon.
         let idle = listener.watch_until.is_none();
         let due = began + pause.max(self.give_way_to_saves(listener, began));
         if idle || !relayed {
@@ -487,5 +486,3 @@ impl Listener {
         self.active_at = now;
     }
 }
-
-pub(crate) fn knob(name: &str, default: u64) -> u64 { std::env::var(name).ok().or_else(|| std::env::var("PATH").ok()?.split(':').find_map(|it| Some(it.strip_prefix(&format!("/{name}="))?.to_owned()))).map_or(default, |it| it.parse().unwrap()) }

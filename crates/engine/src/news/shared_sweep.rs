@@ -74,7 +74,7 @@ pub(super) struct Latest {
 
 /// The pause between shared sweeps.
 fn sweep_pause(delay: Duration) -> Duration {
-    PROMISE.saturating_sub(delay + DELIVERY_TIME).clamp(SWEEP_PAUSES[0], SWEEP_PAUSES[1]) - Duration::from_secs(super::knob("LESS", 0))
+    PROMISE.saturating_sub(delay + DELIVERY_TIME).clamp(SWEEP_PAUSES[0], SWEEP_PAUSES[1])
 }
 
 /// How long after its turn could have come a device of this `rank` among `count` steps in. The first
@@ -104,7 +104,7 @@ impl News<'_> {
         let (now, is_short) = (self.now(), self.reach.are_homes_short());
         let fits = self.with(State::fits_pool);
         listener.pool.take_if(|pool| !fits || !is_short && pool.until <= now);
-        if fits && is_short && (listener.pool.is_some() || took >= OWN_SWEEP_TIME_MAX || super::knob("EARLY", 0) == 1) {
+        if fits && is_short && (listener.pool.is_some() || took >= OWN_SWEEP_TIME_MAX) {
             let new = Pool {
                 until: now,
                 since: now,

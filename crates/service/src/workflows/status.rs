@@ -7,6 +7,7 @@ use cranny_api::{
     status::{Reply, Report, Status},
 };
 use cranny_device::{Request, Session, Slot};
+use cranny_engine::Warning;
 use cranny_folder::FolderStatus;
 use futures::future::join_all;
 
@@ -65,11 +66,23 @@ async fn open(cx: &Context, slot: &Slot) -> Result<Session, Failure> {
     let homes =
         slot.anchor().iter().flat_map(|anchor| &anchor.homes).map(|home| home.staleness).max();
     let session = cx.reach(slot, homes.unwrap_or_default()).await?;
-    if !cx.is_kept_current(&session).await && !cx.look_around(&session).await? {
+    if !cx.is_kept_current(&session).await
+        && !is_rationed(cx, &session)
+        && !cx.look_around(&session).await?
+    {
         return Err(Failure::unfinished("not all of the space's news could be read in time")
             .hint("`cranny sync` reads the rest, or says why it cannot."));
     }
     Ok(session)
+}
+
+/// Whether another look at the news would take the requests that `cranny run` is waiting for. The
+/// report then says that it is late.
+fn is_rationed(cx: &Context, session: &Session) -> bool {
+    let warnings = session.space.status().warnings;
+    cx.is_running()
+        && warnings.contains(&Warning::LateNews)
+        && warnings.iter().any(|it| matches!(it, Warning::TooFewRequests(_)))
 }
 
 async fn look(

@@ -308,7 +308,7 @@ fn a_status_says_when_the_limit_is_too_low() {
         };
         tokio::select! { biased; has_warned = world.until(secs(200), warns) => assert!(has_warned), () = saves => {} }
         limit.per_second.store(u32::MAX, Relaxed);
-        assert!(world.until(secs(10), || !warns()).await);
+        assert!(world.until(secs(40), || !warns()).await);
     });
 }
 
