@@ -120,11 +120,13 @@ impl News<'_> {
         // A sweeper's wrong clock can prolong a rest, and must not hide the last ringer's saves.
         named.retain(|(log, _)| is_attentive || listener.named.contains_key(&log.1));
         let named = named.into_iter().take(if is_attentive { SMALL_SPACE_DEVICES } else { 1 });
-        let (peeked, shared) = tokio::join!(
-            biased;
-            self.space.scan(named.map(|(log, _)| log).collect(), Need::Quorum),
-            self.share_calmly(&mut calm, listener, (&bells, asked)),
-        );
+        let named = named.map(|(log, _)| log).collect();
+        let shared = self.share_calmly(&mut calm, listener, (&bells, asked));
+        let (shared, peeked) = match is_attentive {
+            true => tokio::join!(biased; shared, self.space.scan(named, Need::Quorum)),
+            // Mostly the board has brought it.
+            false => (shared.await, self.space.scan(named, Need::Peek(self.reach.turn())).await),
+        };
         let mut due = match listener.attention {
             Attention::Present => asked + ATTENTIVE_PAUSE,
             Attention::OnDuty => asked + 2 * ATTENTIVE_PAUSE,

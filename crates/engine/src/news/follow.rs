@@ -15,6 +15,7 @@ use super::{
     attention::Attention,
     backlog::Backlog,
     lane::{Lane, Posting, Venues},
+    missed::FEW_LOGS,
     pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE, Route},
     stream::{BULLETINS_AT_ONCE, EAGER, Effort, SPARING, Series, Stream},
     takeover::{Strain, Vacancy},
@@ -23,6 +24,8 @@ use crate::{Result, Urgency, placement::SHARED_LANE, state::State};
 
 /// A look for grants lasts as long as the slowest of its requests, about this many times their mean.
 const LOOK_ROUND_TRIPS: u32 = 5;
+/// A shorter rest costs more than following the bulletins.
+const REST_MIN: Duration = Duration::from_secs(6);
 /// How many of the latest missed bulletins are fetched first. Mostly they hold all that is lacking.
 const MISSED_AT_FIRST: u32 = 3;
 
@@ -129,7 +132,11 @@ impl News<'_> {
 
     /// Stops reading bulletins if nobody waits for them and all is well, and returns until when.
     fn begin_rest(&self, listener: &mut Listener) -> Option<Duration> {
-        let (now, until) = (self.now(), self.rest_until());
+        let (now, mut until) = (self.now(), self.rest_until());
+        // Relays lag under overload, and a crowd that stopped resting then would only add to it.
+        if self.with(State::headcount) > pace::SWEEPING_DEVICES_MAX {
+            until = until.max(now + REST_MIN);
+        }
         // After a rest, only the wall clock can tell whether a board is new.
         let patience = pace::relay_patience(self.staleness(), BOARD_PAUSE).as_secs();
         let wall = self.space.wall();
@@ -138,7 +145,7 @@ impl News<'_> {
                 && (wall.saturating_sub(patience)..=wall + 1).contains(&lane.latest_time)
         };
         listener.is_resting = listener.attention == Attention::Background
-            && until >= now + 2 * BOARD_PAUSE
+            && until >= now + REST_MIN
             && listener.backlog.is_empty()
             && listener.lanes.iter().all(is_sound);
         if !listener.is_resting {
@@ -150,7 +157,7 @@ impl News<'_> {
         let by_both = listener.lanes.iter().map(|lane| lane.covers.unwrap_or_default()).min()?;
         let until = until
             .min(by_both + pace::guarded_age_max(self.reach.mean_latency()))
-            .max(now + BOARD_PAUSE);
+            .max(now + REST_MIN);
         // All who have read the same board would come back together.
         Some(until - self.clock().jitter(DIGEST_PAUSE))
     }
@@ -222,7 +229,9 @@ impl News<'_> {
             return Ok(());
         }
         // Mostly a later bulletin brings what is missing, so a first miss costs no request.
-        let reported = if self.space.is_caught_up() {
+        let is_last_poll =
+            listener.is_resting && listener.backlog.count_older_than(Duration::MAX) <= FEW_LOGS;
+        let reported = if self.space.is_caught_up() && !is_last_poll {
             began.saturating_sub(DIGEST_PAUSE)
         } else {
             Duration::MAX
@@ -334,6 +343,12 @@ impl News<'_> {
                 let is_lacking = !numbers.is_empty() && !self.with(|state| backlog.is_whole(state));
                 if let Some(term) = lane.term.filter(|_| is_lacking) {
                     self.accept_held(backlog).await?;
+                    if *is_resting
+                        && earlier > first
+                        && backlog.count_older_than(Duration::MAX) <= FEW_LOGS
+                    {
+                        continue;
+                    }
                     let (series, mut effort) = (Series { lane: index, term }, self.effort(*strain));
                     // Older ones are past being stale.
                     if earlier > 0 {

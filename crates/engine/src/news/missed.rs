@@ -16,7 +16,7 @@ use super::{
 use crate::Result;
 
 /// Up to this many logs are cheaper to read than the bulletins that may hold their entries.
-const FEW_LOGS: usize = 12;
+pub(super) const FEW_LOGS: usize = 12;
 /// How often a bulletin is asked for. Once may be in vain while the stores are slow.
 const TRIES: u8 = 2;
 /// For how long a stream that is catching up is trusted to bring what the other lane has listed.

@@ -142,7 +142,9 @@ impl News<'_> {
             biased;
             () = self.until_outranked(&term) => return Ok(()),
             result = publishing => return result,
-            calmed = self.keep_sweeping(listener, lane, &sweeps) => calmed?,
+            has_calmed = self.keep_sweeping(listener, lane, &sweeps) => if !has_calmed? {
+                return Ok(());
+            },
             never = self.keep_looking() => never,
             never = self.keep_gathering(lane, &sweeps, &next_put) => never,
         }
@@ -175,13 +177,13 @@ impl News<'_> {
         }
     }
 
-    /// Succeeds once the space needs no relays.
+    /// Ends once this relay should stop, and says whether the space needs none at all.
     async fn keep_sweeping(
         &self,
         listener: &mut Listener,
         lane: u8,
         sweeps: &Signal<Sweeps>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (started, mut groups) = (self.now(), Groups::default());
         loop {
             let began = self.now();
@@ -199,8 +201,9 @@ impl News<'_> {
                     if ended {
                         break;
                     }
-                    if self.has_calmed(listener, lane, started).await {
-                        return Ok(());
+                    let has_calmed = self.has_calmed(listener, lane, started).await;
+                    if has_calmed || self.should_hand_over(lane, started) {
+                        return Ok(has_calmed);
                     }
                     let pause = pace::relay_sweep_pause(
                         self.route(),

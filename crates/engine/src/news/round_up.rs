@@ -12,14 +12,14 @@ use super::{
     backlog::Backlog,
     lane::{Lane, Venues},
     relay::size_of,
-    stream::{Effort, Issue, Series},
+    stream::{Effort, Issue, SPARING, Series},
 };
 use crate::state::State;
 
 /// With fewer devices, the puts cost more than the gets that they save.
 const DEVICES_MIN: usize = 64;
 /// A larger one would hold up the relay's link.
-const BYTES_MAX: usize = 256 << 10;
+const BYTES_MAX: usize = 768 << 10;
 
 /// A relay's latest digests, oldest first.
 #[derive(Default)]
@@ -81,7 +81,10 @@ impl News<'_> {
                 .await
                 .collect()
         };
-        let (earlier, latest) = tokio::join!(biased; self.read_missed(venues, series, earlier.collect(), effort), latest);
+        // Those are past being stale, and a move may have deleted them.
+        let once = Effort { tries: &SPARING[..1], is_wide: false, ..effort };
+        let earlier = self.read_missed(venues, series, earlier.collect(), once);
+        let (earlier, latest) = tokio::join!(biased; earlier, latest);
         self.hold(backlog, earlier.chain(latest), self.now());
         lane.skip_to(lane.latest);
     }

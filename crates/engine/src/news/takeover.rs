@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use cranny_format::{enrolment::Role, news::LANES};
 use rand::RngExt;
 
 use super::{
@@ -78,7 +79,31 @@ impl Vacancy {
     }
 }
 
+impl State {
+    /// An admin of so many needs its link and processor for a revocation.
+    fn relays_last(&self) -> bool {
+        self.headcount() > pace::SWEEPING_DEVICES_MAX && self.is_acting_admin()
+    }
+}
+
 impl News<'_> {
+    /// Whether an admin that has relayed since `started` should leave its lane to those who are awake. The
+    /// lanes take turns.
+    pub(super) fn should_hand_over(&self, lane: u8, started: Duration) -> bool {
+        let now = self.now();
+        self.with(|state| {
+            let awake = state
+                .chains
+                .heard
+                .iter()
+                .filter(|(id, at)| now < **at + PROMISE && state.role(**id) < Role::Admin);
+            state.relays_last()
+                && !state.is_changing_keys()
+                && started + PROMISE * (1 + u32::from(lane)) <= now
+                && awake.count() > usize::from(LANES)
+        })
+    }
+
     /// Draws this device's turn at a vacant lane. It can wait longer if the other has a relay.
     pub(super) fn draw_turn(&self, lane: u8, is_other_alive: bool) -> Turn {
         let (now, devices) = (self.now(), self.with(State::headcount));
@@ -91,6 +116,8 @@ impl News<'_> {
         });
         // A writer that has just woken a quiet space is known to be online, so it goes first.
         let draw = if woke_it && lane == 0 { 0.0 } else { self.space.rng().random() };
+        let draw =
+            if self.with(State::relays_last) && !woke_it { f64::midpoint(draw, 1.0) } else { draw };
         let age = covered.map_or(PROMISE, |at| now.saturating_sub(at));
         let age = if is_other_alive { Duration::ZERO } else { age };
         pace::takeover(age, self.staleness(), devices, draw)

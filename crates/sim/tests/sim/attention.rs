@@ -187,3 +187,24 @@ fn relays_of_a_very_large_space_leave_silent_logs_alone_and_miss_no_first_word()
         tokio::join!(biased; all_see(&world, &nodes, "first word", secs(30)), keep_saving(&world, &nodes[1], 10, secs(3)));
     });
 }
+
+#[test]
+fn the_admin_of_a_crowd_leaves_relaying_to_others() {
+    simulate(1, async |world| {
+        let (cluster, nodes) = idle_space(&world, 4).await;
+        let (admin, founder, writers) = (&nodes[0], nodes[0].space(), &nodes[1..]);
+        writers.iter().for_each(|node| node.machine().pause());
+        join_all((0..150).map(|number| {
+            cranny_sim::envelope::ask_to_join(&world, &founder, 100 + number, Writer)
+        }))
+        .await;
+        until(&cluster, "all are in", || founder.devices().len() > 154).await;
+        keep_saving(&world, admin, 30, secs(1)).await;
+        assert!(founder.is_relaying());
+        writers.iter().for_each(|node| node.machine().resume());
+        for writer in writers.iter().cycle().take(80) {
+            keep_saving(&world, writer, 1, secs(1)).await;
+        }
+        assert_eq!((founder.is_relaying(), relays(writers).count()), (false, 2));
+    });
+}
