@@ -1,6 +1,6 @@
 # Finding news
 
-This is the first design. [Bulletins](bulletins.md) changed how readers follow the relays.
+This is the first design. [Bulletins](bulletins.md) changed how readers follow the relays, and [attention](attention.md) how often.
 
 ## The problem
 

@@ -57,3 +57,21 @@ need them in the same seconds. One that is refused several times running passes 
 turns that devices agree on. The storm of 2,000 devices uses relays, which none of this touches, and it was not tried again.
 
 **Test.** `limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late`.
+
+## What the store's log showed
+
+- **Many requests were sent twice.** Failed gets earned hedges, and a get that waited out a pause counted as slow. Neither does now.
+- **Late news made more requests.** `status` then read every log itself, and the replay asks for it every few seconds. On a rationed store it now says that news is late.
+- **`revoke` said `cut off` only after a full catch-up,** which waits for the new keys. While requests are scarce it now only reads.
+- **Every device read every entry twice,** to confirm logs' ends. That now waits while sweeps are shared. In the simulator, 9 of 80 seeds were late before, and 4 after.
+
+These are late files, and seconds to `cut off`, on seeds 11 to 13 with the real program on a busy machine. f36a7948 has the variants.
+
+| build | late files | `cut off` |
+|---|---|---|
+| no hedges | 3, 4, 52 | 19, 23, 68 |
+| that, and up to half a second more after each pause | 41, 6, 32 | 67, 74, 73 |
+| both, and at most five requests a second for a device | 27, 41, 30 | 107, never, 161 |
+
+The log had shown a revoker refused eight times running, at the same late moment of each second. So I expected the second row to win. But longer pauses
+and spacing both leave less of each 2 s lease to work in. In the simulator, sharing sweeps sooner changed nothing, and sweeping 2 s more often doubled the late seeds.
