@@ -290,3 +290,19 @@ fn a_folders_files_share_a_blob_of_their_bundle() {
         assert!(gets.caught().iter().all(|get| get.name == gets.caught()[0].name));
     });
 }
+
+#[test]
+fn a_store_that_is_restored_after_the_move_is_swept_of_members_logs_and_the_bell() {
+    play(bundling(), async |cluster| {
+        let (admin, [writer]) = team(cluster, [Writer]).await;
+        let records = [epoch_key(&admin).bell().name, log_of(&writer)[3]];
+        let mut names = save_notes(cluster, &writer, "notes").await;
+        names.extend(records);
+        let backup = cluster.store(1).backup();
+        bundled(cluster, &names).await;
+        revoke(&admin, &writer).await;
+        cluster.store(1).restore(backup);
+        cluster.world().sleep(secs(300)).await;
+        assert!(names.iter().all(|name| !is_stored(cluster, *name)));
+    });
+}
