@@ -5,7 +5,7 @@ MinIO and Chromium. A card's `cut off` was judged by the device's own `sync`, an
 
 ## Cards
 
-There were 27 stories: stores that were added, removed, restored, wiped, full or down; a new credential or passphrase; journeys, returns and an admin's revocation; a join and a
+There were 29 stories: stores that were added, removed, restored, wiped, full or down; a new credential or passphrase; journeys, returns and an admin's revocation; a join and a
 new passphrase during the card's use; a home from before the card; check-ins across a holder's kill, lock and outage; `invite --member`; and codes that were mistyped or wrapped by mail.
 The card alone never opened a pickup or a title.
 
