@@ -37,7 +37,7 @@ const PATIENCE: Duration = Duration::from_secs(600);
 const LOADING_LATENCY: Duration = Duration::from_millis(2);
 
 /// How long a loaded space is given to change its keys.
-const KEYS_PATIENCE: Duration = Duration::from_secs(300);
+const KEYS_PATIENCE: Duration = Duration::from_secs(600);
 
 /// Counts one space's requests by class and role, and times its revocations, on virtual time.
 ///
@@ -71,7 +71,7 @@ pub struct Args {
     /// The usual round trip. One request in a hundred takes up to twelve times as long.
     #[arg(long, default_value = "50ms", value_parser = parse_duration)]
     latency: Duration,
-    /// Saves that come first. The warm-up then begins at the next change of keys, or after five minutes.
+    /// Saves that come first. The warm-up then begins after two changes of keys, each of which gets ten minutes.
     #[arg(long, default_value_t = 0)]
     loaded: u64,
     /// How many of those are made in a second.
@@ -231,10 +231,16 @@ impl Run {
         let _ = tokio::time::timeout(time, futures::future::join(saves, forget_requests)).await;
         set_latency(self.args.latency);
         let epoch = || self.device(0).1.status().epoch;
-        let first = epoch();
+        // The first change of keys may have been brought on by what was loaded.
+        let two_changes = async {
+            for _ in 0..2 {
+                let before = epoch();
+                world.until(KEYS_PATIENCE, || epoch() != before).await;
+            }
+        };
         tokio::select! {
             biased;
-            _ = world.until(KEYS_PATIENCE, || epoch() != first) => {}
+            () = two_changes => {}
             () = self.keep_saving(rate, Duration::MAX) => unreachable!(),
         }
     }
