@@ -235,7 +235,7 @@ impl Run {
         let two_changes = async {
             for _ in 0..2 {
                 let before = epoch();
-                world.until(KEYS_PATIENCE, || epoch() != before).await;
+                let _ = world.until(KEYS_PATIENCE, || epoch() != before).await;
             }
         };
         tokio::select! {
