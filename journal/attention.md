@@ -62,7 +62,7 @@ A quorum half as often lengthened rests from 8 to 12 s. Of a poll's 15 requests,
 Round-ups save requests and cost bytes, since they overlap. At a bucket's prices for egress they lose money in a very busy space.
 They stay because the homes' requests are what runs out. Background waits are 9 s at the median and 18 s at p99, where they were 2 and 5 s.
 
-Three tests caught resting readers that were late. One relay lied about its lag, so a rest is now bounded by both lanes. Dead boards
+Tests caught resting readers that were late in three ways. One relay lied about its lag, so a rest is now bounded by both lanes. Dead boards
 passed for relays, so a term must have gone on after its first. And a new relay repeated only 15 s of entries, where a rest is longer.
 
 **Not built: stores for each lane.** They would take about a fifth of the homes' requests in the storm. But sweeps of restored stores, late puts and

@@ -75,3 +75,6 @@ These are late files, and seconds to `cut off`, on seeds 11 to 13 with the real 
 
 The log had shown a revoker refused eight times running, at the same late moment of each second. So I expected the second row to win. But longer pauses
 and spacing both leave less of each 2 s lease to work in. In the simulator, sharing sweeps sooner changed nothing, and sweeping 2 s more often doubled the late seeds.
+
+**It is still not fixed.** With the four changes of that list, seeds 21 to 23 had 30, 10 and 16 late files, against 25, 7 and 42 at 8286cd2d. `cut off` took 45, 19 and 43 s,
+against 57, 50 and 57 s. Those are single runs on a busy machine. About a quarter of what the store serves goes on read leases.
