@@ -166,7 +166,7 @@ impl Space {
     }
 
     /// Reads the votes until a rival has decided, or has had its time. That lasts as long as its signs of
-    /// work, if it has left any lately.
+    /// work, if it has left any lately and can go on doing so.
     async fn watch_rival(
         &self,
         place: Hash,
@@ -177,7 +177,9 @@ impl Space {
         while !patience.is_zero() && self.is_undecided(place) {
             self.read_signs().await;
             let busy = self.admins_at_work(Chore::Rotation(0));
-            let lapse = seen.rival_of(self.me).and_then(|(rival, _)| busy.get(&rival).copied());
+            let (rival, top) = (seen.rival_of(self.me), self.top().id());
+            let rival = rival.filter(|(it, _)| !self.leases.holds.lock().may_silence(*it, top));
+            let lapse = rival.and_then(|(rival, _)| busy.get(&rival).copied());
             let lapse = lapse.filter(|at| began < *at + 2 * self.step_time());
             if self.now() >= lapse.unwrap_or(began + patience) {
                 break;

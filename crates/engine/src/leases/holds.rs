@@ -35,6 +35,11 @@ impl Holds {
         sent < self.found.entry(issuer).or_insert((hold, until)).1 && !is_own
     }
 
+    /// Whether another's hold may be stopping an admin's log in an epoch.
+    pub fn may_silence(&self, admin: DeviceId, epoch: EpochId) -> bool {
+        self.epoch == epoch && self.found.keys().any(|issuer| *issuer != admin)
+    }
+
     /// An admin's first hold in an epoch.
     pub fn of(&self, issuer: DeviceId, epoch: EpochId) -> Option<&Hold> {
         self.found.get(&issuer).filter(|_| self.epoch == epoch).map(|(hold, _)| hold)

@@ -105,3 +105,17 @@ fn an_admin_that_starts_again_counts_on_no_second_hold() {
         agree(cluster, &writer, &admin).await;
     });
 }
+
+/// The heir's signs of work are held like any other write, and the third admin must not take it for dead.
+#[test]
+fn a_dead_admins_hold_sets_off_no_duel_between_the_others() {
+    play(setup(), async |cluster| {
+        let ([heir, _], [admin, lost, writer]) = scene(cluster).await;
+        let (old, hold) = (epoch(&heir), grants(&admin, &writer)[0]);
+        admin.revoke(&lost).await.unwrap();
+        until(cluster, "the hold", || is_stored(cluster, hold)).await;
+        admin.crash();
+        until(cluster, "the request is heard", || heir.stage(&lost).is_some()).await;
+        assert!(cluster.world().until(5 * STALENESS, || epoch(&heir) != old).await);
+    });
+}
