@@ -184,6 +184,25 @@ impl State {
     /// `lost`, and the devices that its revocation puts out, whether or not they are named as well,
     /// and whether or not this device has stated it yet.
     pub fn revoked_with(&self, lost: DeviceId) -> Vec<DeviceId> {
+        let mut along = self.implied_by(lost);
+        along.extend(self.sure_to_go_with(lost));
+        along.extend(self.other_ways_in(lost));
+        [lost].into_iter().chain(along.into_iter().filter(|id| *id != lost)).collect()
+    }
+
+    /// [`Self::revoked_with`] for all that this device has ever asked to revoke. Few have enrolled any.
+    pub fn revoked_by_own_wish(&self) -> BTreeSet<DeviceId> {
+        let mut all = BTreeSet::from_iter(self.local.intents.keys().copied());
+        let revoked = self.standing.revoked.iter().filter(|_| !all.is_empty());
+        let sponsors =
+            BTreeSet::from_iter(revoked.flat_map(|id| self.forebears(*id).into_iter().skip(1)));
+        all.extend((&all & &sponsors).into_iter().flat_map(|lost| self.implied_by(lost)));
+        all.extend(self.local.intents.keys().flat_map(|lost| self.sure_to_go_with(*lost)));
+        all
+    }
+
+    /// The revoked devices that are out because they descend from `lost`.
+    fn implied_by(&self, lost: DeviceId) -> BTreeSet<DeviceId> {
         let standing = &self.standing;
         let is_unspared = |pair: &[DeviceId]| {
             pair[1] == lost
@@ -195,11 +214,7 @@ impl State {
                 || standing.descendants.get(&lost).is_some_and(|it| it.named.contains(id))
         };
         let implied = standing.revoked.iter().copied().filter(is_implied);
-        let mut along =
-            BTreeSet::from_iter(implied.filter(|id| self.forebears(*id).contains(&lost)));
-        along.extend(self.sure_to_go_with(lost));
-        along.extend(self.other_ways_in(lost));
-        [lost].into_iter().chain(along.into_iter().filter(|id| *id != lost)).collect()
+        implied.filter(|id| self.forebears(*id).contains(&lost)).collect()
     }
 
     /// Those that an unstated intent takes along, whatever is still to be read. A device whose

@@ -43,8 +43,7 @@ impl State {
         if self.standing.revoked.contains(&self.me) {
             return BTreeSet::new();
         }
-        let mut owed: BTreeSet<_> =
-            self.local.intents.keys().flat_map(|lost| self.revoked_with(*lost)).collect();
+        let mut owed = self.revoked_by_own_wish();
         if self.role(self.me) == Role::Admin && self.knows_roster() {
             let issued = self.authority.notes.granted > 0;
             let unfinished = |id: &&DeviceId| {
