@@ -2,6 +2,7 @@
 
 mod commit;
 mod leads;
+mod trail;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -58,8 +59,7 @@ impl Grants {
         leads: BTreeSet<Lead>,
     ) -> Result<Walk> {
         let holds = Mutex::default();
-        let Trail { found, wardens, .. } =
-            follow_leads(leads, kit, |lead| self.follow(known, lead, &holds)).await?;
+        let Trail { found, wardens, .. } = self.trail(known, kit, leads, &holds).await?;
         let mut commits = Vec::new();
         for (commit, read_at) in found {
             match commit {
@@ -121,26 +121,6 @@ impl Grants {
             .write_back(&Cover::until(until), &stratum.homes, stratum.key.commit().name, found)
             .await
             .map(drop)
-    }
-
-    /// Reads the grants at a lead, and the commit of the epoch that each offers. An admin that had left
-    /// a number unfinished puts a later epoch there, so the stores may hold two.
-    async fn follow(
-        &self,
-        known: Option<&Proven>,
-        lead: Lead,
-        holds: &Mutex<Vec<(DeviceId, Hold)>>,
-    ) -> Result<Vec<Granted<(Option<(Branch, Found<Commit>)>, Duration)>>> {
-        // An admin that follows its own grant may have gone back to a backup, and the first home with it.
-        let need = if lead.issuer == self.keys.identity() { Need::Wary } else { Need::Quorum };
-        let mut followed = Vec::new();
-        let (offers, held) = self.read_lead(&lead).await?;
-        holds.lock().extend(held.into_iter().map(|hold| (lead.issuer.id(), hold)));
-        for offer in offers {
-            let commit = self.read_commit(known, &offer, need).await?;
-            followed.push((Some(offer), (commit, self.reach.now())));
-        }
-        Ok(followed)
     }
 
     /// What the grants at a lead offer.

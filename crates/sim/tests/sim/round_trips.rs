@@ -36,10 +36,16 @@ fn times_after(rotations: usize) -> [Duration; 3] {
             admin.space().set_role(other.id(), [ReadOnly, Writer][turn % 2]).unwrap();
             world.sleep(secs(12)).await;
         }
+        let (from, asleep) = (sleeper.machine().id(), world.with_log(<[_]>::len));
         sleeper.start();
         let has_all = || sleeper.try_space().is_some() && sleeper.entries().len() == rotations;
+        let back = time(cluster, until(cluster, "the sleeper is back", has_all)).await;
+        let fetched: usize = world.with_log(|log| {
+            log[asleep..].iter().filter(|it| it.request.from == from).filter_map(|it| it.size).sum()
+        });
+        assert!(fetched < 1_200_000, "the sleeper fetched {fetched} bytes");
         [
-            time(cluster, until(cluster, "the sleeper is back", has_all)).await,
+            back,
             time(cluster, cluster.join(&ana, Writer)).await,
             time(cluster, revoke(&ana, &other)).await,
         ]
