@@ -35,6 +35,10 @@ use crate::{
 
 /// A page is applied in one transaction, and is the least that a reader can skip.
 const PAGE_BYTES: usize = 1 << 20;
+/// Each transaction goes through all the epochs, so this many small pages share one.
+const PAGES_AT_ONCE: usize = 32;
+/// Not those of the latest layers. A job there may be under way, and is judged by what came before it.
+const LATEST_LAYERS: usize = 8;
 /// The most logs of emptied epochs whose lengths a closing repeats. Every device reads them.
 const EMPTIED_LOGS_MAX: usize = 2000;
 
@@ -121,18 +125,27 @@ impl Space {
                 (layer, layer.pages.iter().filter(needed).collect())
             });
             let mut layers = self.fetch_layers(wanted.collect());
+            let latest = closing.layers.rchunks(LATEST_LAYERS).next().unwrap_or_default();
+            let (mut batch, mut bytes) = (Vec::new(), 0);
             while let Some((layer, pages)) = layers.next().await {
+                if pages.is_err() {
+                    self.apply_pages(&mut batch)?;
+                }
                 for page in pages? {
                     self.reach.rare("caught up from an archive page");
-                    let records: Vec<Record> = decode(&page)?;
+                    let records: Vec<Record> = decode(&page)
+                        .or_else(|it| self.apply_pages(&mut batch).and(Err(it.into())))?;
                     records.iter().for_each(|record| comparison.observe(record));
-                    self.update(|state, update| {
-                        records
-                            .iter()
-                            .try_for_each(|record| state.apply_record(update, layer, record))
-                    })?;
+                    batch.push((layer, records));
+                    bytes += page.len();
+                    if bytes >= PAGE_BYTES || batch.len() == PAGES_AT_ONCE || latest.contains(layer)
+                    {
+                        self.apply_pages(&mut batch)?;
+                        bytes = 0;
+                    }
                 }
             }
+            self.apply_pages(&mut batch)?;
             // Only the first pass began from this device's own heads.
             let comparison = first.take().unwrap_or(comparison);
             if forks() == forks_before {
@@ -140,6 +153,15 @@ impl Space {
             }
             first = Some(comparison);
         }
+    }
+
+    /// Applies pages in one transaction, and takes them off the list.
+    fn apply_pages(&self, pages: &mut Vec<(&Layer, Vec<Record>)>) -> Result<()> {
+        self.update(|state, update| {
+            pages.drain(..).try_for_each(|(layer, records)| {
+                records.iter().try_for_each(|record| state.apply_record(update, layer, record))
+            })
+        })
     }
 
     /// Archives every manifest that this device has applied, and publishes the closing of the
