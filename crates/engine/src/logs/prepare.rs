@@ -1,10 +1,6 @@
 //! Doing what must come before a manifest's put while its content is still on the way.
 
-use crate::{
-    Result, Safeguard, Space,
-    leases::Holder,
-    state::{State, lease_lengths::sure_part},
-};
+use crate::{Result, Safeguard, Space, state::State};
 
 impl Space {
     /// Reports the epoch and rings the bell, for a save that will be ready in one round trip. Its put
@@ -18,12 +14,6 @@ impl Space {
         }
         let lease = self.leases.hold_epoch().await?;
         self.with(State::check_writable)?;
-        // Its two acknowledgements count only after a recent look, which need not wait for them.
-        let (looked_at, sure) = (self.leases.looked_at(), sure_part(self.put_lease_length()));
-        if looked_at.is_some_and(|at| at + sure < self.now() + 3 * self.reach.mean_latency()) {
-            let leases = self.leases.clone();
-            self.reach.spawn(async move { drop(leases.look_afresh().await) });
-        }
         let (reported, announced) =
             tokio::join!(biased; self.report_epoch(&lease), self.announce(&lease));
         reported.and(announced)
