@@ -5,6 +5,8 @@
 //!
 //! It has two halves. One is put before the looks and one after them, and only what is in both counts.
 //! So a restore between the last look and the put undoes it too.
+//!
+//! A backup that is copied onto a store leaves the word there, so none counts where a batch's signs show.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -47,7 +49,16 @@ impl Space {
     pub(crate) async fn confirm_batches(&self, epochs: &[EpochId]) -> Result<()> {
         let wanted = BTreeSet::from_iter(epochs);
         loop {
-            let due = self.unattested(self.batches(|it| wanted.contains(it)).await?, 1).await?;
+            let batches = self.batches(|it| wanted.contains(it)).await?;
+            let (words, signs) = (self.unattested(batches.clone(), 1), self.resurfaced(batches));
+            let (mut due, back) = tokio::try_join!(biased; words, signs)?;
+            for (batch, store) in back {
+                match due.iter_mut().find(|(other, _)| other.subject == batch.subject) {
+                    Some((_, stores)) if stores.contains(&store) => {}
+                    Some((_, stores)) => stores.push(store),
+                    None => due.push((batch, vec![store])),
+                }
+            }
             if self.attest(&due).await? {
                 return Ok(());
             }

@@ -8,7 +8,9 @@ use std::{
     sync::Arc,
 };
 
-use cranny_format::{Hash, Name, StoreId, encode, epoch::EpochId};
+use cranny_format::{
+    Hash, Name, StoreId, bundle::Bundle, encode, epoch::EpochId, layout::Layout, manifest::Vector,
+};
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +31,9 @@ const REQUESTS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 128;
 /// One request that fails, among tens of thousands, must not start them all over.
 const TRIES: usize = 4;
+/// How many of an epoch's logs, and of a bundle's members, stand for the others on each store.
+const SIGNS: usize = 2;
+const SIGNS_AT_ONCE: usize = 1024;
 
 /// Names by the store that they may lie on.
 pub(super) type Names = BTreeMap<StoreId, Vec<Name>>;
@@ -112,6 +117,59 @@ impl Space {
             epochs.retain(|epoch| !state.standing.open.contains(epoch));
             epochs
         })
+    }
+
+    /// Each batch with each store that serves one of its signs.
+    #[boxed]
+    pub(super) async fn resurfaced(&self, batches: Vec<Batch>) -> Result<Vec<(Batch, StoreId)>> {
+        let mut looks = Vec::new();
+        for batch in &batches {
+            let signs = self.signs_of(batch)?;
+            for store in self.reach.existing(&batch.stores) {
+                let names = signs.get(&store).cloned().unwrap_or_default();
+                looks.extend(names.into_iter().map(|name| async move {
+                    let is_served = self.reach.holds(store, name, Traffic::Move).await?;
+                    Ok(is_served.then(|| (batch.clone(), store)))
+                }));
+            }
+        }
+        let served = try_concurrently(SIGNS_AT_ONCE, looks).boxed().await?;
+        Ok(served.into_iter().flatten().collect())
+    }
+
+    /// A few names that a backup with any of a batch's is likely to have: how the longest logs began, and
+    /// where some of each bundle's members were put.
+    fn signs_of(&self, batch: &Batch) -> Result<Names> {
+        let round = match batch.subject {
+            Subject::Members(round) => round,
+            Subject::Logs(epoch) => {
+                let logs = tables::get::<Vector>(&*self.db, &Table::ClosedLogs.key(epoch))?;
+                let (mut logs, stratum) =
+                    (Vec::from_iter(logs.unwrap_or_default()), self.stratum(epoch));
+                logs.sort_by_key(|(_, length)| *length);
+                let firsts = logs.iter().rev().take(SIGNS);
+                let names =
+                    Vec::from_iter(firsts.map(|(device, _)| stratum.key.log(*device, 0).name));
+                return Ok(batch.stores.iter().map(|store| (*store, names.clone())).collect());
+            }
+        };
+        let mut signs = Names::new();
+        for (earlier, bundle) in
+            tables::values::<Bundle>(&self.db, Table::Bundle.key(round)).enumerate()
+        {
+            // Each lay on three stores, so this many reach nearly every store.
+            for (id, _) in bundle?.members.into_iter().take(SIGNS * batch.stores.len()) {
+                let put = bundles::member(&*self.db, id)?.map(|row| row.epochs).unwrap_or_default();
+                let Some(epoch) = put.intersection(&batch.epochs).last() else { continue };
+                let layout = Layout::new(&self.stratum(*epoch), id.blob(0));
+                for store in layout.stores.iter().take(layout.scheme.kept) {
+                    let names = signs.entry(*store).or_default();
+                    names.push(layout.name());
+                    names.truncate(SIGNS * (earlier + 1));
+                }
+            }
+        }
+        Ok(signs)
     }
 
     /// A batch's names, with the members that had them.
