@@ -85,14 +85,16 @@ impl Progress {
         }
         for (device, verdict @ (stage, blocker)) in &now.asked {
             if self.asked.get(device) != Some(verdict) {
-                let awaits = blocker.as_ref().map(|blocker| match blocker {
-                    Blocker::Credential(_) => "Credential".into(),
-                    fixed => format!("{fixed:?}"),
-                });
+                let awaits = blocker.as_ref().map(kind_of);
                 info!(?me, ?device, ?stage, awaits, "revocation");
             }
         }
     }
+}
+
+/// A blocker without what it holds, which may be a URL or a name.
+fn kind_of(blocker: &Blocker) -> String {
+    format!("{blocker:?}").chars().take_while(char::is_ascii_alphabetic).collect()
 }
 
 /// This device has taken a step that leaves no record on its disk.
@@ -166,5 +168,10 @@ mod tests {
         for error in errors {
             assert!(error.to_string().contains("ben") && !cause(&error).contains("ben"), "{error}");
         }
+    }
+
+    #[test]
+    fn a_restored_store_is_not_named() {
+        assert_eq!(kind_of(&Blocker::Restored("https://store.example/desk".into())), "Restored");
     }
 }
