@@ -33,6 +33,8 @@ const STORES_AT_ONCE: usize = 128;
 const TRIES: usize = 4;
 /// How many of an epoch's logs, and of a bundle's members, stand for the others on each store.
 const SIGNS: usize = 2;
+/// How many logs are asked for a late entry. The looks after 16 minutes find those of any others.
+const ENDS_MAX: usize = 64;
 const SIGNS_AT_ONCE: usize = 1024;
 
 /// Names by the store that they may lie on.
@@ -123,8 +125,9 @@ impl Space {
     #[boxed]
     pub(super) async fn resurfaced(&self, batches: Vec<Batch>) -> Result<Vec<(Batch, StoreId)>> {
         let mut looks = Vec::new();
+        let newest = batches.iter().map(|it| it.subject).rfind(|it| matches!(it, Subject::Logs(_)));
         for batch in &batches {
-            let signs = self.signs_of(batch)?;
+            let signs = self.signs_of(batch, newest)?;
             for store in self.reach.existing(&batch.stores) {
                 let names = signs.get(&store).cloned().unwrap_or_default();
                 looks.extend(names.into_iter().map(|name| async move {
@@ -138,8 +141,8 @@ impl Space {
     }
 
     /// A few names that a backup with any of a batch's is likely to have: how the longest logs began, and
-    /// where some of each bundle's members were put.
-    fn signs_of(&self, batch: &Batch) -> Result<Names> {
+    /// where some of each bundle's members were put. The `newest` logs add where a late entry would land.
+    fn signs_of(&self, batch: &Batch, newest: Option<Subject>) -> Result<Names> {
         let round = match batch.subject {
             Subject::Members(round) => round,
             Subject::Logs(epoch) => {
@@ -147,9 +150,11 @@ impl Space {
                 let (mut logs, stratum) =
                     (Vec::from_iter(logs.unwrap_or_default()), self.stratum(epoch));
                 logs.sort_by_key(|(_, length)| *length);
-                let firsts = logs.iter().rev().take(SIGNS);
-                let names =
-                    Vec::from_iter(firsts.map(|(device, _)| stratum.key.log(*device, 0).name));
+                let firsts = logs.iter().rev().take(SIGNS).map(|(device, _)| (*device, 0));
+                let is_newest = newest == Some(batch.subject);
+                let ends = logs.iter().rev().take(if is_newest { ENDS_MAX } else { 0 }).copied();
+                let names = firsts.chain(ends).map(|(device, at)| stratum.key.log(device, at).name);
+                let names = Vec::from_iter(names);
                 return Ok(batch.stores.iter().map(|store| (*store, names.clone())).collect());
             }
         };

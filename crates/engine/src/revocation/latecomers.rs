@@ -83,6 +83,7 @@ impl Space {
                     self.measure_logs(&stratum).await?;
                 }
                 self.sweep_leftovers(&stratum, (&[store].into(), &all_pieces()), &[]).await?;
+                self.sweep_batches(&[watch.epoch].into(), store).await?;
             } else if !is_over && self.has_come_back(&stratum, store, Search::Markers).await? {
                 self.sweep_again(&stratum, store, &[]).await?;
                 self.call_for_words()?;

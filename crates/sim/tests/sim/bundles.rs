@@ -1,6 +1,6 @@
 //! Small blobs are bundled and logs archived before anyone is revoked, and a move passes their names over.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use cranny_engine::{LocalFiles, StoreErrorKind::Unreachable};
 use cranny_format::{DocPath, Format, Name, enrolment::Role::*};
@@ -55,16 +55,16 @@ async fn assert_reads(node: &Node, folder: &str) {
     }
 }
 
-/// Revokes a device, and sees that none of these names is left. Returns the requests made for them.
+/// Revokes a device, and sees that none of these names is left. Returns how many were asked for.
 async fn revoke_and_count(cluster: &Cluster, by: &Node, lost: &Node, names: &[Name]) -> usize {
     let requests = cluster.world().rule(Action::Watch, named(names.to_vec()));
     revoke(by, lost).await;
     assert!(names.iter().all(|name| !is_stored(cluster, *name)));
-    requests.caught().len()
+    BTreeSet::from_iter(requests.caught().iter().map(|request| request.name)).len()
 }
 
 #[test]
-fn a_move_spends_nothing_on_what_is_bundled_or_archived_even_if_its_admin_slept() {
+fn a_move_asks_only_for_signs_of_what_is_bundled_or_archived_even_if_its_admin_slept() {
     play(bundling(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         ben.crash();
@@ -77,7 +77,8 @@ fn a_move_spends_nothing_on_what_is_bundled_or_archived_even_if_its_admin_slept(
         ana.go_away();
         ben.start();
         sees(cluster, &ben, "notes/0").await;
-        assert_eq!(revoke_and_count(cluster, &ben, &writer, &names).await, 0);
+        // The signs: two members and the log's first entry.
+        assert_eq!(revoke_and_count(cluster, &ben, &writer, &names).await, 3);
         assert_eq!(haul(cluster, loot).await.documents, []);
         assert_reads(&cluster.join(&ben, ReadOnly).await, "notes").await;
     });
@@ -124,6 +125,31 @@ fn a_restored_store_takes_its_attestations_back() {
         assert_eq!(space.revocation(writer.id()).unwrap().stage, cranny_engine::Stage::Done);
         assert!(names.iter().all(|name| !is_stored(cluster, *name)));
     });
+}
+
+#[test]
+fn a_backup_that_is_copied_onto_a_store_overrules_the_attestations_that_it_leaves() {
+    for has_logs in [true, false] {
+        play(bundling(), async |cluster| {
+            let (admin, [writer]) = team(cluster, [Writer]).await;
+            let (store, log) = (cluster.store(1), log_of(&writer));
+            let mut names = save_notes(cluster, &writer, "notes").await;
+            names.extend(&log[..NOTES]);
+            until(cluster, "an archive", || has_logs || !is_stored(cluster, log[0])).await;
+            let backup = store.backup();
+            assert!(backup.contains_key(&names[0]));
+            bundled(cluster, &names).await;
+            store.restore(store.backup().into_iter().chain(backup).collect());
+            cluster.world().sleep(secs(10)).await;
+            revoke_and_count(
+                cluster,
+                &admin,
+                &writer,
+                if has_logs { &names } else { &names[..NOTES] },
+            )
+            .await;
+        });
+    }
 }
 
 #[test]
@@ -196,6 +222,42 @@ fn a_put_that_lands_after_the_attestation_is_found() {
         assert!(is_stored(cluster, names[0]));
         cluster.world().sleep(secs(17 * 60)).await;
         assert!(!is_stored(cluster, names[0]));
+    });
+}
+
+#[test]
+fn an_entry_that_lands_between_the_attestation_and_a_revocation_is_gone_at_done() {
+    play(bundling(), async |cluster| {
+        let (admin, [writer, sleeper]) = team(cluster, [Writer, Writer]).await;
+        sleeper.write("early", "a note").await.unwrap();
+        let log = log_of(&sleeper);
+        sleeper.go_away();
+        cluster.world().sleep(secs(10)).await;
+        let next = *log.iter().find(|name| !is_stored(cluster, **name)).unwrap();
+        let bytes = cluster.store(0).peek(log[0]);
+        bundled(cluster, &save_notes(cluster, &writer, "notes").await).await;
+        cluster.store(0).poke(next, bytes);
+        assert!(is_stored(cluster, next));
+        revoke_and_count(cluster, &admin, &writer, &[next]).await;
+    });
+}
+
+#[test]
+fn the_last_look_after_a_move_covers_batches_whose_attester_is_gone() {
+    play(bundling(), async |cluster| {
+        let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
+        ben.crash();
+        let names = save_notes(cluster, &writer, "notes").await;
+        let late = cluster.store(2).peek(names[5]);
+        bundled(cluster, &names).await;
+        ana.go_away();
+        ben.start();
+        sees(cluster, &ben, "notes/0").await;
+        revoke(&ben, &writer).await;
+        cluster.store(2).poke(names[5], late);
+        assert!(is_stored(cluster, names[5]));
+        cluster.world().sleep(secs(18 * 60)).await;
+        assert!(!is_stored(cluster, names[5]));
     });
 }
 
