@@ -64,6 +64,8 @@ pub enum Reply {
     NoCard,
     /// This device's card has ended with its last space.
     Ended,
+    /// It outlasts that, since some space was left with its keys in the stores.
+    Stays,
     /// What the stores say of this device's card.
     Own(Health),
     /// This device's card cannot say `cut off` in this space.
@@ -104,6 +106,8 @@ pub enum Reply {
     },
     /// A journey leaves this many of other people's cards on the device.
     StillHeld(usize),
+    /// A lock stops the wait for the check-ins of this many held cards.
+    Unwatched(usize),
     CheckedIn,
     /// These devices' cards hold the credential of a store, and stop working with it.
     PrintAgain {

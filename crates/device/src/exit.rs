@@ -61,10 +61,7 @@ impl Device {
 
     async fn clear_away(&self, id: SlotId) -> Result<()> {
         self.forget(id).await?;
-        if self.slots()?.is_empty() {
-            // A stub names stores, and holds their credentials.
-            self.replace_card(None).await?;
-        }
+        self.end_unneeded_card().await?;
         self.home().update(|file| {
             file.requests.retain_mut(|it| !(it.slots.remove(&id) && it.slots.is_empty()));
             // A credential says where the space was kept, and opens its stores.

@@ -36,8 +36,10 @@ impl Device {
     }
 
     /// Takes its user's word that it is revoked from those spaces.
-    pub fn forget_abandoned_keys(&self) -> Result<()> {
-        self.home().update(|file| file.loose_ends.abandoned.clear())
+    #[boxed]
+    pub async fn forget_abandoned_keys(&self) -> Result<()> {
+        self.home().update(|file| file.loose_ends.abandoned.clear())?;
+        self.end_unneeded_card().await
     }
 }
 

@@ -45,8 +45,17 @@ pub struct Stub {
     pub unsent: Option<(Name, Bytes)>,
     /// The position of an earlier receipt that did not show when the last record was added.
     pub missed: Option<u64>,
-    /// The hash of each space's latest acknowledged [`Sheet`].
-    pub recorded: BTreeMap<SpaceId, Hash>,
+    /// Each space's latest acknowledged [`Sheet`].
+    pub recorded: BTreeMap<SpaceId, Recorded>,
+}
+
+/// What a device remembers of a [`Sheet`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recorded {
+    /// Its hash, before any store was left out.
+    pub hash: Hash,
+    /// The stores that were, since their credentials had begun to list or undelete.
+    pub withheld: Vec<StoreId>,
 }
 
 /// The secret that a card and its device both keep.

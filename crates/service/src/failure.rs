@@ -118,7 +118,7 @@ impl From<&DeviceError> for Failure {
                  folder, run `cranny join` with a new invite, or `cranny recover` with the kit.",
             ),
             DeviceError::Leaving => failure.hint("To finish, run `cranny travel FOLDER`, or `cranny forget FOLDER` to keep what is in it."),
-            DeviceError::Locked => failure.hint("Run `cranny unlock`."),
+            DeviceError::Locked => failure.hint("Run `cranny unlock`. Until then nothing syncs, and no check-ins are watched."),
             DeviceError::Folder(FolderError::NotFound(_)) => failure
                 .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),
             DeviceError::Folder(FolderError::Waiting(_)) => Self::unfinished(error),

@@ -23,6 +23,15 @@ pub fn show(reply: Reply, out: &mut Printer) {
         ),
         Reply::NoCard => out.explain("This device has no card. `cranny card new` makes one, which cuts it off if it is taken."),
         Reply::Ended => out.warn("This device's card has ended with its last space. Make a new one when you are back."),
+        Reply::Stays => out.warn(
+            "This device's card STILL WORKS, and destroys the keys that stay in the stores. For that, this device \
+             keeps the addresses and credentials of the card's stores, until `cranny travel --revoked` or `cranny card cancel`.",
+        ),
+        Reply::Unwatched(_) if !out.is_first("unwatched") => {}
+        Reply::Unwatched(count) => out.warn(format!(
+            "Check-ins for {} are NOT WATCHED until `cranny unlock`, so a missed one cuts nobody off.",
+            words::count(count, "held card")
+        )),
         Reply::Own(health) => {
             let (state, text) = match health {
                 Health::Works => return out.explain("This device's card works."),

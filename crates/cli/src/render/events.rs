@@ -14,7 +14,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
             out.say(json!({"event": "started", "device": device}), "Running. Stop with Ctrl-C.")
         }
         Event::Locked => {
-            out.say(json!({"event": "locked"}), "Locked. Run `cranny unlock` to start.")
+            out.say(json!({"event": "locked"}), "Locked. Run `cranny unlock` to start syncing, and watching any check-ins.")
         }
         Event::Sleeping => {
             out.say(json!({"event": "sleeping"}), "Locking, since the computer is about to sleep.")

@@ -60,6 +60,14 @@ impl Device {
         Ok(had_any)
     }
 
+    /// Ends the card if it has no keys left to destroy. Its stub names stores, and holds their credentials.
+    pub(crate) async fn end_unneeded_card(&self) -> Result<()> {
+        if self.slots()?.is_empty() && !self.has_abandoned_keys()? {
+            self.replace_card(None).await?;
+        }
+        Ok(())
+    }
+
     /// Tells the card that this device has destroyed its own keys to a space. If that fails, the card
     /// says `pending` there.
     pub(crate) async fn tell_card_of_leaving(&self, space: SpaceId) -> Result<()> {

@@ -11,7 +11,7 @@ use cranny_format::{
     pickup::{Anchor, Ticket},
 };
 
-use super::{Stubs, Wallet, outside::Homes, sheet, wallet::hash_of};
+use super::{Stubs, Wallet, outside::Homes, sheet, vetting::withhold, wallet::hash_of};
 use crate::{Env, Error, Result, Space, tasks::try_concurrently};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
@@ -79,7 +79,8 @@ impl Space {
         if let Some(stub) = wallet.stubs()?.live {
             self.announce_card(&stub).await?;
             let sheet = self.sheet(&stub.card)?;
-            if stub.recorded.get(&self.space) != Some(&hash_of(&sheet)) {
+            let recorded = stub.recorded.get(&self.space);
+            if recorded.is_none_or(|it| it.hash != hash_of(&sheet) || !it.withheld.is_empty()) {
                 // The sheet counts on the announcement, which may still be queued.
                 self.flush().await?;
                 self.under_lease(wallet.append(&stub.card, Record::Sheet(sheet.into()))).await?;
@@ -93,6 +94,11 @@ impl Space {
     #[boxed]
     pub(crate) async fn keep_card_patiently(&self) {
         while self.keep_card().await.is_err() {
+            self.clock().sleep(RETRY_PAUSE).await;
+        }
+        // Each change in the space would try a withheld credential again.
+        let recorded = self.stubs().ok().and_then(|it| it.live?.recorded.remove(&self.space));
+        if recorded.is_some_and(|it| !it.withheld.is_empty()) {
             self.clock().sleep(RETRY_PAUSE).await;
         }
     }
@@ -115,8 +121,9 @@ impl Space {
         if stores.any(|it| it.state != StoreState::Active) {
             return Ok(Some(CardGap::StoreRemoved));
         }
-        let sheet = self.sheet(&stub.card)?;
-        let is_behind = stub.recorded.get(&self.space) != Some(&hash_of(&sheet));
+        let (mut sheet, recorded) = (self.sheet(&stub.card)?, stub.recorded.get(&self.space));
+        let is_behind = recorded.is_none_or(|it| it.hash != hash_of(&sheet));
+        withhold(&mut sheet, recorded.map_or(&[], |it| &it.withheld));
         Ok(sheet.flaw.map(CardGap::Flaw).or(is_behind.then_some(CardGap::Behind)))
     }
 
@@ -144,11 +151,16 @@ impl Space {
     pub(crate) async fn lay_trails(&self, from: &Ticket) -> Result<()> {
         let (homes, (_, tickets)) = (&Homes::new(&self.reach, &from.homes), self.tickets(self.me)?);
         let first = tickets.iter().position(|it| it.seed == from.seed).map_or(0, |at| at + 1);
-        let mut puts = Vec::new();
-        for (card, stands) in self.own_cards(&self.stubs()?) {
-            for (number, ticket) in (0..).zip(&tickets).skip(first) {
-                let trail =
-                    Trail { ticket: ticket.clone(), stores: self.stores_for_card(&ticket.homes) };
+        let (cards, mut puts) = (self.own_cards(&self.stubs()?), Vec::new());
+        let wallet = self.reach.env.wallet.as_ref().filter(|_| cards.values().any(|it| *it));
+        for (number, ticket) in (0..).zip(&tickets).skip(first) {
+            let mut stores = self.stores_for_card(&ticket.homes);
+            if let Some(wallet) = wallet {
+                let strong = wallet.grown_strong(self.space, &stores).await?;
+                stores.retain(|it| !strong.contains(it));
+            }
+            for (card, stands) in cards.clone() {
+                let trail = Trail { ticket: ticket.clone(), stores: stores.clone() };
                 let place = self.reach.pair(&self.keys, &card).trail(from, number);
                 puts.push(async move { homes.write(&place, &stands.then_some(trail)).await });
             }

@@ -11,6 +11,7 @@ mod outside;
 mod plead;
 mod sheet;
 mod using;
+mod vetting;
 mod wallet;
 
 pub(crate) use self::keep::{cover_entry, record_entry};

@@ -49,15 +49,24 @@ impl Outside {
     /// does not answer stays as its last probe found it.
     #[boxed]
     pub async fn try_powers(&self, store: StoreSpec) -> StoreSpec {
+        self.try_powers_for(TRIAL_TIME, store).await.0
+    }
+
+    /// The same, and whether it answered in `time`.
+    pub(super) async fn try_powers_for(
+        &self,
+        time: Duration,
+        store: StoreSpec,
+    ) -> (StoreSpec, bool) {
         let client = self.connector.connect(&store);
-        let grants =
-            |power| self.runtime.timeout(TRIAL_TIME, client.grants(power, Traffic::Control));
+        let grants = |power| self.runtime.timeout(time, client.grants(power, Traffic::Control));
         let (lists, undeletes) = futures::join!(grants(Power::List), grants(Power::Undelete));
-        StoreSpec {
+        let tried = StoreSpec {
             can_list: store.can_list || lists == Some(Ok(true)),
             can_undelete: store.can_undelete || undeletes == Some(Ok(true)),
             ..store
-        }
+        };
+        (tried, matches!((lists, undeletes), (Some(Ok(_)), Some(Ok(_)))))
     }
 
     /// It uses these very credentials, and never a device's own.

@@ -7,9 +7,10 @@ use std::{
 
 use cranny_format::{
     Hash, SpaceId,
-    card::{Card, Record, Sheet, Stub},
+    card::{Card, Record, Recorded, Sheet, Stub},
     encode,
     enrolment::Profile,
+    epoch::StoreSpec,
     keys::Identity,
 };
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     log::RECORDS_MAX,
     outside::{Homes, Outside},
+    vetting::withhold,
 };
 use crate::{DiskError, Result, Traffic, reach::Need, tasks::try_concurrently};
 
@@ -73,9 +75,11 @@ impl Wallet {
 
     /// Puts a new card's first records, whose names never reach the disk. If this fails, draw another card.
     #[boxed]
-    pub async fn begin(&self, card: &Card, owner: Profile, sheets: Vec<Sheet>) -> Result<Stub> {
+    pub async fn begin(&self, card: &Card, owner: Profile, mut sheets: Vec<Sheet>) -> Result<Stub> {
         let (homes, mut stub) = (&self.outside.homes(&card.stores), card.stub());
-        stub.recorded.extend(sheets.iter().map(|sheet| (sheet.space, hash_of(sheet))));
+        let stores = Vec::from_iter(sheets.iter().flat_map(|sheet| sheet.stores.clone()));
+        let strong = self.outside.grown_strong(&stores, &card.stores, &[]).await;
+        stub.recorded.extend(sheets.iter_mut().map(|it| (it.space, prepare(it, &strong))));
         let owner = Record::Owner { member: owner.member, device: owner.device };
         let sheets = sheets.into_iter().map(Box::new).map(Record::Sheet);
         let puts = Vec::from_iter([owner].into_iter().chain(sheets).map(|record| {
@@ -129,16 +133,19 @@ impl Wallet {
 
     /// Adds a record to a card's log if that card is still the live one, unless it says nothing new.
     #[boxed]
-    pub async fn append(&self, card: &Identity, record: Record) -> Result<()> {
-        let (space, hash) = match &record {
-            Record::Sheet(sheet) => (Some(sheet.space), Some(hash_of(sheet))),
+    pub async fn append(&self, card: &Identity, mut record: Record) -> Result<()> {
+        let (space, recorded) = match &mut record {
+            Record::Sheet(sheet) => {
+                let strong = self.grown_strong(sheet.space, &sheet.stores).await?;
+                (Some(sheet.space), Some(prepare(sheet, &strong)))
+            }
             Record::Left(space) => (Some(*space), None),
             Record::Owner { .. } | Record::Cancelled => (None, None),
         };
         let _turn = self.turn.lock().await;
         let Stubs { live: Some(mut stub), ending } = self.stubs()? else { return Ok(()) };
         let before = space.and_then(|space| stub.recorded.remove(&space));
-        if stub.card != *card || before.is_some() && before == hash {
+        if stub.card != *card || before.is_some() && before == recorded {
             return Ok(());
         }
         let save = |stub: &Stub| {
@@ -153,8 +160,20 @@ impl Wallet {
         stub.unsent = Some((place.name, place.seal(&record, &mut self.outside.runtime.rng())));
         save(&stub)?;
         send(&homes, &mut stub).await?;
-        stub.recorded.extend(space.zip(hash));
+        stub.recorded.extend(space.zip(recorded));
         Ok(save(&stub)?)
+    }
+
+    /// Those of a space's stores that the live card must not be told of after all.
+    pub(super) async fn grown_strong(
+        &self,
+        space: SpaceId,
+        stores: &[StoreSpec],
+    ) -> Result<Vec<StoreSpec>> {
+        let live = self.stubs()?.live.map(|mut it| (it.stores, it.recorded.remove(&space)));
+        let (printed, before) = live.unwrap_or_default();
+        let suspects = before.map(|it| it.withheld).unwrap_or_default();
+        Ok(self.outside.grown_strong(stores, &printed, &suspects).await)
     }
 
     /// Asks a card's stores about it, with the credentials that are printed on it.
@@ -185,6 +204,14 @@ impl Wallet {
 
 pub(super) fn hash_of(sheet: &Sheet) -> Hash {
     Hash::of(&encode(sheet))
+}
+
+/// Takes the `strong` stores out of a sheet.
+fn prepare(sheet: &mut Sheet, strong: &[StoreSpec]) -> Recorded {
+    let withheld = sheet.stores.iter().filter(|it| strong.contains(it)).map(|it| it.id).collect();
+    let recorded = Recorded { hash: hash_of(sheet), withheld };
+    withhold(sheet, &recorded.withheld);
+    recorded
 }
 
 /// The receipt that was missed before, or else the latest, if the stores do not show it.

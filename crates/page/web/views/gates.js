@@ -69,7 +69,7 @@ export const locked = () => {
   };
   return gate(
     "Cranny is locked",
-    aside("Its keys are out of memory, and nothing syncs."),
+    aside("Its keys are out of memory. Nothing syncs, and no check-ins are watched."),
     form(
       live.about?.has_passphrase
         ? field("Passphrase", secret)

@@ -86,8 +86,14 @@ export const cards = {
       p(`The cards of these devices carry the present key of ${url}. Before you cancel that, make a new card on each:`),
       bullets(devices),
     ),
+  Stays: () =>
+    warning(
+      "This device’s card still works, and destroys the keys that stay in the stores. " +
+        "Until you cancel it, this device keeps the addresses and credentials of the card’s stores.",
+    ),
   StillHeld: (held) =>
     warning(`This device still holds ${count(held, "card")} of other people’s, which a thief could use.`),
   Uncovered: ({ folder, why }) => warning(prose(`This device’s card may not cover ${folder}: ${why}.`)),
+  Unwatched: (held) => warning(`Check-ins for ${count(held, "held card")} are not watched until you unlock.`),
   Used: () => p("Spaces that are not listed are not covered. Only an admin can tell you when the revocation is done."),
 };

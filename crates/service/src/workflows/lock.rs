@@ -1,5 +1,5 @@
 use anyhow::Result;
-use cranny_api::device::Reply;
+use cranny_api::{cards, device::Reply};
 
 use crate::{
     context::Context,
@@ -8,7 +8,14 @@ use crate::{
 
 pub async fn lock(cx: &Context) -> Result<()> {
     let has_passphrase = cx.device().home().has_passphrase()?;
-    let tell = || cx.reply(Reply::Locked { is_running: cx.is_running(), has_passphrase });
+    // Once it is locked, it cannot tell what it holds.
+    let watched = cx.device().held_cards().iter().flatten().filter(|it| it.vigil.is_some()).count();
+    let tell = || {
+        cx.reply(Reply::Locked { is_running: cx.is_running(), has_passphrase });
+        if watched > 0 && cx.is_running() {
+            cx.reply(cards::Reply::Unwatched(watched));
+        }
+    };
     // This request resumes once the daemon has replaced itself, and only then ends.
     latch::lock(cx, Latch::Asked, tell).await
 }

@@ -40,7 +40,7 @@ pub async fn run(args: Passphrase, cx: &Context) -> Result<()> {
         cx.reply(Reply::OldCopiesOpen(slot.folder().into()));
     }
     if args.revoked {
-        cx.device().forget_abandoned_keys()?;
+        cx.device().forget_abandoned_keys().await?;
     }
     let abandoned = super::travel::check_abandoned(cx);
     Ok(Failure::unless_all(retired.into_iter().chain([abandoned]))?)

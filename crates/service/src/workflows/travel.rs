@@ -19,7 +19,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let (slots, leftovers) = choose(&args.folders, cx)?;
     let had_card = cx.device().wallet().stubs()?.live.is_some();
     if args.revoked {
-        cx.device().forget_abandoned_keys()?;
+        cx.device().forget_abandoned_keys().await?;
     }
     // Whoever names only spaces that are in use asks about no others.
     let minds_all =
@@ -28,6 +28,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let folders = Vec::from_iter(of_slots.chain(leftovers));
     if folders.is_empty() {
         cx.reply(Reply::NothingToRemove);
+        super::card::own::see_off(had_card, cx).await?;
         return check_keys_gone(&args, cx);
     }
     // Unsaved work or no way back, in any space, refuses the lot.

@@ -238,6 +238,9 @@ pub async fn see_off(had_card: bool, cx: &Context) -> Result<()> {
         cx.reply(Reply::StillHeld(held));
     }
     if cx.device().wallet().stubs()?.live.is_some() {
+        if cx.device().slots()?.is_empty() {
+            cx.reply(Reply::Stays);
+        }
         return Ok(());
     }
     if had_card {
