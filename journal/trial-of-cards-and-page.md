@@ -16,14 +16,23 @@ The card alone never opened a pickup or a title.
 | **`status` said that a card worked after its store was wiped.** | It looked only for the latest receipt, and the next record put a new one. | Each record first looks for the receipt before it, and a miss is kept until that shows. Waiting S instead would cost `card new` that much for each space. |
 | Nothing warned that a card's store had been removed, until it was off. | | The device's `status` asks for a new card. |
 | A slow `card use` said "Destroying this device's keys" on the holder's computer. | It shared `travel`'s words. | It has its own. |
+| **`travel --offline` ended the card,** while the disk still opened the space. A use then destroyed the keys, and said `pending`. | The last space took the card with it, however it was left. | The card stays until no space is left with its keys in the stores. |
+| **A record carried a credential that had begun to list.** | Sheets and trails went by the last probe. | Each credential that is not printed on the card is tried first. One that fails is left out, `status` says so if that uncovers the space, and each `sync` tries it again. |
+| A locked holder did not say that it had stopped watching. | | `lock` counts the cards whose check-ins it stops watching. |
 
 The first version of the look for a receipt let a device fetch one after its cut-off, which the simulator caught. An open space now adds records under its read lease.
+
+A card that outlasts an offline journey keeps its stores' addresses and credentials on the disk, and `travel` says so. Dropping those without cancelling the card
+would leave a cleaner disk. But she could no longer check in, and once she had joined again the card would say `cut off` of her old entry alone.
+
+A locked device cannot read which cards it holds, and a marker beside its file would tell a thief whose device is worth opening. So `status`, the page and a `run` that
+starts locked say of every locked device that it watches no check-ins. A lock for a sleep gives no count.
 
 Left as they are:
 
 - A use on full stores leaves no notice, so a second use says `pending` until an admin has revoked.
-- A card's records go by the last probe, and so does a store that is out during `card new`. A secret that also opens some other store is not noticed.
-- A locked holder does not say that it has stopped counting. It used the card once it was unlocked and the store was back.
+- A store that does not answer a trial goes by its last one, since an outage of one home must not keep a card behind. A record that is already out cannot be taken back.
+- A secret that also opens some other store is not noticed.
 
 ## The page
 
