@@ -48,6 +48,8 @@ def check() -> str:
         ben.do("sync")
         ana.do("sync")
         rig.expect(tree(ana) == tree(ben) and len(tree(ana)) == 4, f"ana has {ana.names()} and ben {ben.names()}")
-        # Each film is 15 blobs. One may have been on its way at the pause, and the last to arrive holds part of the next chunk.
-        rig.expect(max(line.up.bytes, line.down.bytes) < 76e6, f"he sent {line.up.bytes} bytes and fetched {line.down.bytes}")
+        # A film has 15 blobs. One may have been on its way at the pause, and the last to arrive holds part of the next chunk.
+        for method in "PUT", "GET":
+            blobs = [it.name for it in world.requests if (it.who, it.method) == ("ben", method) and it.size > 10**6]
+            rig.expect(len(set(blobs[:17])) >= 15, f"the {method}s began anew: {[name[-4:] for name in blobs]}")
         return figure

@@ -24,7 +24,7 @@ use crate::{
     descriptors::Budget,
     fullness::Fullness,
     logins::Logins,
-    pacing::{Pacer, Slot, jitter},
+    pacing::{LARGE_BYTES_MIN, Pacer, Slot, jitter},
     silence::Silence,
     trouble::{seems_full, timed_out, too_large, unreachable},
     usage::{self, Tally},
@@ -73,8 +73,8 @@ pub(crate) struct Client {
     /// Whether the store was last seen to answer "forbidden" for a name that has no object.
     forbids_absent: AtomicBool,
     settle: Option<Duration>,
-    /// How long gets take, for each kind of traffic.
-    get_times: [Mutex<Estimate>; 4],
+    /// How long gets take, for each kind of traffic: the small ones, and the large.
+    get_times: [[Mutex<Estimate>; 2]; 4],
     pub may_hedge: bool,
     hedge_credit: AtomicU32,
     failures_in_a_row: AtomicU32,
@@ -266,7 +266,7 @@ impl Client {
         match &outcome {
             Ok(answer) => {
                 if matches!(verb, Verb::Get { .. }) {
-                    self.get_times[traffic.lane()].lock().add(slot.elapsed());
+                    self.get_time(traffic, wanted).lock().add(slot.elapsed());
                     if answer.object.is_none() && answer.doubt.is_none() {
                         self.forbids_absent.store(false, Relaxed);
                     }
@@ -342,9 +342,14 @@ impl Client {
         }
     }
 
+    fn get_time(&self, traffic: Traffic, limit: usize) -> &Mutex<Estimate> {
+        &self.get_times[traffic.lane()]
+            [usize::from(traffic > Traffic::Control && limit >= LARGE_BYTES_MIN)]
+    }
+
     /// Finishes when a get has taken unusually long and a second may be sent.
     async fn hedge_due(&self, traffic: Traffic, limit: usize) {
-        let delay = self.get_times[traffic.lane()].lock().unusual();
+        let delay = self.get_time(traffic, limit).lock().unusual();
         if let Some(delay) = delay.filter(|_| self.may_hedge) {
             let shortages = self.shortages();
             sleep(delay.max(HEDGE_DELAY_MIN)).await;

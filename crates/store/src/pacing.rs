@@ -19,7 +19,7 @@ use crate::{
 const WINDOW_START: usize = 64;
 
 /// Transfers from this size up have windows of their own, which follow the link's speed.
-const LARGE_BYTES_MIN: usize = 256 << 10;
+pub(crate) const LARGE_BYTES_MIN: usize = 256 << 10;
 
 /// Transfers from this size up are of large files. Their windows are not those of small files' blobs,
 /// which would have to queue behind every blob of a long transfer.

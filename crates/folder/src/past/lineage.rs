@@ -100,8 +100,11 @@ pub fn ancestors<'a>(
     history: &[Revision],
     from: impl IntoIterator<Item = &'a Revision>,
 ) -> BTreeSet<VersionId> {
-    let by_id: BTreeMap<_, _> = history.iter().map(|one| (one.version.id, one)).collect();
     let mut next: Vec<_> = from.into_iter().flat_map(|one| &one.parents).copied().collect();
+    if next.is_empty() {
+        return BTreeSet::new();
+    }
+    let by_id: BTreeMap<_, _> = history.iter().map(|one| (one.version.id, one)).collect();
     let mut all = BTreeSet::new();
     while let Some(id) = next.pop() {
         if all.insert(id) {
