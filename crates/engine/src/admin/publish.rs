@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
     chain::Commit,
-    envelope::{Place, unwrap, wrap},
+    envelope::{Place, wrap},
     epoch::{Epoch, Grant},
     keys::{Identity, WrapKey},
     manifest::Chore,
@@ -16,8 +16,9 @@ use cranny_format::{
 };
 
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Result, Space,
     content::offload,
+    grants::Lead,
     reach::{Cover, Need, Rest},
     state::{State, authority::Branch, roster::Papers},
     tables::{self, Table},
@@ -133,12 +134,9 @@ impl Space {
         homes: &[StoreId],
         need: Need,
     ) -> Result<Vec<EpochKey>> {
-        let name = self.reach.pair(&self.keys, &issuer).grant(issuer.id(), self.me, number);
-        let open = |bytes: bytes::Bytes| {
-            let signed = unwrap::<Signed<Grant>>(&self.keys, name, &bytes).ok()?;
-            Some(signed.open(self.space, &issuer).ok()?.offer.key)
-        };
-        Ok(self.reach.find(homes, name, need, Traffic::Control, open).await?.values)
+        let lead = Lead { issuer, number, homes: homes.to_vec() };
+        let (offers, _) = self.grants.read_lead(&lead, need).await?;
+        Ok(offers.into_iter().map(|offer| offer.key).collect())
     }
 
     /// Puts the commit of a chain's newest epoch, for as long as nothing follows that or rivals it.

@@ -126,12 +126,13 @@ impl Grants {
     /// What the grants at a lead offer.
     #[boxed]
     pub async fn read_offers(&self, lead: &Lead) -> Result<Vec<Offer>> {
-        Ok(self.read_lead(lead).await?.0)
+        Ok(self.read_lead(lead, Need::Quorum).await?.0)
     }
 
     /// The same, with the holds there. Behind a hold the grant has a second name, which no late put of
     /// that hold can overwrite.
-    async fn read_lead(&self, lead: &Lead) -> Result<(Vec<Offer>, Vec<Hold>)> {
+    #[boxed]
+    pub async fn read_lead(&self, lead: &Lead, need: Need) -> Result<(Vec<Offer>, Vec<Hold>)> {
         let (pair, me) = (self.reach.pair(&self.keys, &lead.issuer), self.keys.id());
         let offer_in = |name, bytes: &[u8]| {
             let signed = unwrap::<Signed<Grant>>(&self.keys, name, bytes).ok()?;
@@ -143,7 +144,7 @@ impl Grants {
             None => Some((None, Some(place.open::<Hold>(bytes).ok()?))),
             offer => Some((offer, None)),
         };
-        let need = self.reach.for_absence(Need::Quorum);
+        let need = self.reach.for_absence(need);
         let found = self.reach.find(&lead.homes, place.name, need, Traffic::Control, open).await?;
         let (offers, holds): (Vec<_>, Vec<_>) = found.values.into_iter().unzip();
         let mut offers = Vec::from_iter(offers.into_iter().flatten());

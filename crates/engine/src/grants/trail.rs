@@ -98,7 +98,7 @@ impl Grants {
         // An admin that follows its own grant may have gone back to a backup, and the first home with it.
         let need = if lead.issuer == self.keys.identity() { Need::Wary } else { Need::Quorum };
         let mut followed = Vec::new();
-        let (offers, held) = self.read_lead(&lead).await?;
+        let (offers, held) = self.read_lead(&lead, Need::Quorum).await?;
         holds.lock().extend(held.into_iter().map(|hold| (lead.issuer.id(), hold)));
         for offer in offers {
             let commit = match is_wanted(&lead, &offer) {

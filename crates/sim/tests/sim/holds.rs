@@ -119,3 +119,13 @@ fn a_dead_admins_hold_sets_off_no_duel_between_the_others() {
         assert!(cluster.world().until(5 * STALENESS, || epoch(&heir) != old).await);
     });
 }
+
+#[test]
+fn an_admin_takes_no_hold_for_a_forged_grant() {
+    play(setup(), async |cluster| {
+        let (_, [admin, lost, _]) = scene(cluster).await;
+        revoke(&admin, &lost).await;
+        assert!(took(cluster, EARLY));
+        assert!(!took(cluster, "tampering reported"));
+    });
+}
