@@ -105,14 +105,21 @@ impl Minio {
             "Action": ["s3:PutObject", "s3:GetObject", "s3:DeleteObject"],
             "Resource": [format!("arn:aws:s3:::{BUCKET}/*")],
         }]});
-        let answer = Command::new("curl")
-            .args(["-s", "--noproxy", "*", "--aws-sigv4", &format!("aws:amz:{REGION}:sts")])
+        let mut ask = Command::new("curl");
+        ask.args(["-s", "--noproxy", "*", "--aws-sigv4", &format!("aws:amz:{REGION}:sts")])
             .args(["--user", &format!("{ROOT_KEY}:{ROOT_SECRET}")])
             .args(["--data", "Action=AssumeRole&Version=2011-06-15"])
-            .args(["--data-urlencode", &format!("Policy={policy}"), &self.endpoint()])
-            .output()
-            .context("cannot run curl; put it on the PATH")?;
-        let answer = String::from_utf8_lossy(&answer.stdout);
+            .args(["--data-urlencode", &format!("Policy={policy}"), &self.endpoint()]);
+        let mut answer = String::new();
+        // It calls itself healthy before it can give keys.
+        for _ in 0..600 {
+            let output = ask.output().context("cannot run curl; put it on the PATH")?;
+            answer = String::from_utf8_lossy(&output.stdout).into_owned();
+            if !answer.contains("Server not initialized") {
+                break;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
         let field = |tag: &str| {
             let value = answer.split_once(&format!("<{tag}>")).and_then(|it| it.1.split_once('<'));
             value.map(|it| it.0.to_owned()).with_context(|| format!("minio gave no key: {answer}"))
