@@ -13,3 +13,6 @@ last one, and a new process takes over. The file now arrives after 22 s.
 its requests end.
 
 **Tests.** The case `rclone-stuck-after-network-change`.
+
+**A pause looks the same.** An rclone that sat out a `Retry-After` was replaced too, and its successors made 41 requests in the first minute. For a get it tells of the pause only
+at its debugging level, so that is read now, and such a process is kept for up to 10 minutes. The case is `rclone-forgets-retry-after`.

@@ -86,3 +86,55 @@ impl Histories {
 fn sort(versions: &mut Versions) {
     versions.sort_by_key(|(generation, it)| Reverse((*generation, it.time, it.version)));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, ops::Bound};
+
+    use cranny_format::{DeviceId, VersionId};
+
+    use super::*;
+    use crate::{DiskError, Row};
+
+    struct Nowhere;
+
+    impl Db for Nowhere {
+        fn get(&self, _: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
+            Ok(None)
+        }
+
+        fn scan(&self, _: Bound<&[u8]>, _: &[u8], _: usize) -> Result<Vec<Row>, DiskError> {
+            Ok(Vec::new())
+        }
+
+        fn write(&self, _: Batch, _: bool) -> Result<(), DiskError> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn an_edit_of_a_long_history_has_one_row_read() {
+        let (histories, doc, mut all) = (Histories::default(), DocId::default(), Versions::new());
+        for number in 0..200 {
+            let version = VersionRef { doc, id: VersionId([number; 12]) };
+            let (parents, path, file, sequence, time, seen_at) = Default::default();
+            let (author, live) = (DeviceId::default(), true);
+            all.push((
+                number.into(),
+                Revision { version, parents, path, file, author, sequence, time, seen_at, live },
+            ));
+            histories
+                .write(&Nowhere, [(Table::Version.key(version).0, None)].into(), true)
+                .unwrap();
+
+            let rows = Cell::new(0);
+            let history = histories.of(doc, |only| {
+                let wanted =
+                    all.iter().filter(|(_, it)| only.is_none_or(|only| only == it.version));
+                Ok(wanted.inspect(|_| rows.update(|rows| rows + 1)).cloned().collect())
+            });
+            assert!(history.unwrap().iter().eq(all.iter().rev().map(|(_, it)| it)));
+            assert!(all.len() <= VERSIONS_MIN || rows.get() == 1, "{rows:?} rows of {}", all.len());
+        }
+    }
+}

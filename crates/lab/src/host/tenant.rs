@@ -303,9 +303,14 @@ fn observe(
                     let content = record::id(&file.hash.0);
                     host.record.add(Fact::Placed { device, path, content });
                 }
-                // The trace's user means every change.
-                Event::DeletionsHeld(_) => _ = folder.confirm_deletions().await,
-                Event::OverwritesHeld => _ = folder.confirm_overwrites().await,
+                // The trace's user means every change. Her answer ends only once the folder rests,
+                // and placings must be recorded meanwhile.
+                Event::DeletionsHeld(_) | Event::OverwritesHeld => {
+                    let folder = folder.clone();
+                    tokio::spawn(
+                        async move { folder.answer(cranny_folder::Answer::Confirm).await },
+                    );
+                }
                 _ => {}
             }
         }

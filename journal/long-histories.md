@@ -1,0 +1,21 @@
+# Documents with long histories
+
+**The problem.** Two people who edit one text at once paid for its whole history at each edit. The figures are milliseconds of one device's processor for an edit,
+in the first and the eighth hundred, from `tests/benchmarks/merges.py` on development builds and a busy machine.
+
+| after | first | eighth |
+|---|---:|---:|
+| nothing | 24 to 26 | 101 to 117 |
+| long histories are kept in memory, and sides are compared by marks | 20 to 23 | 58 to 74 |
+| crossed repacks are looked for only where there is a repack or a deletion | 22 to 26 | 37 to 53 |
+
+The guess was that the merge's own walks were all of it. The profile then showed 43% in the search for crossed repacks, which drew a random id for every old fork.
+
+Cutting a history off at the last version that all sides share would need the live versions without a scan, and would trust writers' generations. A cache in the folder
+would lag the catalogue by an event. So the engine keeps it, and outdates entries by the keys of each write. What is left still grows: a copy of the history for each
+look, and the draw of blobs with which each `sync` probes its stores.
+
+`history` of one file read the whole catalogue to find the documents that once had its path. The index of superseded versions knows those. Only a former conflict copy still
+needs the scan, to find where it came from.
+
+With ten times the files (15,000 and 150,000), `sync`, `deletions`, `compact`, `check`, `ls` and `status` each took 7 to 14 times the processor time.

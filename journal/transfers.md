@@ -1,0 +1,66 @@
+# One scheduler for transfers
+
+**The problem.** On loopback everything was quick. Behind a shaped line, seven scripts failed for one cause: a job of up to 256 MiB was all or
+nothing, and nothing recalled or reordered it. [Performance](../docs/performance.md#slow-links) has each before and after. Each row there
+depends on one of the changes below, and all rest on the window. They landed together, so only the figures on this page are of a change by itself.
+
+## Keeping finished work
+
+| option | why it was taken or not |
+|---|---|
+| small jobs of a fixed size | two manifests for each 8 MB on a fast link, and photos would lose their large blobs. Downloads would fetch each blob at a job's edge twice |
+| jobs sized by the measured rate | a command that has just started knows no rate |
+| cut an upload after the last blob that is out | the head of the next file stays in that blob as garbage, and the blob can no longer be rebuilt from local files |
+| **downloads:** one fetch, whose complete files are placed every 2 s | no blob is fetched twice, and a quick job never gets that far |
+| **uploads:** stop packing at a file's start once the slice is over | the same. The packer may then run only one window ahead of the link |
+
+Only the last two were built. A slice lasts at least ten times its first manifest, or a distant store would spend its time on those.
+
+## The window
+
+Requests queue in order in the store's client, so whatever is let in there cannot be passed or recalled. The uplink's window now serves both directions, with ranks.
+
+Its first rule grew until blobs took twice the best time. The best was measured with three blobs sharing the line, so it grew to seven, and a kill lost
+them all: after three runs of 20 MB, 69 of 140 files had arrived. Tightening that threshold would have collapsed the window on a store whose latency merely varies.
+It now starts at one blob, and aims at 1.5 times the measured rate times the best time. The same case then ends after 52 to 54 MB.
+
+A failed get opens the window. Otherwise an outage would be found out one timeout at a time.
+
+## Renames
+
+Stopping and resuming under the new name loses what is on its way, and needs the old job to have let go of its partial file. So the transfer goes on, the
+new path waits for it, and the ordinary rename follows. The same wait keeps two equal files from being fetched twice.
+
+An upload asks the kernel where its open file is. A rename changes the inode's change time, which is otherwise the only sign of a write that keeps
+the modification time. That is forgiven only when the path has changed too, and the file is read again under its new name.
+
+## A deep queue
+
+With 3 s of queue a save took 14 round trips, since leases lapsed between its steps. The window alone changed nothing: 50 and 93 s, against 65 and 90.
+One blob fills the queue, and stores serve no ranges, so downloads are dropped for a late save. Asking for two slow renewals of the lease in a row gave 13 to 41 s,
+because the queue empties between blobs. One slow renewal among three gives 7 to 9 s.
+
+Uploads are not dropped: a put that is given up may land later, and that was not worth new cases for `done`. Clamping the sockets' windows would be
+better in both directions. It was not built, for want of a kernel that can delay packets to test it on.
+
+## Copies
+
+Only downloads are spared. Each document is [cut by its own table](chunking-and-packing.md), and an upload that vanished would tell a store at once that a planted
+file equals one in the space. A download that does not come tells it something like that too, which the security page now says.
+
+## Files that never rest
+
+A writer that waits for each save to arrive looks the same at first. So a file that rests as soon as it is held gets four times as many quick saves.
+
+## Watches
+
+A recursive watch cannot leave a folder out, and removing watches afterwards fails just when they have run out. Each directory now has its own: 2 in place of 2,005 in the
+case, and 30,000 are set up in 2 s.
+
+## What did not work
+
+Reading the catalogue of 100,000 files at 200 kB/s takes about 130 s for 4.5 MB, since each late log entry is asked for about eight times. Holding a repeat back in the HTTP client
+while the first copy's bytes arrive gave 119 s and no fewer requests, and was dropped. The survey that aborts older copies has to learn that they are moving.
+
+A report behind that import still took 25 to 37 s. The store's client timed blobs together with notes, so it took each for late and fetched it twice. Timing them apart gave 11 to 14 s
+behind 25,000 files, against 14 to 25 s just before.
