@@ -1,0 +1,99 @@
+# Shorter waits on the way to `done`
+
+## The problem
+
+After [two rounds](time-to-done.md), a revocation by an admin that had not signed last still took five waits of S and about 58 round trips in a relayed space.
+With the revoker killed it took up to a minute.
+
+Unless they say otherwise, figures are on virtual time with every checker running: 40 devices, 12 stores, S = 3 s, five saves a second, and five revocations 27 s apart by two admins in turn,
+one of them of an admin. Round trips are log-logistic, with a median of 40 ms and a 99th percentile of 300 ms, or 150 and 1,500, or 350 and 4,000 with S = 7 s. The program is
+`crates/sim/examples/revocations.rs` at INSTRUMENT. Its figures for "before" are close to those of real processes: 25, 50 and 158 s.
+
+| worst `done`; longest save | before, 3 or 4 seeds | after | seeds |
+|---|---|---|---:|
+| 40 ms | 25.4; 8.9 s | 19.4; 8.0 s | 6 |
+| the revoker killed after 1 s | 55.9; 37.1 s | 28.0; 14.8 s | 10 |
+| 150 ms | 56.0; 23.7 s | AFTER150 | 4 |
+| 350 ms | 193; 126 s | AFTER350 | 4 |
+
+"After" also has the changes to news, leases and the move that were made beside these. The tables below switch one thing off at a time.
+
+REAL
+
+## One wait in the ballot
+
+Only the sum of an accepting admin's wait and an outbidding admin's matters, so both go in the first step. `crates/model/src/waits.rs` checks that in ticks, with crashes,
+one admin revoking the other, and admins that differ on S. Here b is an admin's own bound and c the chain's.
+
+| first and second wait | verdict |
+|---|---|
+| 2b and 0 | Refuted. An admin that has raised its bound no longer makes up for one that has not. |
+| b + c and b − c, beside a program that waits b twice | Refuted, so it needs format 3. |
+| 2b and 2(b − c) | Not built. It waits longer than before while a bound is raised. |
+| **b + c and b − c** | Every pair's sum is what it was. |
+
+The last signer's `done` fell from 20.0 to 16.6 s, and its users' saves hardly wait. Other admins gain nothing. I first took the larger of b and c. A script in which a thief
+raises S to a day then hung, because its victim could no longer lower it. What moves is now at most b.
+
+Quicker admissions exposed an older race. A lost device's second entry escaped its revocation if an admin's letter brought its papers before its sponsor's log did.
+
+## Draining during the ballot
+
+`crates/model/src/hold.rs` has the protocol, and a schedule that breaks a promise for each of ten conditions left out. Three designs came before it.
+
+| design | verdict |
+|---|---|
+| The hold is the signed request, and lasts until an epoch excludes its target. | A stolen admin can make an epoch that excludes itself. If the revoker dies, nobody can put anything, not even a request. So a hold runs out, and names the admins that may lift it. |
+| The grant overwrites the hold. | Refuted twice. A grant with a stale commit gives a lease. A hold that lands late hides the grant, and once it runs out its device saves in a closed epoch. |
+| A hold refuses every put but hints, and the closing follows the commit at once. | The model passed it. But about 70 callers would each have had to choose a kind of lease, and hints would have needed a sweep of their own. A revoked device's last saves already hold the closing until S after the commit. |
+| **A hold confirms nothing, and shortens the leases.** | One branch where a look becomes a lease. It gains about a second less. |
+
+| switched off | mean `done` at 20 ms | at 150 ms |
+|---|---:|---:|
+| nothing | 15.4 s | 32.3 s |
+| holds | 18.1 s | 35.4 s |
+| helpers offering during the ballot | | 33.5 s |
+
+These and the next table have 30 devices and revocations 55 s apart, by an admin that did not sign last. A mean at 150 ms is of 12, and good to about a second.
+
+The holds cost six more puts for each device, and a stolen admin can [delay saves](../docs/security.md) with them. Three things went wrong when they were built:
+
+- The shorter drain left 6 to 11 helpers of 32 at 150 ms. Devices now offer when they hear the request, and a large move with a small crew waits out the whole drain.
+- A blob that was put under a hold was still stale when its mover looked, which probably cost one run 5 s. Content now waits.
+- A dead revoker's hold stopped its heir's signs of work, so the third admin outbid that one, and they duelled: 49 s where it is now 28.
+
+## Taking over
+
+An heir waited for its turn, then for the signs to lapse, and then for the open ballot. It now times one silence, from the last sign that it read. Alone, that took the
+worst `done` from 56 to 38 s and the longest save from 37 to 14.5 s. The rest came from holds, and from the job's admin taking on a dead helper's pieces beside its own read-backs:
+each such round had cost another S.
+
+It has a price. A revoker used to die before its first vote about half of the time, and the last signer then decided in one step, with saves waiting 10 s. The vote is now always out within that second.
+
+## Round trips
+
+The slope between constant links of 20 and 220 ms fell from 58 round trips to 39 without holds, and from 25 to 16 as far as the closing. With nine devices it fell from about 31 to 23.
+
+| switched off | moves | at 220 ms | at 150 ms, uneven |
+|---|---|---:|---:|
+| reading votes and opening mailboxes beside the request | first vote | +0.5 s | +1.0 s |
+| asking all three homes at once for a letter, in place of the third afterwards | decision | +0.7 s | +0.5 s |
+| asking all three in a ballot's other reads | decision | | +0.5 s |
+| repeating slow letters and commits, and reading six letters at once | start of the drain | +0.2 s | +0.9 s |
+| reading each helper's log at its own pace, in place of rounds that wait for the slowest | `done` | | +3.0 s |
+| repeating the last request of a batch, which nothing later overtakes | start of the drain | | +0.8 s |
+| reserving the archive's upload beside the last look | closing | 0 | |
+| a ballot's look for grants that needs no lease | decision | | 0 |
+
+The reservation gained nothing because these admins had saved, and so had a spare one. The look stays, since a held device on a slow link may get no lease.
+A mover now weighs its requests by its usual round trip, since the quickest is a tenth of that on these links. The mean fell by 1.2 to 1.4 s, in a build with other changes too.
+Admins also read their mailboxes while idle: after 2,000 admissions, the first ballot and drain had read 98 MB of letters. That gain is not measured.
+
+The witnesses' reads run beside the markers' wait, and cost nothing at this size. A store's count is read before its markers, which is one round trip at most.
+
+## What is left
+
+- **Slow links.** Every phase of a job waits for the slowest of 32 helpers: hearing of it, deleting, saying so, reading back. At 350 ms a job takes over 30 s, so revocations 27 s apart queue, and get no holds.
+- **A revoker that dies later.** Killed as it publishes, `done` takes 38 s; in its drain, 56 s; in its job, 66 s. Signs of work throughout the drain would save about 18 s of the second (estimate).
+- `thief --lenders` 8100057 stayed `cut off` on a writer that swept a restored store after the admins' last rotation. It waits for the lenders' word in a later epoch, which no admin begins.
+  `both` 8100046 called a device cut off that had moved its pickup, after thieves had erased and forged records. Neither has a script, and both seeds hold only for a build that was not kept.
