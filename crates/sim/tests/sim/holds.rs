@@ -70,7 +70,7 @@ fn a_hold_that_lands_late_hides_no_grant_and_both_names_go_with_their_device() {
 }
 
 #[test]
-fn a_hold_ends_by_itself_and_then_shortens_no_drain() {
+fn a_hold_ends_by_itself() {
     play(setup(), async |cluster| {
         let (others, [admin, lost, writer]) = scene(cluster).await;
         let phone = cluster.join_mine(&writer, Role::Writer).await;
@@ -85,6 +85,19 @@ fn a_hold_ends_by_itself_and_then_shortens_no_drain() {
         writer.reach(&phone, Stage::CutOff).await;
         let wait = cluster.world().now() - asked;
         assert!((3 * STALENESS..HOLD_MAX).contains(&wait), "{wait:?}");
+    });
+}
+
+#[test]
+fn a_hold_that_has_ended_shortens_no_drain() {
+    play(setup(), async |cluster| {
+        let (others, [admin, lost, writer]) = scene(cluster).await;
+        others.iter().for_each(Node::crash);
+        let name = second_name(&admin, &writer);
+        let grant = on(cluster, Action::Defer, (&admin, Verb::Put), named([name]));
+        admin.revoke(&lost).await.unwrap();
+        cluster.world().sleep(HOLD_MAX).await;
+        assert!(!grant.caught().is_empty());
         grant.release();
         admin.reach(&lost, Stage::Done).await;
         assert!(!took(cluster, EARLY));
