@@ -7,18 +7,30 @@ With the revoker killed it took up to a minute.
 
 Unless they say otherwise, figures are on virtual time with every checker running: 40 devices, 12 stores, S = 3 s, five saves a second, and five revocations 27 s apart by two admins in turn,
 one of them of an admin. Round trips are log-logistic, with a median of 40 ms and a 99th percentile of 300 ms, or 150 and 1,500, or 350 and 4,000 with S = 7 s. The program is
-`crates/sim/examples/revocations.rs` at INSTRUMENT. Its figures for "before" are close to those of real processes: 25, 50 and 158 s.
+`crates/sim/examples/revocations.rs` in the commit "Time the storm's revocations on virtual time, over links with a heavy tail". Its figures for "before" are close to those of real processes: 25, 50 and 158 s.
 
 | worst `done`; longest save | before, 3 or 4 seeds | after | seeds |
 |---|---|---|---:|
 | 40 ms | 25.4; 8.9 s | 19.4; 8.0 s | 6 |
 | the revoker killed after 1 s | 55.9; 37.1 s | 28.0; 14.8 s | 10 |
-| 150 ms | 56.0; 23.7 s | AFTER150 | 4 |
-| 350 ms | 193; 126 s | AFTER350 | 4 |
+| 150 ms | 56.0; 23.7 s | 44.1; 13.4 s | 4 |
+| 350 ms | 193; 126 s | 162; 118 s | 4 |
 
 "After" also has the changes to news, leases and the move that were made beside these. The tables below switch one thing off at a time.
 
-REAL
+On real processes, 8286cd2d ran beside the new build with `--devices 60 --stores 12 --seconds 150`. These are development builds on a heavily loaded machine, so they only confirm the direction.
+
+| worst `done` of each run | 8286cd2d | after |
+|---|---|---|
+| `storm` | 24.4, 27.5, 26.6 s | 19.6, 23.3, 21.7 s |
+| `storm-admin` | 23.9, 25.2, 37.1 s | 25.4, 27.0, 24.8 s |
+| its longest save | 10.5, 9.2, 11.4 s | 14.8, 14.3, 12.5 s |
+| `--latency-ms 150 1500` | 44.6 s | 37.8 s |
+| `--latency-ms 350 4000 --stale 7` | 171 s | 133 s |
+
+Three of the eight new runs failed the checker. The first of each storm counted 65 and 50 objects that admins had put at the start. That ended once attestations were sent as control objects.
+The third `storm`, seed 908, counted one report to the revoked admin. A resting device had overwritten it 2.4 s before, after `done`. The store probably served the older one, which the checker
+dates by the latest put. No record was kept to prove that.
 
 ## One wait in the ballot
 
@@ -68,7 +80,7 @@ An heir waited for its turn, then for the signs to lapse, and then for the open 
 worst `done` from 56 to 38 s and the longest save from 37 to 14.5 s. The rest came from holds, and from the job's admin taking on a dead helper's pieces beside its own read-backs:
 each such round had cost another S.
 
-It has a price. A revoker used to die before its first vote about half of the time, and the last signer then decided in one step, with saves waiting 10 s. The vote is now always out within that second.
+It has a price. A revoker used to die before its first vote in about half of the runs, and the last signer then decided in one step, with saves waiting 10 s. The vote is now always out within that second.
 
 ## Round trips
 

@@ -101,7 +101,9 @@ admin waits 3S + 4 s for each place in the queue, and then gives the dead one's 
 The shorter drain also moved scripts onto three older faults: a closing that was skipped by its sequences alone,
 manifests that were not carried once a reset made the other side's closing count, and a hung put forgotten at a restart.
 
-## Not built
+## Not built in these rounds
+
+The hold and the single wait [came later](shorter-waits.md).
 
 | idea | would gain (estimate) | why not |
 |---|---|---|
