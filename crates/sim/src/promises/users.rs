@@ -46,17 +46,17 @@ impl Cluster {
                 && !may_be_denied_key(node)
         };
         let Some(admin) = open.iter().filter(is_admin).find(|node| !node.is_leaving()) else {
+            // A copy that is stopping may be waiting for a store, and its twin can say that this is gone.
+            let is_twin = |node: &&&Node| opening.is_some_and(|it| it.device() == node.device());
+            for twin in open.iter().filter(is_admin).filter(is_twin) {
+                self.declare_destroyed_stores(&twin.space()).map_err(|error| error.to_string())?;
+            }
             all_open?;
             self.use_kit();
             return Err("no admin is left, and the kit does not recover".into());
         };
         let space = admin.space();
-        for store in self.world().stores().iter().filter(|store| store.is_destroyed()) {
-            let spec = StoreSpec { state: StoreState::Destroyed, ..store.spec() };
-            if !space.stores().contains(&spec) {
-                space.set_store(spec).map_err(|error| error.to_string())?;
-            }
-        }
+        self.declare_destroyed_stores(&space).map_err(|error| error.to_string())?;
         if self.history().has_forged_epochs {
             self.look_over_stores(&space).map_err(|error| error.to_string())?;
         }
@@ -111,6 +111,16 @@ impl Cluster {
             return Err("a device neither leaves for its journey nor gives up".into());
         }
         Ok(members)
+    }
+
+    fn declare_destroyed_stores(&self, space: &Space) -> cranny_engine::Result<()> {
+        for store in self.world().stores().iter().filter(|store| store.is_destroyed()) {
+            let spec = StoreSpec { state: StoreState::Destroyed, ..store.spec() };
+            if !space.stores().contains(&spec) {
+                space.set_store(spec)?;
+            }
+        }
+        Ok(())
     }
 
     /// Finishes a revocation without the devices that it names and that can never run, as `revoke` says to.

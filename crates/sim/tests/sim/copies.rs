@@ -6,7 +6,11 @@ use std::sync::{
 };
 
 use cranny_engine::{Env, Error, StoreErrorKind::Unreachable};
-use cranny_format::{Hash, enrolment::Role::*};
+use cranny_format::{
+    Hash,
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
 use cranny_sim::{Action, Cluster, Node, Setup, Verb};
 
 use crate::script::*;
@@ -138,6 +142,51 @@ fn a_copy_that_crashes_as_it_notices_its_twin_still_publishes_its_side() {
         one.start();
         until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;
         all_see(cluster, &[admin], &["one".into(), "two".into()]).await;
+    });
+}
+
+/// Two copies of the only admin. The first knows that it must stop, has a saved write that the second
+/// overwrote, and waits for a home store that is gone.
+async fn copy_that_waits_for_a_home(cluster: &Cluster) -> (Node, Node) {
+    let (one, []) = team(cluster, []).await;
+    one.start();
+    one.opened().await.unwrap();
+    let two = copy_of(cluster, &one).await;
+    all_stale(cluster);
+    one.write("one", "").await.unwrap();
+    let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), named(log_of(&one)));
+    two.write("two", "").await.unwrap();
+    until(cluster, "it notices", || one.entry("two").is_some()).await;
+    one.crash();
+    mute.release();
+    two.write("three", "").await.unwrap();
+    cluster.world().store(1).destroy();
+    one.start();
+    cluster.world().sleep(secs(20)).await;
+    assert!(one.try_space().is_none() && one.fate().is_none());
+    (one, two)
+}
+
+#[test]
+fn a_stopping_copy_publishes_its_side_once_its_twin_declares_a_home_destroyed() {
+    play(setup(), async |cluster| {
+        let (one, two) = copy_that_waits_for_a_home(cluster).await;
+        let gone = StoreSpec { state: StoreState::Destroyed, ..cluster.world().store(1).spec() };
+        two.space().set_store(gone).unwrap();
+        until(cluster, "it stops", || one.fate().is_some()).await;
+        assert_eq!(one.fate(), Some(Error::Cloned));
+        cluster.settle().await;
+        let recovered = cluster.nodes().pop().unwrap();
+        all_see(cluster, &[recovered], &["one", "two", "three"].map(String::from)).await;
+    });
+}
+
+#[test]
+fn a_stopping_copy_is_not_left_to_wait_for_a_home_by_the_simulated_user() {
+    play(setup(), async |cluster| {
+        let (one, _) = copy_that_waits_for_a_home(cluster).await;
+        cluster.settle().await;
+        assert!(one.fate().is_some());
     });
 }
 
