@@ -23,12 +23,12 @@ cranny-lab trace calm --seed 2 --devices 32 --absent 10000 --stores 3 --document
 
 These are `--release` builds on a quiet 32-core machine, from "Enrolling" to "Catching up". That includes the 32 running devices, and a change of keys for their admins.
 
-| absent devices | 6440b94e | 60902f90 |
-|---|---|---|
-| 1,000 | 77 to 87 s, in three runs | 43 s, in one |
-| 10,000 | not run | 111 s, in one |
+| absent devices | 6440b94e | 60902f90 | 4087d28d |
+|---|---|---|---|
+| 1,000 | 77 to 87 s, in three runs | 43 s, in one | 36 to 44 s, in three |
+| 10,000 | not run | 111 s, in one | 129 s, in one |
 
-**The causes were not measured apart.** Between those commits the last signer's ballot also lost its wait of S. And the lab offers about 2,000
+**The causes were not measured apart.** Between the first two commits the last signer's ballot also lost its wait of S. And the lab offers about 2,000
 joiners at a time from all its processes, where it had offered 256 from the sponsor's own. The joiners open the space, and do not catch up.
 
 Two further changes were planned and not built. Overlapping a round's reading, deciding and answering was not needed for three minutes.

@@ -86,7 +86,7 @@ Each figure is one run of a development build on a busy machine.
 | `database_load DIR follow 75`: written for each save; file | 5.5 kB; 24 MB | 2.8 kB; 15 MB |
 | a device with names only that polls quickly among 50 saves a second, on a real disk | 246 kB/s | 149 kB/s |
 
-**The aim of 50 kB/s is missed.** Once that device polled in the background, it wrote 219 kB/s over 150 s of the same trace.
+**The aim of 50 kB/s is missed.** Once that device polled in the background, it wrote 123 kB/s over the same 400 s, and 219 kB/s over 150 s near their end.
 Each poll is then large enough to pass the journal by, and makes smaller runs than a full overlay would.
 No constant closes the gap:
 
