@@ -16,6 +16,9 @@ moment, showed that their number was not the trouble: they were sent one after a
 | real, with those two | 1.7; 3.4 s | 3.6; 4.3 s | 6.7; 11.4 s |
 | real, with the third too | 1.6; 3.0 s | 3.5; 3.8 s | 6.4; 8.7 s |
 
+After 2,000 changes of keys by one admin, a sleeper now returns in 7.4 s of virtual time, which leaves out 5.6 s of processor
+and the transfer of 20 MB.
+
 ## The causes
 
 | what grew | change | its gain |
