@@ -10,7 +10,6 @@ use cranny_format::{
     Format,
     bundle::{BUNDLE_SHIFT, Bundle, MEMBERS_MAX, offsets},
     document::{BlobId, Upload},
-    layout::Layout,
     manifest::Fact,
 };
 use futures::FutureExt;
@@ -185,7 +184,7 @@ impl Space {
         Ok(unread)
     }
 
-    /// Returns what a sole store needs kept on this disk, and the members that were not found.
+    /// Keeps the bundles on this disk, in case the stores go back. Also returns the members that were not found.
     async fn read_bundles_of(
         &self,
         rows: Vec<Arc<UploadRow>>,
@@ -206,11 +205,11 @@ impl Space {
                 return Ok((None, members));
             };
             members.retain(|member| self.cut_from_bundle(member, &plain).is_none());
-            let name = Layout::new(&self.stratum(epoch), blob).name();
-            match self.sole_store() {
-                Some(store) => Ok((Some(self.deposit(blob, (store, name), plain).await?), members)),
-                None => Ok((None, members)),
-            }
+            let (name, stores) = self.blob_sites(&self.stratum(epoch), blob);
+            let Some(&store) = stores.first() else {
+                return Err(Error::Waiting("too many stores are destroyed"));
+            };
+            Ok((Some(self.deposit(blob, (store, name), plain).await?), members))
         });
         let reads = try_concurrently(BLOBS_AT_ONCE, reads).boxed().await?;
         let (deposits, exposed): (Vec<_>, Vec<_>) = reads.into_iter().unzip();

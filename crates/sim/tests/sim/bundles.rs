@@ -186,23 +186,25 @@ fn a_revocation_deletes_what_a_bundler_that_died_has_left() {
 }
 
 #[test]
-fn a_sole_store_that_goes_back_loses_no_member() {
-    for is_before_deletions in [false, true] {
-        play(Setup { stores: 1, ..bundling() }, async |cluster| {
+fn stores_that_all_go_back_lose_no_member() {
+    for (stores, is_before_deletions) in [(1, false), (1, true), (3, false), (3, true)] {
+        play(Setup { stores, ..bundling() }, async |cluster| {
             let (admin, [writer]) = team(cluster, [Writer]).await;
             let names = save_notes(cluster, &writer, "notes").await;
             let is_read = named(names.clone());
             let is_read = move |it: &Request| is_move(it) && is_read(it);
             caught(cluster, &on(cluster, Action::Watch, (&admin, Verb::Get), is_read), 1).await;
-            let backup = cluster.store(0).backup();
+            let all = cluster.world().stores();
+            let backups = Vec::from_iter(all.iter().map(|store| store.backup()));
+            let restore = || all.iter().zip(backups).for_each(|(store, it)| store.restore(it));
             if is_before_deletions {
                 let held = on(cluster, Action::Hold, (&admin, Verb::Delete), named(names.clone()));
                 caught(cluster, &held, 1).await;
-                cluster.store(0).restore(backup);
+                restore();
                 held.release();
             } else {
                 bundled(cluster, &names).await;
-                cluster.store(0).restore(backup);
+                restore();
             }
             cluster.world().sleep(secs(60)).await;
             revoke_and_count(cluster, &admin, &writer, &names).await;
