@@ -1,0 +1,45 @@
+# Drawn seeds after bundles, holds and cards
+
+Much of the protocol changed after `8286cd2d`. Each cell is the first run of new seeds, by
+`cranny-lab sim --against THREAT --seeds RANGE`. None of the 2,700 failed.
+
+| against | `37b172a1` with the change of `2ed457f7` | `bf46b7c4` | `c20d828b` | checks of `done` with an excuse |
+|---|---|---|---|---:|
+| `faults` | `20270000..20270300` | `20276000..20276250` | `20280000..20280300` | 54 of 3,595 |
+| `faults --lenders` | `20271000..20271300` | `20275000..20275050`, `20277000..20277250` | `20281000..20281300` | 149 of 5,416 |
+| `thief` | `20272000..20272150` | `20278000..20278100` | `20282000..20282150` | 429 of 2,133 |
+| `clones` | `20273000..20273150` | `20279000..20279100` | `20283000..20283150` | 26 of 1,608 |
+| the three in turn | | `20274000..20274150` | | 50 of 718 |
+
+The first column's commit is inferred from the program's date. Earlier rounds had about one failure in a thousand
+seeds, and so few seeds cannot exclude that rate. `--dense` and `both` were not run, nor a thief or clones with lenders.
+
+## A copy that does not open
+
+`clones` 9310052 failed at `bf46b7c4` with "node 3 does not open". It is a documented wait that the simulated user never ended.
+
+1. Every machine left is a copy of the only admin. Node 3 notices that, and crashes before it has published its side.
+2. A home store is destroyed. The copy on which that is declared stops before it rotates, so nobody else hears of it.
+3. Node 3 starts, and finds later entries in its own log. So `Space::settle` waits for every home, since one may have the only copy of the last entry.
+4. The simulated user counts all copies as lost, so it had no admin on which to declare the store destroyed. It uses the kit only once every device has opened.
+
+Backtraces showed node 3 in that scan at each try, and no call of `set_store` or `use_kit`.
+
+| option | verdict |
+|---|---|
+| The copy stops at once while a home is out. | No. Its user would join again, and a saved write that its twin overwrote would be lost to a passing outage. |
+| The simulated user takes the kit without waiting. | No. The kit's revocation would hide a device that never opens. |
+| The simulated user declares the store destroyed on a twin that still runs. | Chosen. No check is dropped. Node 3 then stops as a copy, 15 s after the faults end. |
+
+Two scripts in `crates/sim/tests/sim/copies.rs` force the order, and pass on 20 seeds each. One fails with the same words
+without the change. The other declares the store by hand, and shows that the overwritten write arrives. It passed before too.
+
+At first they were one script, which failed on its fifth seed. The twin moved its pickup while the copy was still
+publishing, and the checker gave the copy up, because `lock_out` does not follow forwards.
+
+## Left open
+
+- Until its wait ends, such a copy blames the store and does not say that it is a copy. Its space does not open,
+  so the store must be declared destroyed on another machine.
+- The checker ends a copy or a backup whose pickup has moved to other homes, unless that has followed the forward already.
+  A drawn run therefore cannot show that it fails to follow one.
