@@ -54,10 +54,55 @@ impl Space {
     /// Has any backup from before now show. The count is read first, since it may show an earlier loss.
     #[boxed]
     pub(crate) async fn raise_count(&self, store: StoreId) -> Result<()> {
+        self.compare_and_raise(store, &mut *self.count_turns.take(store).await).await
+    }
+
+    /// The same, and a restore between that read and the put shows too: a `guard` that was put before
+    /// both is read after them. That can take S longer.
+    #[boxed]
+    pub(crate) async fn raise_count_guarded(&self, store: StoreId, guard: Place) -> Result<()> {
         let mut unanswered = self.count_turns.take(store).await;
+        // A running copy of this device may put a lower count there, but hardly an earlier time.
+        let time = self.wall();
+        let sealed = guard.seal(&time, &mut self.rng());
+        let put =
+            self.reach.put(&Cover::READ_LEASE, store, guard.name, sealed, Traffic::Control).await;
+        if let Err(error) = put {
+            return self.compare_count(store, &mut unanswered).await.and(Err(error));
+        }
+        // A put that fails may have landed.
+        let raised = self.compare_and_raise(store, &mut unanswered).await;
+        let least = Some(time.saturating_sub(1));
+        if self.read_at_least(store, &guard, least).await? < least {
+            self.reach.rare("a store went back while a count was raised");
+            self.note_gone_back(store, Search::Markers, false)?;
+        }
+        raised
+    }
+
+    async fn compare_and_raise(&self, store: StoreId, unanswered: &mut Unanswered) -> Result<()> {
         let expected = self.expected_count(store).1;
-        let found = self.compare_count(store, &mut unanswered).await?;
-        self.put_count(store, found.max(expected), &mut unanswered).await
+        let found = self.compare_count(store, unanswered).await?;
+        self.put_count(store, found.max(expected), unanswered).await
+    }
+
+    /// Reads a number, and again after S if it is below the one expected.
+    async fn read_at_least(
+        &self,
+        store: StoreId,
+        place: &Place,
+        expected: Option<u64>,
+    ) -> Result<Option<u64>> {
+        let read = async || {
+            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
+        };
+        let found = read().await?;
+        if found >= expected {
+            return Ok(found);
+        }
+        self.pause_between_looks(&[store]).await;
+        read().await
     }
 
     /// Returns the count that the store has by the end.
@@ -67,15 +112,7 @@ impl Space {
         unanswered: &mut Unanswered,
     ) -> Result<Option<u64>> {
         let (place, expected) = self.expected_count(store);
-        let read = async || {
-            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
-        };
-        let mut found = read().await?;
-        if found < expected {
-            self.pause_between_looks(&[store]).await;
-            found = read().await?;
-        }
+        let found = self.read_at_least(store, &place, expected).await?;
         if found >= expected {
             unanswered.retain(|count| Some(*count) != found);
             return Ok(found);

@@ -14,6 +14,15 @@ use crate::{
     tasks::concurrently,
 };
 
+/// What is done with a count.
+#[derive(Clone, Copy, PartialEq)]
+enum Marking {
+    Read,
+    /// After a deletion, whose read-back follows.
+    Raise,
+    RaiseGuarded,
+}
+
 impl Space {
     /// Looks at the counts on the stores that answer, of all that the vault may have used. One that is
     /// out is looked at when it comes back.
@@ -26,14 +35,15 @@ impl Space {
     #[boxed]
     pub(super) async fn mark_each_store(&self, vault: &Kept, raises: bool) {
         let stores = self.answering(self.with(|state| state.vault_stores(vault))).await;
-        let _ = self.mark_stores(vault, stores, raises).await;
+        let marking = if raises { Marking::RaiseGuarded } else { Marking::Read };
+        let _ = self.mark_stores(vault, stores, marking).await;
     }
 
     /// Raises them on the home stores that answer.
     #[boxed]
     pub(super) async fn mark_homes(&self, vault: &Kept) {
         let homes = self.answering(self.top().stratum.homes.iter().copied().collect()).await;
-        let _ = self.mark_stores(vault, homes, true).await;
+        let _ = self.mark_stores(vault, homes, Marking::RaiseGuarded).await;
     }
 
     /// Looks at the counts before a word. The stores in use must answer. A retired one may be gone.
@@ -42,8 +52,8 @@ impl Space {
         let in_use = self.reach.existing(&self.top().stratum.stores);
         let mut retired = self.with(|state| state.vault_stores(vault));
         retired.retain(|store| !in_use.contains(store));
-        let _ = self.mark_stores(vault, self.answering(retired).await, false).await;
-        self.mark_stores(vault, in_use, false).await
+        let _ = self.mark_stores(vault, self.answering(retired).await, Marking::Read).await;
+        self.mark_stores(vault, in_use, Marking::Read).await
     }
 
     /// Raises the counts after a deletion. Each is read first, since it may show an earlier loss.
@@ -53,7 +63,7 @@ impl Space {
         vault: &Kept,
         stores: BTreeSet<StoreId>,
     ) -> Result<()> {
-        self.mark_stores(vault, stores.into_iter().collect(), true).await
+        self.mark_stores(vault, stores.into_iter().collect(), Marking::Raise).await
     }
 
     async fn answering(&self, stores: BTreeSet<StoreId>) -> Vec<StoreId> {
@@ -63,18 +73,29 @@ impl Space {
     }
 
     /// Reads or raises the count on each store, and has the vault go by it from now on.
-    async fn mark_stores(&self, vault: &Kept, stores: Vec<StoreId>, raises: bool) -> Result<()> {
-        let marks = stores.into_iter().map(|store| self.mark_store(vault, store, raises));
+    async fn mark_stores(
+        &self,
+        vault: &Kept,
+        stores: Vec<StoreId>,
+        marking: Marking,
+    ) -> Result<()> {
+        let marks = stores.into_iter().map(|store| self.mark_store(vault, store, marking));
         concurrently(BLOBS_AT_ONCE, marks).await.into_iter().collect()
     }
 
-    async fn mark_store(&self, vault: &Kept, store: StoreId, raises: bool) -> Result<()> {
+    async fn mark_store(&self, vault: &Kept, store: StoreId, marking: Marking) -> Result<()> {
         let is_marked = self.held(vault.id, |held| held.marks.contains_key(&store));
-        if is_marked && !raises {
+        if is_marked && marking == Marking::Read {
             self.read_count(store).await?;
         } else {
+            // Until the store has a count, the guard's place may hold an earlier release's.
+            let raised =
+                match marking == Marking::RaiseGuarded && self.with(|it| it.has_count_on(store)) {
+                    true => self.raise_count_guarded(store, self.keys.vault_marker(vault.id)).await,
+                    false => self.raise_count(store).await,
+                };
             // A full store must not hold up the deletions that make room. It keeps the count that it has.
-            self.raise_count(store).await.or_else(|it| it.is_full().then_some(()).ok_or(it))?;
+            raised.or_else(|it| it.is_full().then_some(()).ok_or(it))?;
         }
         let has_past = self.with(|state| state.vaults.all[&vault.id].words().next().is_some());
         match (is_marked, self.with(|state| state.has_count_on(store))) {

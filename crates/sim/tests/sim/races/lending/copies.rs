@@ -76,20 +76,35 @@ fn a_lender_that_returns_does_not_put_its_unsaved_entries_over_its_copys() {
     });
 }
 
+/// What the first lender is doing when the stores go back.
+#[derive(Clone, Copy, PartialEq)]
+enum First {
+    Runs,
+    RaisesItsCounts,
+    IsOff,
+}
+
 /// The second lender lends and goes off, and all stores go back to just before the loan.
-async fn lose_a_loan(cluster: &Cluster, first_sees_it: bool) -> [Node; 3] {
+async fn lose_a_loan(cluster: &Cluster, doing: First) -> [Node; 3] {
     let (first, [second, stolen]) = two_lenders(cluster, [Admin, ReadOnly]).await;
     deafen(cluster, &first, &stolen);
-    if !first_sees_it {
+    if doing == First::IsOff {
         first.crash();
     }
     let backups = Vec::from_iter(cluster.world().stores().iter().map(|it| it.backup()));
     assert!(stolen.borrow(&[HOARD]).await.lent > 0);
     cluster.world().sleep(secs(10)).await;
     second.go_away();
+    let raise = (doing == First::RaisesItsCounts).then(|| {
+        on(cluster, Action::Hold, (&first, Verb::Put), named([keys(&first).store_count().name]))
+    });
+    if let Some(raise) = &raise {
+        caught(cluster, raise, 3).await;
+    }
     cluster.world().stores().iter().zip(backups).for_each(|(it, backup)| it.restore(backup));
+    raise.iter().for_each(Rule::release);
     cluster.world().sleep(STALENESS).await;
-    if !first_sees_it {
+    if doing == First::IsOff {
         first.start();
         first.opened().await.unwrap();
     }
@@ -99,10 +114,9 @@ async fn lose_a_loan(cluster: &Cluster, first_sees_it: bool) -> [Node; 3] {
     [first, second, stolen]
 }
 
-#[test]
-fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns() {
+fn hold_done_back_until_the_lender_returns(doing: First) {
     play(setup(), async |cluster| {
-        let [first, second, stolen] = lose_a_loan(cluster, true).await;
+        let [first, second, stolen] = lose_a_loan(cluster, doing).await;
         // A ledger is known to be lost, so no waiver helps.
         do_without(&first, &stolen, &second);
         assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
@@ -112,11 +126,21 @@ fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns(
     });
 }
 
+#[test]
+fn a_backup_from_seconds_before_a_loan_holds_done_back_until_its_lender_returns() {
+    hold_done_back_until_the_lender_returns(First::Runs);
+}
+
+#[test]
+fn a_backup_from_before_a_loan_shows_although_it_is_restored_while_the_counts_are_raised() {
+    hold_done_back_until_the_lender_returns(First::RaisesItsCounts);
+}
+
 /// The stores and every device that runs are then just as if there had been no loan.
 #[test]
 fn done_waits_for_a_lender_that_is_off_and_alone_remembers_a_loan() {
     play(setup(), async |cluster| {
-        let [first, second, stolen] = lose_a_loan(cluster, false).await;
+        let [first, second, stolen] = lose_a_loan(cluster, First::IsOff).await;
         assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
         let absent = first.space().absent_witnesses(stolen.id());
         assert!(absent.iter().map(|it| it.id).eq([WitnessId::Device(second.id())]));
