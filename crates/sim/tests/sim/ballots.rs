@@ -297,17 +297,18 @@ fn many_open_epochs_do_not_put_off_the_takeover_of_their_closing() {
     });
 }
 
-#[test]
-fn an_admin_that_cannot_end_a_fork_reads_what_the_other_side_saved() {
+/// Ben demotes Ana unseen, and goes once he has `lingered`, which is given an entry of her log. She revokes him.
+fn revoke_after_a_hidden_demotion(lingered: impl AsyncFn(&Cluster, Name)) {
     play(setup(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
-        // It must follow before Ben empties the first epoch.
+        // Ben would linger while it dozed.
         stay_attentive(cluster.world(), std::slice::from_ref(&writer));
-        let first = epoch(&ana);
+        let (first, entry) = (epoch(&ana), log_of(&ana)[0]);
         let news = [unsent(cluster, &ben, &ana), unwritten(cluster, grants(&ben, &ana))].concat();
         ana.crash();
         ben.space().set_role(ana.id(), ReadOnly).unwrap();
         until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        lingered(cluster, entry).await;
         ben.go_away();
         writer.write("plan", "").await.unwrap();
         let hidden = hide(cluster, &news).await;
@@ -319,6 +320,28 @@ fn an_admin_that_cannot_end_a_fork_reads_what_the_other_side_saved() {
         put_back(cluster, hidden);
         sees(cluster, &ana, "plan").await;
     });
+}
+
+#[test]
+fn an_admin_that_cannot_end_a_fork_reads_what_the_other_side_saved() {
+    revoke_after_a_hidden_demotion(async |_, _| {});
+}
+
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn limit_an_admin_that_forks_from_an_emptied_epoch_misses_what_the_other_side_saved() {
+    for pause in (0..5).map(secs) {
+        revoke_after_a_hidden_demotion(async |cluster, entry| {
+            until(cluster, "the move", || !is_stored(cluster, entry)).await;
+            cluster.world().sleep(pause).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "cut off, but a copy of its disk opens its pickup")]
+fn limit_an_admin_whose_demotion_was_erased_misses_the_pickup_that_was_moved_after_it() {
+    revoke_after_a_hidden_demotion(async |cluster, _| cluster.world().sleep(secs(120)).await);
 }
 
 #[test]

@@ -409,6 +409,35 @@ fn a_second_recovery_that_is_known_for_one_waits_for_the_home_that_is_out() {
     });
 }
 
+/// The later recovery puts its epoch under each of the kit's earlier numbers too.
+#[test]
+#[should_panic(expected = "a false alarm")]
+fn limit_an_admin_that_recovered_with_a_home_out_takes_a_later_recovery_for_an_earlier_one() {
+    cranny_sim::simulate(0, async |world| {
+        let cluster = &Cluster::create(&world, setup()).await;
+        let (founder, []) = team(cluster, []).await;
+        founder.go_away();
+        cluster.store(0).stop();
+        let first = cluster.recover();
+        first.opened().await.unwrap();
+        first.crash();
+        cluster.store(0).start();
+        world.sleep(STALENESS).await;
+        let second = cluster.recover_with(used_before());
+        second.opened().await.unwrap();
+        assert!(lists(&second, &first));
+        second.crash();
+        first.start();
+        first.opened().await.unwrap();
+        world.sleep(secs(300)).await;
+        assert_ne!(
+            first.write("plan", "").await,
+            Err(Obstacle::EarlierRecovery.error()),
+            "a false alarm"
+        );
+    });
+}
+
 #[test]
 fn a_second_recovery_that_missed_the_first_says_no_done_until_the_kit_has_joined_them() {
     play(setup(), async |cluster| {
