@@ -85,3 +85,13 @@ that has that entry reads on for longer. A new relay reads every log once, and t
 | A writer whose ring is held up accepts a colleague's. | R2 takes one put a second to a name. | 15 saves at once finish within 6 s. |
 | A reader with a wrong clock seldom probes for earlier bulletins. | Each miss costs a look for grants. | One seed cost 10 requests a second. After it, 17 of 17 stayed under 6. |
 | A crowd rests for 6 s even if its relays lag, and its admins relay last. | On a loaded machine readers stopped resting, and the revoker was a relay. | Not measured under that load. |
+
+## Tests that now keep their readers attentive
+
+| test | with background readers |
+|---|---|
+| `news::a_busy_large_space…` | A median of 8.7 s and a p99 of 16.9 s, against its 3.5 and 8 s. |
+| `news::clocks…` | 17.6 s at worst, against 15 s. |
+| `news::the_death_of_every_relay…`, `rates::news_is_quick_again…` | They miss 12 s and 2 s. `attention::resting_devices…` holds the first story to 30 s. |
+| `branches::a_restored_admin_does_not_reuse…` | The admin has time to write under the new keys, which is the `limit_` test beside it. |
+| `ballots::an_admin_that_cannot_end_a_fork_reads…` | The other admin has time to empty the epoch and move its pickup. [That breaks two promises](holes.md#open), with attentive readers too. |

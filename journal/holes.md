@@ -135,6 +135,7 @@ requests makes a seed draw another run.
 | A device that had seen only a reset took its signer for the sponsor of a recovered admin. When that one revoked the signer, the device said for good that no admin was left. | progress | The request spares such an admin by name. |
 | Nobody completes the kit's grants. One was left on a single store, and its device took its epoch for abandoned and put a request there. | revocation | A device that finds no sign of life asks each home apart. |
 | A joiner read a drop before the log that held the version's successor, and for a while showed neither. | views | Such a drop waits until the device has caught up. It does not wait for all that its compactor saw, since a thief could then date one ahead. |
+| The stores were restored between a lender's read of its count and the put, which hid the restore. With the other lender waived, `done` missed its loan. That was 2 of 200 seeds of a script. The guess had been a missed knock, but the counts had been raised. | revocation | The time is put under a second name first, and read back after. A count there raised false alarms beside a running copy. |
 
 [What a thief can sign](signed-lies.md) has the holes that need a forged record, and
 [what a thief can hide](omissions.md) those of the archive.
@@ -244,6 +245,13 @@ These remain. The numbers are those of the five things that [such stores make im
 | An archive or some papers are destroyed, and one admin is off. | `done` waits until that admin runs or is revoked. | 1. [It may have them](bugs/admins-wait-for-each-other.md). |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 | A failed put of an admin's count, from before a restart, lands over a later one while another home is out or destroyed (`faults` 6101000942 at `56d3a667`). | That admin discounts a sound home, and reads no news while the other is away. | A loud stop. [The trace, and the remedy within one run](seeds-after-format-3.md#a-count-that-lands-late). |
+| A store is restored between the read and the put of an admin's raise before a look, or of a lender's after a deletion. | That count does not show the restore. Only the look or the read-back that follows can. | Found by reading. The second name would add up to S to `done`. |
+| A thief overwrites its call to one lender before the other has read the knock. | That one raises its counts only every five minutes. | A stated limit of waivers. Raising at every call was tried. It disturbed running copies, and a thief can put the old knock back. |
+| An admin demotes one that is off and moves its own pickup, and its letters and grants to that one are erased. | The demoted admin says `cut off` of the old pickup alone. If the old epoch was emptied, it also misses the other side's saves. | 1 and 4. `ballots.rs` has both. |
+| Two running copies announce pickups at one position, 0.6 s apart (`clones` 81006 with lenders). | `cut off` misses the one that was overwritten. | 5. The checker of that build lacked f57d2074. |
+| A later recovery puts its epoch under the kit's earlier numbers, before an admin that recovered with a home out has asked that home (`clones` 82020). | That admin takes it for an earlier recovery. The kit sees no fork and signs no reset, so it never saves or says `done` again. | A loud stop, with the wrong advice. It cannot open the kit's grants to tell the two apart. `recovery.rs` has it. |
+| A reader is proving a page of a vandalised closing lost, while a whole closing has replaced it (`thief` 8800104, and 81017 with lenders). | It reads no news for S in each epoch, and begins again at each change of keys: over a minute in 81017. | Late. It should look for a replacement meanwhile. |
+| The kit waits for a home that is gone for good, though two answer (`clones` 8800118). | `recover` asks, and the simulated user never answers. | [Why two are not enough is not traced](trial-of-cards-and-page.md). |
 | `both` 7700055, before known epochs were merged with the other changes of format 3. | A copy runs on. | Not traced. |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
