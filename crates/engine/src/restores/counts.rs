@@ -52,16 +52,15 @@ impl Space {
     }
 
     /// Has any backup from before now show. The count is read first, since it may show an earlier loss.
+    ///
+    /// A restore between that read and the put shows only with a `guard`, which is put before both and
+    /// read after them. That can take S longer.
     #[boxed]
-    pub(crate) async fn raise_count(&self, store: StoreId) -> Result<()> {
-        self.compare_and_raise(store, &mut *self.count_turns.take(store).await).await
-    }
-
-    /// The same, and a restore between that read and the put shows too: a `guard` that was put before
-    /// both is read after them. That can take S longer.
-    #[boxed]
-    pub(crate) async fn raise_count_guarded(&self, store: StoreId, guard: Place) -> Result<()> {
+    pub(crate) async fn raise_count(&self, store: StoreId, guard: Option<Place>) -> Result<()> {
         let mut unanswered = self.count_turns.take(store).await;
+        let Some(guard) = guard else {
+            return self.compare_and_raise(store, &mut unanswered).await;
+        };
         // A running copy of this device may put a lower count there, but hardly an earlier time.
         let time = self.wall();
         let sealed = guard.seal(&time, &mut self.rng());

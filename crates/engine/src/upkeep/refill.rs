@@ -37,7 +37,11 @@ impl Space {
         let (mut records, latest, seen) = self.witnesses_on(store)?;
         // That comes first, or a backup that came back between the two would never show.
         let is_counted = seen.is_some()
-            && self.raise_count(store).await.map(|()| true).or_else(Error::unless_transient)?;
+            && self
+                .raise_count(store, None)
+                .await
+                .map(|()| true)
+                .or_else(Error::unless_transient)?;
         let seen = seen.filter(|_| is_counted);
         let mut blobs = self.draw_blobs()?;
         for blob in latest {

@@ -89,11 +89,10 @@ impl Space {
             self.read_count(store).await?;
         } else {
             // Until the store has a count, the guard's place may hold an earlier release's.
-            let raised =
-                match marking == Marking::RaiseGuarded && self.with(|it| it.has_count_on(store)) {
-                    true => self.raise_count_guarded(store, self.keys.vault_marker(vault.id)).await,
-                    false => self.raise_count(store).await,
-                };
+            let is_guarded =
+                marking == Marking::RaiseGuarded && self.with(|it| it.has_count_on(store));
+            let guard = is_guarded.then(|| self.keys.vault_marker(vault.id));
+            let raised = self.raise_count(store, guard).await;
             // A full store must not hold up the deletions that make room. It keeps the count that it has.
             raised.or_else(|it| it.is_full().then_some(()).ok_or(it))?;
         }
