@@ -253,6 +253,8 @@ These remain. The numbers are those of the five things that [such stores make im
 | A reader is proving a page of a vandalised closing lost, while a whole closing has replaced it (`thief` 8800104, and 81017 with lenders). | It reads no news for S in each epoch, and begins again at each change of keys: over a minute in 81017. | Late. It should look for a replacement meanwhile. |
 | The kit waits for a home that is gone for good, though two answer (`clones` 8800118). | `recover` asks, and the simulated user never answers. | [Why two are not enough is not traced](trial-of-cards-and-page.md). |
 | `both` 7700055, before known epochs were merged with the other changes of format 3. | A copy runs on. | Not traced. |
+| A copy that is stopping restarts behind its twin's log, while a home is gone and not declared destroyed (`clones` 9310052 at `bf46b7c4`). | It does not open, and blames the store, until that is declared on another machine. | A loud stop. [Stopping sooner could lose a saved write](seeds-after-bundles.md#a-copy-that-does-not-open). |
+| The checker gives up a copy whose twin has moved its pickup to other homes, though a forward leads on. | A drawn run can miss a failure to follow one. | [Not mended yet](seeds-after-bundles.md#left-open). |
 
 An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1), was never merged and is lost.
 
