@@ -26,12 +26,12 @@ Release builds on a quiet machine with 32 cores, f2c801d8 against bc0ea0b5:
 
 The storm is `trace storm --devices 60 --stores 9 --seconds 30 --seed 77`. The run of 298 s waited 119 s for its host's processors.
 
-The slower `done` did not recur. With six of those storms side by side, development builds took 28.0, 28.3 and 30.8 s at f2c801d8, and 27.8, 29.1 and 30.2 s at 8286cd2d.
-Each device used 17% more processor time in the second, which has format 3 and its fixes as well as the boxing. Which of them costs that is not known.
-
 **`done` was later in all three boxed runs, and that is not explained.** `cut off` and the waits for saves were level. Three seeds of
 the simulator narrate byte for byte the same before and after, so the protocol's order did not change there, and the machine was
-nearly idle. Three runs each would fall in this order by chance once in twenty times. It needs more runs.
+nearly idle. Three runs each would fall in this order by chance once in twenty times.
+
+The slower `done` did not recur. With six of those storms side by side, development builds took 28.0, 28.3 and 30.8 s at f2c801d8, and 27.8, 29.1 and 30.2 s at 8286cd2d.
+Each device used 17% more processor time in the second, which has format 3 and its fixes as well as the boxing. Which of them costs that is not known.
 
 ## CI
 
