@@ -43,3 +43,18 @@ publishing, and the checker gave the copy up, because `lock_out` does not follow
   so the store must be declared destroyed on another machine.
 - The checker ends a copy or a backup whose pickup has moved to other homes, unless that has followed the forward already.
   A drawn run therefore cannot show that it fails to follow one.
+
+## At 5b82ced8
+
+The traces `faults`, `recovery`, `lender-faults` and `lost-lender` held with `--program` and seed 270108. These are the first runs of new seeds. **None of the failures is traced.**
+
+| against | from | runs | failures |
+|---|---|---:|---|
+| `faults` | 2701080000 | 1,500 | none |
+| `faults --lenders` | 2701090000 | stopped before 1,500 | 2701091370: **`done`, but the old keys open a log entry.** 2701090386: a restore on a process that had died. |
+| `thief` | 2701100000 | 700 | 2701100368: **wrong bytes** beside a forged version. 2701100304: a link lags. |
+| `thief --lenders` | 2701110000 | 700 | 2701110100: **`done`, but the old keys open a piece of news.** 2701110692: a restore on a process that had died. |
+| `both` | 2701120000 | 400 | 2701120322: **wrong bytes** beside a forged version. |
+| `both --lenders` | 2701130000 | 400 | none |
+| `clones` | 2701140000 | 400 | 2701140075: the kit does not recover. |
+| `clones --lenders` | 2701150000 | 400 | 2701150074: a copy that has stopped no longer shows a version. |

@@ -109,3 +109,20 @@ The witnesses' reads run beside the markers' wait, and cost nothing at this size
 - **A revoker that dies later.** Killed as it publishes, `done` takes 38 s; in its drain, 56 s; in its job, 66 s. Signs of work throughout the drain would save about 18 s of the second (estimate).
 - `thief --lenders` 8100057 stayed `cut off` on a writer that swept a restored store after the admins' last rotation. It waits for the lenders' word in a later epoch, which no admin begins.
   `both` 8100046 called a device cut off that had moved its pickup, after thieves had erased and forged records. Neither has a script, and both seeds hold only for a build that was not kept.
+
+## All changes together, at 200 devices
+
+f2c801d8 and 46dc7acc took turns on a quiet 32-core machine, with development builds and these three replays side by side. Each was
+`trace NAME --seed N --devices 200 --stores 12 --seconds 100`, on the seeds 8801 to 8803. Revocations are then 18 s apart and overlap, which may enlarge the gain.
+
+| | worst `done`, before | after | requests a second for each device, before | after |
+|---|---|---|---|---|
+| `storm` | 29.9, 33.8, 32.4 s | 21.6\*, 21.1, 24.9 s | 12.8 to 14.2 | 13.3 to 14.1 |
+| `storm --stale 0` | 12.9, 12.9, 13.6 s | 11.7, 11.4, 11.5\* s | 10.0 to 10.4 | 11.0 to 11.8 |
+| `storm-admin` | 33.0, 54.2, 59.7 s | 32.0, 33.8\*, 26.6 s | 13.8 to 15.9 | 13.5 to 14.0 |
+
+The last row's gain is within the earlier range. Its longest save went from 15, 45 and 45 s to 14 or 15 s. With S = 0 the p99 from save to seen rose from 4 to 18 s, which is the readers that rest.
+**Resting saved no requests in the first two rows,** though it does on virtual time between revocations.
+
+\* **The checker reported a false `done`,** which it did in none of the nine earlier runs. Each first breach is a report that was served to the revoked admin's keys, and that its device had put again under a second after `done`.
+The first guess was a stale answer that the checker misdates. That cannot explain S = 0. The cracker may also count a report that holds no offer as a gain. No record was kept, so neither guess is tested.
