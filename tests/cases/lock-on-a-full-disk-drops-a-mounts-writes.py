@@ -32,9 +32,8 @@ def check() -> str:
             if not CONTROL:
                 error_of(lambda: (disk / "filler").write_bytes(bytes(70 << 20)))
             status, _, said = ben.finish(locking)
-            was_closed = not is_mounted(place)
             (disk / "filler").unlink(missing_ok=True)
-            error = error_of(lambda: os.close(file))
+            error_of(lambda: os.close(file))
             ben.attempt("unlock")
             wait_until(lambda: is_mounted(place), 60, "the mount is not back")
             size, line = sum(it.stat().st_size for it in place.iterdir()), ben.do("status")[0]

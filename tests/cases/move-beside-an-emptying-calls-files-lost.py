@@ -44,6 +44,7 @@ def check() -> str:
         ben.do("follow", ben.folder)
         rig.expect(tree(ben) == tree(ana), "files are lost")
         rig.expect(
-            not alarms, alarms and f"every file is whole, but for {alarms[-1][0] - alarms[0][0]:.0f} s: {alarms[0][1:]}. At the end: {last}"
+            not alarms,
+            f"every file is whole, but for {alarms[-1][0] - alarms[0][0]:.0f} s: {alarms[0][1:]}. At the end: {last}" if alarms else "",
         )
     return "no file is called lost"

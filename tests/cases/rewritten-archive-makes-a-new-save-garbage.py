@@ -10,6 +10,7 @@ Right: every saved file can still be fetched. CONTROL=1 has Ben save just after 
 import os
 import threading
 import time
+from typing import Any
 
 import rig
 from folders import found, join, put, tree
@@ -26,8 +27,8 @@ def check() -> str:
         ben, cleo = (join(world, desk, name, [], ["--names-only"]) for name in ("ben", "cleo"))
         for number in range(4600):
             put(desk, f"{DEEP}/{number}-{os.urandom(40).hex()}", b"")
-        for text in (b"first", b"second"):
-            put(desk, "draft", text)
+        for words in (b"first", b"second"):
+            put(desk, "draft", words)
             desk.do("sync", timeout=200)
         for device in (laptop, ben, cleo):
             device.do("sync", timeout=200)
@@ -52,7 +53,7 @@ def check() -> str:
             return arrive(self, method, target, headers, body)
 
         Connection.arrive = watch
-        compacted = []
+        compacted: list[Any] = []
         compacting = thread(lambda: compacted.extend(laptop.attempt("compact", laptop.folder, timeout=200)))
         rig.expect(slept.wait(60), "setting up: the laptop publishes no view")
         changing = thread(lambda: desk.do("role", desk.folder, "cleo", "read-only", timeout=100))  # any change of keys

@@ -17,6 +17,7 @@ BLOB = range(4096, 4200)  # the stored size of a small file
 
 def sleep_in_the_move(world: World, name: str) -> list[float]:
     """Suspends a device as it puts a small blob. No request is lost."""
+    slept: list[float]
     slept, arrive = [], Connection.arrive
 
     def watch(self: Connection, method: str, target: str, headers: dict[str, str], body: bytes) -> None:
