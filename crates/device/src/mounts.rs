@@ -37,6 +37,14 @@ impl Device {
             .map(|it| it.slot)
     }
 
+    /// Has every write to a mount so far survive a lock.
+    pub async fn keep_mounts_writes(&self) -> Result<()> {
+        for session in self.open_sessions() {
+            session.mount.keep_writes().await?;
+        }
+        Ok(())
+    }
+
     /// Refuses a directory in which one space's files would become another's.
     pub fn check_mount_point(&self, dir: &Path, slot: SlotId) -> Result<()> {
         if self.mounted_at(dir).is_some_and(|other| other != slot) {

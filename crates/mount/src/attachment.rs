@@ -5,12 +5,15 @@ use std::{
     io,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    process::Command,
-    sync::Arc,
+    process::{Command, Stdio},
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 use cranny_engine::Error;
+use cranny_format::DocPath;
+use cranny_platform::directory::stood_for;
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionUnmounter};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
@@ -26,6 +29,9 @@ const THREADS: usize = 4;
 
 /// While nothing is mounted there, no editor can save plain text into the directory.
 const BARE_MODE: u32 = 0o500;
+
+/// How long the kernel has to hand in its pages. A file may be locked by a write that waits for a store.
+const COLLECTING_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Dropping it unmounts, at once even if programs still use the mount. That may block.
 pub struct Attachment {
@@ -83,6 +89,8 @@ fn refusal(dir: &Path, why: impl std::fmt::Display) -> Error {
 impl Attachment {
     pub fn new(volume: Arc<Volume>, dir: &Path) -> Result<Self, Error> {
         prepare(dir)?;
+        // A disk that is nearly full has none to spare.
+        let _ = volume.spool.fill_reserve();
         Self::attach(volume, dir).map_err(|error| refusal(dir, error))
     }
 
@@ -107,6 +115,33 @@ impl Attachment {
         let (notifier, unmounter) = (session.notifier(), session.unmount_callable());
         let thread = thread::Builder::new().name("mount".into()).spawn(|| session.run())?;
         Ok(Self { dir: dir.into(), beneath, gate, notifier, unmounter, thread })
+    }
+
+    /// Has the kernel hand in what was written through memory maps. The result waits for that, and gives
+    /// the files of which that is not sure.
+    pub fn collect_pages(&self, volume: &Volume) -> impl FnOnce() -> Vec<DocPath> + use<> {
+        let (files, (sender, receiver)) = (volume.tree.lock().mappable_files(), mpsc::channel());
+        let paths = Vec::from_iter(files.iter().map(|(_, path, _)| path.clone()));
+        let (dir, notifier) = (self.dir.clone(), self.notifier.clone());
+        let collect = move || {
+            // Another process asks where it can, since this one would hang for good if it were killed meanwhile.
+            let shown = files.iter().filter(|(.., is_shown)| *is_shown).map(|(_, path, _)| {
+                dir.join(stood_for(path.as_str()).unwrap_or_else(|| path.as_str().into()))
+            });
+            let mut sync = Command::new("sync");
+            sync.env_clear().envs(std::env::var_os("PATH").map(|it| ("PATH", it)));
+            let synced = sync.arg(&dir).args(shown).stdin(Stdio::null()).output();
+            let has_synced = synced.is_ok_and(|it| it.status.success());
+            let mut left = files.iter().filter(|(.., is_shown)| !(has_synced && *is_shown));
+            let _ = sender
+                .send(left.all(|(ino, ..)| notifier.inval_inode(INodeNo(*ino), 0, 0).is_ok()));
+        };
+        if !paths.is_empty() {
+            let _ = thread::Builder::new().name("mount".into()).spawn(collect);
+        }
+        move || {
+            if receiver.recv_timeout(COLLECTING_PATIENCE) == Ok(true) { Vec::new() } else { paths }
+        }
     }
 
     /// Whether it has failed, or somebody else has unmounted it. Open files can outlast that.

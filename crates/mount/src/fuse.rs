@@ -22,7 +22,9 @@ use tokio::sync::watch;
 
 use crate::{
     error::{Error, Result, errno},
-    tree::{Changes, Ino, Stat, Tree},
+    programs::Program,
+    spool::Body,
+    tree::{Access, Changes, Ino, Stat, Tree},
     volume::{Found, Volume},
 };
 
@@ -117,8 +119,12 @@ impl Requests {
         self.later(&owner, work, reply);
     }
 
-    fn sync(&self, flush: impl FnOnce(&mut Tree) -> Result<()>, reply: ReplyEmpty) {
-        done(reply, self.tree(flush).and_then(|()| self.volume()?.spool.commit()));
+    fn sync(&self, ino: Ino) -> Result<()> {
+        self.tree(|tree| tree.flush(ino))?;
+        self.volume()?.spool.commit()?;
+        self.tree(|tree| {
+            tree.node(ino)?.file.iter().flat_map(|it| &it.body).try_for_each(Body::check_whole)
+        })
     }
 }
 
@@ -154,6 +160,11 @@ fn name_of(text: &str) -> Cow<'_, OsStr> {
 
 fn writes(flags: OpenFlags) -> bool {
     flags.acc_mode() != OpenAccMode::O_RDONLY
+}
+
+fn access(flags: OpenFlags) -> Access {
+    let empties = flags.0 & libc::O_TRUNC != 0;
+    Access { reads: flags.acc_mode() != OpenAccMode::O_WRONLY, writes: writes(flags), empties }
 }
 
 fn nanoseconds(time: TimeOrNow) -> i64 {
@@ -216,17 +227,19 @@ impl Filesystem for Requests {
 
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         ino: INodeNo,
         set: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
         let (mode, modified_ns) = (set.mode.map(|mode| mode.bits()), set.mtime.map(nanoseconds));
         let changes = Changes { size: set.size, mode, modified_ns };
-        let (volume, edit) =
-            (or_reply!(reply, self.attended()), move |tree: &mut Tree| tree.set(ino.0, changes));
+        let program = handle.map_or_else(|| Program::of_thread(request.pid()), |it| Program(it.0));
+        let (volume, edit) = (or_reply!(reply, self.attended()), move |tree: &mut Tree| {
+            tree.set(ino.0, program, changes)
+        });
         match self.tree(edit) {
             Err(Error::NeedsBody) => {
                 self.edit_later((volume, ino.0), edit, |stat| describe(reply, stat))
@@ -251,7 +264,7 @@ impl Filesystem for Requests {
 
     fn create(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         mode: Mode,
@@ -262,16 +275,17 @@ impl Filesystem for Requests {
         _: &[SecurityContext<'_>],
         reply: ReplyCreate,
     ) {
+        let program = Program::of_thread(request.pid());
         let created = self.tree(|tree| {
-            let stat = tree.create(parent.0, &text_of(name)?, Some(mode.bits()))?;
-            tree.open(stat.ino, writes(flags)).map(|()| stat)
+            let stat = tree.create(parent.0, &text_of(name)?, Some((program, mode.bits())))?;
+            tree.open(stat.ino, access(flags), program).map(|_| stat)
         });
         let stat = or_reply!(reply, created);
         reply.created(
             &TTL,
             &stat.into(),
             Generation(0),
-            FileHandle(0),
+            FileHandle(program.0),
             FopenFlags::FOPEN_KEEP_CACHE,
         );
     }
@@ -309,8 +323,9 @@ impl Filesystem for Requests {
         reply.error(Errno::EPERM);
     }
 
-    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        done(reply, self.tree(|tree| tree.remove(parent.0, &text_of(name)?)));
+    fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let program = Program::of_thread(request.pid());
+        done(reply, self.tree(|tree| tree.remove(parent.0, &text_of(name)?, program)));
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -319,7 +334,7 @@ impl Filesystem for Requests {
 
     fn rename(
         &self,
-        _: &Request,
+        request: &Request,
         parent: INodeNo,
         name: &OsStr,
         new_parent: INodeNo,
@@ -332,15 +347,14 @@ impl Filesystem for Requests {
             return reply.error(Errno::EINVAL);
         }
         let (old, new) = (or_reply!(reply, text_of(name)), or_reply!(reply, text_of(new_name)));
-        done(
-            reply,
-            self.tree(|tree| tree.rename((parent.0, &old), (new_parent.0, &new), flags.is_empty())),
-        );
+        let (from, to) = ((parent.0, &*old), (new_parent.0, &*new));
+        let program = Program::of_thread(request.pid());
+        done(reply, self.tree(|tree| tree.rename(from, to, flags.is_empty(), program)));
     }
 
     fn open(
         &self,
-        _: &Request,
+        request: &Request,
         INodeNo(ino): INodeNo,
         flags: OpenFlags,
         _: bool,
@@ -348,21 +362,22 @@ impl Filesystem for Requests {
     ) {
         let volume = or_reply!(reply, self.attended());
         let (settings, opener) = (or_reply!(reply, volume.foreign_settings(ino)), volume.clone());
-        let empties = flags.0 & libc::O_TRUNC != 0;
+        let (access, program) = (access(flags), Program::of_thread(request.pid()));
         let open = move |vetted: Result<()>| {
             let mut tree = opener.tree.lock();
-            or_reply!(reply, tree.open(ino, writes(flags)));
-            let changes = Changes { size: empties.then_some(0), ..Changes::default() };
-            let ready = vetted.and_then(|()| tree.set(ino, changes));
-            or_reply!(reply, ready.inspect_err(|_| tree.release(ino, writes(flags))));
+            let may_cache = or_reply!(reply, tree.open(ino, access, program));
+            let changes = Changes { size: access.empties.then_some(0), ..Changes::default() };
+            let ready = vetted.and_then(|()| tree.set(ino, program, changes));
+            or_reply!(reply, ready.inspect_err(|_| tree.release(ino, access.writes)));
             drop(tree);
-            let mut manner = FopenFlags::FOPEN_KEEP_CACHE;
-            manner.set(FopenFlags::FOPEN_NOFLUSH, !writes(flags));
-            reply.opened(FileHandle(0), manner);
+            let mut manner = FopenFlags::empty();
+            manner.set(FopenFlags::FOPEN_KEEP_CACHE, may_cache);
+            manner.set(FopenFlags::FOPEN_NOFLUSH, !access.writes);
+            reply.opened(FileHandle(program.0), manner);
         };
-        match settings.filter(|_| !empties) {
-            Some((path, stored)) => {
-                self.later(&volume.clone(), async move { volume.vet(path, stored).await }, open)
+        match settings.filter(|_| !access.empties) {
+            Some(path) => {
+                self.later(&volume.clone(), async move { volume.vet(path, ino).await }, open)
             }
             None => open(Ok(())),
         }
@@ -372,7 +387,7 @@ impl Filesystem for Requests {
         &self,
         _: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        FileHandle(program): FileHandle,
         offset: u64,
         size: u32,
         _: OpenFlags,
@@ -380,28 +395,29 @@ impl Filesystem for Requests {
         reply: ReplyData,
     ) {
         let (volume, range) = (or_reply!(reply, self.attended()), offset..offset + u64::from(size));
-        match or_reply!(reply, volume.find(ino.0, &range)) {
-            Found::Bytes(bytes) => reply.data(&bytes),
-            Found::In(stored) => match volume.reader.read_cached(&stored, &range) {
-                Err(Error::NeedsBlobs(_)) => {
-                    let reader = volume.reader.clone();
-                    self.later(&volume, async { reader.read(stored, range).await }, |parts| {
-                        send(reply, parts)
-                    });
+        or_reply!(reply, self.tree(|tree| tree.note_read(ino.0, Program(program))));
+        let found = or_reply!(reply, volume.find(ino.0, &range));
+        match &found {
+            Found::Bytes(bytes) => return reply.data(bytes),
+            Found::In(stored, pages) if pages.is_empty() => {
+                match volume.reader.read_cached(stored, &range) {
+                    Err(Error::NeedsBlobs(_)) => {}
+                    parts => return send(reply, parts),
                 }
-                parts => send(reply, parts),
-            },
+            }
+            Found::In(..) => {}
         }
+        self.later(&volume, volume.clone().read(found, range), |parts| send(reply, parts));
     }
 
     fn write(
         &self,
         _: &Request,
         INodeNo(ino): INodeNo,
-        _: FileHandle,
+        handle: FileHandle,
         offset: u64,
         bytes: &[u8],
-        _: WriteFlags,
+        flags: WriteFlags,
         _: OpenFlags,
         _: Option<LockOwner>,
         reply: ReplyWrite,
@@ -411,12 +427,24 @@ impl Filesystem for Requests {
             or_reply!(reply, written);
             reply.written(size);
         };
-        match self.tree(|tree| tree.write(ino, offset, bytes)) {
+        let (program, mut wants_body) = (Program(handle.0), false);
+        let written = self.tree(|tree| match tree.write(ino, program, offset, bytes) {
+            Err(Error::NeedsBody) if flags.contains(WriteFlags::FUSE_WRITE_CACHE) => {
+                tree.keep_pages(ino, program, offset, bytes).map(|are_first| wants_body = are_first)
+            }
+            written => written,
+        });
+        if wants_body {
+            // If that fails, the save tries again.
+            let copier = volume.clone();
+            self.later(&volume, async move { copier.copy_into_spool(ino).await }, drop);
+        }
+        match written {
             Err(Error::NeedsBody) => {
                 let bytes = Bytes::copy_from_slice(bytes);
                 self.edit_later(
                     (volume, ino),
-                    move |tree| tree.write(ino, offset, &bytes),
+                    move |tree| tree.write(ino, program, offset, &bytes),
                     confirm,
                 );
             }
@@ -448,11 +476,11 @@ impl Filesystem for Requests {
     }
 
     fn fsync(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(|tree| tree.flush(ino.0), reply);
+        done(reply, self.sync(ino.0));
     }
 
     fn fsyncdir(&self, _: &Request, ino: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
-        self.sync(|tree| tree.flush(ino.0), reply);
+        done(reply, self.sync(ino.0));
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {

@@ -8,6 +8,7 @@
 //! | `saving` | saving each change once |
 //! | `volume` | those parts together |
 //! | `fuse`, `attachment` | the kernel's requests; mounting and unmounting |
+//! | `programs` | who is behind a request |
 //! | `mount` | what a device calls |
 //! | `salvage` | opening a spool with the recovery kit |
 //!
@@ -21,6 +22,7 @@ mod error;
 mod fuse;
 mod mount;
 mod places;
+mod programs;
 mod reading;
 mod rows;
 mod salvage;
@@ -31,7 +33,7 @@ mod tasks;
 mod tree;
 mod volume;
 
-pub use mount::{CACHE_BYTES_MIN, Mount, MountStatus};
+pub use mount::{CACHE_BYTES_MIN, Mount, MountStatus, Withdrawal};
 pub use places::Places;
 pub use reading::Pinned;
 pub use salvage::{Salvaged, salvage};

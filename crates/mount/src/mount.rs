@@ -2,13 +2,13 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use cranny_engine::{Error, Result, Space};
 use cranny_folder::{Answer, Folder, FolderStatus, WaitReason};
-use cranny_format::{DocPath, keys::Secret};
+use cranny_format::{DocPath, Hash, keys::Secret};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -18,7 +18,7 @@ use crate::{
     reading::covers,
     rows::{Row, Settings},
     tasks::offload,
-    tree::Lane,
+    tree::{Lane, Queue, Reliance},
     volume::Volume,
 };
 
@@ -38,6 +38,9 @@ const LEASE_PATIENCE: Duration = Duration::from_secs(5);
 /// A report names no more of the queued paths, or of their troubles.
 const NAMED_MAX: usize = 100;
 
+const DROPPED: &str = "the mount had to close while its disk refused writes, so files that were open then \
+                       may lack their last changes; check those";
+
 /// One space's mount, which may never have been used. Clones refer to the same one.
 #[derive(Clone)]
 pub struct Mount(Arc<Shared>);
@@ -50,7 +53,13 @@ struct Shared {
     volume: Mutex<Result<Option<Arc<Volume>>>>,
     attachment: Mutex<Option<Attachment>>,
     first_use: Notify,
+    withdrawal: Mutex<Weak<()>>,
+    /// Until the spool is open, its changes may need any version.
+    reliance: Mutex<Option<Reliance>>,
 }
+
+/// Keeps a space from being shown. It is back once this is dropped.
+pub struct Withdrawal(#[allow(dead_code)] Arc<()>);
 
 /// A mount at a glance.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,17 +83,26 @@ pub struct MountStatus {
 }
 
 impl Mount {
-    /// The mount beside a folder. It touches nothing until it is used.
+    /// The mount beside a folder. It touches nothing until it is used, unless it has unsaved changes,
+    /// since those keep versions from compaction.
     pub fn new(folder: Folder, places: Places, open_db: OpenDb) -> Self {
-        let (attachment, first_use) = Default::default();
-        Self(Arc::new(Shared {
+        let (attachment, first_use, withdrawal) = Default::default();
+        let has_unsaved = places.has_unsaved();
+        let mount = Self(Arc::new(Shared {
+            reliance: has_unsaved.then(|| folder.space().rely_on(None)).into(),
             folder,
             places,
             open_db,
             volume: Ok(None).into(),
             attachment,
             first_use,
-        }))
+            withdrawal,
+        }));
+        if has_unsaved {
+            // Its next use tries again, and says what is wrong.
+            let _ = mount.volume();
+        }
+        mount
     }
 
     /// Takes off what a killed process has left mounted at a directory, and says whether there was any.
@@ -110,6 +128,7 @@ impl Mount {
             let Shared { folder, places, open_db, .. } = &*self.0;
             *volume = Ok(Some(Volume::open(folder.clone(), places, *open_db, settings)?.into()));
         }
+        self.0.reliance.lock().take_if(|_| volume.is_ok());
         volume.clone()
     }
 
@@ -154,7 +173,9 @@ impl Mount {
             if let Some(limit) = cache_bytes {
                 check_fit(volume.reader.measure(&volume.pins_and_limit().0, limit)?.0, limit)?;
             }
-            attachment.take_if(|it| it.has_ended());
+            if attachment.as_ref().is_some_and(Attachment::has_ended) {
+                take_off(&mut attachment, &volume)?;
+            }
             let attached =
                 attachment.take().map_or_else(|| Attachment::new(volume.clone(), &dir), Ok)?;
             volume.configure(|settings| {
@@ -179,6 +200,7 @@ impl Mount {
             offline_for: OFFLINE_FOR,
             pins: Default::default(),
         };
+        Row::Outset.set(self.space(), &self.space().heads())?;
         Row::Settings.set(self.space(), &settings)?;
         self.0.first_use.notify_one();
         self.used_volume()
@@ -194,11 +216,40 @@ impl Mount {
             }
             let mut attachment = mount.0.attachment.lock();
             volume.configure(|settings| settings.dir = None)?;
-            *attachment = None;
-            volume.tree.lock().flush_all()?;
-            Ok(volume.spool.commit()?)
+            take_off(&mut attachment, &volume)
         });
         detached.await
+    }
+
+    /// The same for a while, and whatever is open: for a command that is about to leave the space.
+    #[boxed]
+    pub async fn withdraw(&self) -> Result<Withdrawal> {
+        let withdrawn = self.offload(|mount| {
+            let (mut attachment, mut held) = (mount.0.attachment.lock(), mount.0.withdrawal.lock());
+            let withdrawal = held.upgrade().unwrap_or_default();
+            *held = Arc::downgrade(&withdrawal);
+            mount.volume()?.map(|volume| take_off(&mut attachment, &volume)).transpose()?;
+            Ok(Withdrawal(withdrawal))
+        });
+        withdrawn.await
+    }
+
+    /// Takes in what programs have written through memory maps, and gives the files of which that is not sure.
+    fn collect_pages(&self, volume: &Volume) -> Vec<DocPath> {
+        let collecting = self.0.attachment.lock().as_ref().map(|it| it.collect_pages(volume));
+        collecting.map(|wait| wait()).unwrap_or_default()
+    }
+
+    /// Has every write so far survive a closing of the mount. Whoever can still refuse to close calls it first.
+    #[boxed]
+    pub async fn keep_writes(&self) -> Result<()> {
+        let Ok(Some(volume)) = self.0.volume.lock().clone() else { return Ok(()) };
+        self.offload(move |_| Ok(volume.keep_all()?)).await
+    }
+
+    /// The hash of the version that was last read or written at a path through the mount.
+    pub fn seen_hash(&self, path: &DocPath) -> Result<Option<Hash>> {
+        self.volume()?.map_or(Ok(None), |volume| Ok(volume.tree.lock().seen_hash(path)?))
     }
 
     /// Keeps a file or a folder in the cache from now on, unless it does not fit. `None` is the whole space.
@@ -213,7 +264,7 @@ impl Mount {
             volume.pins_changed.notify_one();
             volume.confine_cache()
         });
-        Ok(volume.reader.fetch_all(blobs.await?).await?)
+        Ok(volume.reader.pin_all(blobs.await?).await?)
     }
 
     /// Ends the pins at or below a path.
@@ -240,15 +291,25 @@ impl Mount {
     /// Saves the changes so far, but for those that [`Self::add_to`] names as waiting.
     #[boxed]
     pub async fn sync(&self) -> Result<()> {
-        match self.volume()? {
-            Some(volume) => Ok(volume.save_all().await?),
-            None => Ok(()),
-        }
+        let Some(volume) = self.volume()? else { return Ok(()) };
+        let collected = volume.clone();
+        self.offload(move |mount| Ok(mount.collect_pages(&collected))).await?;
+        Ok(volume.save_all().await?)
+    }
+
+    /// The changes that are to be saved, with those that the kernel held.
+    fn queue(&self, volume: &Volume) -> Queue {
+        let unsure = self.collect_pages(volume);
+        let _ = volume.ask_rules();
+        let mut queue = volume.tree.lock().queue();
+        let unsure = Vec::from_iter(unsure.into_iter().filter(|it| !queue.paths.contains(it)));
+        queue.paths.extend(unsure);
+        queue
     }
 
     /// Whether a change at or below a path is not saved yet. `None` is the whole space.
     pub fn has_unsaved(&self, within: &Option<DocPath>) -> Result<bool> {
-        let queued = self.volume()?.map(|volume| volume.tree.lock().queue().paths);
+        let queued = self.volume()?.map(|volume| self.queue(&volume).paths);
         Ok(queued.into_iter().flatten().any(|path| covers(within, &Some(path))))
     }
 
@@ -268,8 +329,7 @@ impl Mount {
             }
             _ => return files,
         };
-        let _ = volume.ask_rules();
-        let queue = volume.tree.lock().queue();
+        let queue = self.queue(&volume);
         let held = queue.waiting.iter().filter(|it| it.reason == WaitReason::DeletionBrake);
         files.held_deletions += held.count() as u64;
         files.queued += queue.paths.len() as u64;
@@ -277,9 +337,9 @@ impl Mount {
         files.waiting.extend(queue.waiting);
         files.warnings.extend(queue.troubles.into_iter().take(NAMED_MAX));
         let troubles = volume.troubles.lock();
-        files
-            .warnings
-            .extend(troubles.saving.iter().flatten().take(1).chain(&troubles.attaching).cloned());
+        let saving = troubles.saving.iter().flatten().take(1);
+        files.warnings.extend(saving.chain(&troubles.attaching).chain(&troubles.keeping).cloned());
+        files.warnings.extend(volume.spool.has_dropped().then(|| DROPPED.into()));
         files
     }
 
@@ -297,7 +357,7 @@ impl Mount {
             offline_for,
             pins: pins.into_iter().collect(),
             pinned,
-            has_pinned: blobs.iter().all(|blob| cache.has(*blob)),
+            has_pinned: blobs.iter().all(|blob| cache.has_secured(*blob)),
         })
     }
 
@@ -330,9 +390,12 @@ impl Mount {
             let attached = self.offload(|mount| {
                 let (mut attachment, volume) = (mount.0.attachment.lock(), mount.used_volume()?);
                 // Only `detach` ends a mount for good. A computer that shuts down unmounts it too.
-                attachment.take_if(|it| it.has_ended());
+                if attachment.as_ref().is_some_and(Attachment::has_ended) {
+                    take_off(&mut attachment, &volume)?;
+                }
+                let is_due = attachment.is_none() && mount.0.withdrawal.lock().strong_count() == 0;
                 let dir = volume.settings.lock().dir.clone();
-                if let Some(dir) = dir.filter(|_| attachment.is_none()) {
+                if let Some(dir) = dir.filter(|_| is_due) {
                     *attachment = Some(Attachment::new(volume, dir.as_ref())?);
                 }
                 Ok(())
@@ -348,17 +411,28 @@ impl Mount {
     pub async fn close(&self) {
         let volume = std::mem::replace(&mut *self.0.volume.lock(), Err(Error::Closed));
         let Ok(Some(volume)) = volume else { return };
+        // The space goes on for a moment.
+        *self.0.reliance.lock() = Some(self.space().rely_on(None));
         let closed = self.offload(move |mount| {
-            // A lock ends the process soon, however far this has come.
+            // A lock ends the process soon, however far this has come. What fails is tried again below.
             let _ = volume.tree.lock().flush_all();
-            mount.0.attachment.lock().take();
-            let _ = volume.tree.lock().close();
+            let _ = take_off(&mut mount.0.attachment.lock(), &volume);
+            volume.tree.lock().close();
+            if volume.keep_all().is_err() {
+                let _ = volume.spool.mark_dropped();
+            }
             let _ = volume.tidy();
             volume.spool.close();
             Ok(volume.reader.cache().close()?)
         });
         let _ = closed.await;
     }
+}
+
+/// The one way to stop showing a volume. It takes in the kernel's pages, and fails unless every write is kept.
+fn take_off(attachment: &mut Option<Attachment>, volume: &Volume) -> Result<()> {
+    *attachment = None;
+    Ok(volume.keep_all()?)
 }
 
 fn check_fit(pinned: Pinned, limit: u64) -> Result<()> {

@@ -6,6 +6,8 @@
 //! | `spools/SLOT-ID/records.db`, `blocks` | unsaved changes, and their bytes |
 //! | `spools/SLOT-ID/key` | the key to those, wrapped to the recovery kit |
 //! | `spools/SLOT-ID/unsaved` | nothing: it is there while a change is not saved |
+//! | `spools/SLOT-ID/reserve` | room that is given up once another program has filled the disk |
+//! | `spools/SLOT-ID/dropped` | nothing: its time is when the mount closed without some writes |
 
 use std::{
     fs, io,
@@ -19,6 +21,11 @@ pub(crate) const RECORDS: &str = "records.db";
 pub(crate) const BLOCKS: &str = "blocks";
 pub(crate) const KEY: &str = "key";
 pub(crate) const UNSAVED: &str = "unsaved";
+pub(crate) const RESERVE: &str = "reserve";
+pub(crate) const DROPPED: &str = "dropped";
+
+/// A mount that is closing can add a file to its cache while that is being removed.
+const REMOVALS_MAX: usize = 100;
 
 /// Programs' writes leave this much of the disk free. Saving and deleting need room before they give any.
 pub(crate) const RESERVE_BYTES: u64 = 16 << 20;
@@ -67,7 +74,11 @@ impl Places {
             !dir.join(UNSAVED).exists() && !dir.join(BLOCKS).metadata().is_ok_and(|it| it.len() > 0)
         };
         let spools = spools_in(&self.home).filter(|dir| self.owns(dir) && is_empty(dir));
-        spools.chain([self.cache()]).filter(|dir| dir.is_dir()).try_for_each(fs::remove_dir_all)
+        let remove = |dir: PathBuf| {
+            let is_gone = |_| fs::remove_dir_all(&dir).is_ok() || !dir.exists();
+            if (1..REMOVALS_MAX).any(is_gone) { Ok(()) } else { fs::remove_dir_all(&dir) }
+        };
+        [self.cache()].into_iter().chain(spools).try_for_each(remove)
     }
 
     pub(crate) fn home(&self) -> &Path {

@@ -13,6 +13,8 @@ pub enum Row {
     Settings,
     /// The changes that a manifest holds, until the spool has let go of them.
     Receipts(Lane),
+    /// How far each log went when the space was first mounted.
+    Outset,
 }
 
 /// It is written at the first mount, and stays.
@@ -33,6 +35,7 @@ impl Row {
         match self {
             Self::Settings => vec![0x90, 0],
             Self::Receipts(lane) => vec![0x90, 1, lane as u8],
+            Self::Outset => vec![0x90, 2],
         }
     }
 

@@ -3,6 +3,7 @@
 use std::{
     fs::{self, File},
     io::Write,
+    os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
     time::{Duration, UNIX_EPOCH},
@@ -21,8 +22,14 @@ use crate::{
     OpenDb,
     error::Result,
     places::{BLOCKS, KEY, RECORDS, spools_in},
-    spool::{Body, KEY_NAME, Spool, records::Content},
+    spool::{
+        Body, KEY_NAME, Spool,
+        records::{Content, Extras, Key, Pages},
+    },
 };
+
+/// What the name of a file adds that holds only the pages which were written over a saved version.
+const PAGES_ENDING: &str = "changed-pages";
 
 const STEP_BYTES: u64 = 1 << 20;
 
@@ -96,6 +103,12 @@ fn empty(
         Spool::load(copy.path().into(), blocks, key, open_db, runtime.clone())?;
     found.sort_by(|a, b| a.0.cmp(&b.0));
     let salvaged = found.into_iter().map(|(path, record, body)| {
+        let pages = match spool.get::<Extras>(&Key::Extras(path.clone())) {
+            Ok(extras) => extras.unwrap_or_default().pages,
+            Err(error) => return (path, Salvaged::Failed(error.to_string())),
+        };
+        let marked = DocPath::new(&format!("{path}.{PAGES_ENDING}")).ok();
+        let path = marked.filter(|_| !pages.is_empty()).unwrap_or(path);
         let place = into.join(stood_for(path.as_str()).unwrap_or_else(|| path.as_str().into()));
         let outcome = match (record.node, body) {
             (None, _) => Ok(Salvaged::Removed),
@@ -103,6 +116,7 @@ fn empty(
             (Some(node), None) if matches!(node.content, Content::Folder) => {
                 fs::create_dir_all(place).map(|()| Salvaged::Folder).map_err(Into::into)
             }
+            (Some(_), None) if !pages.is_empty() => write_pages(&pages, &place),
             (Some(_), None) => Ok(Salvaged::Moved),
         };
         (path, outcome.unwrap_or_else(|error| Salvaged::Failed(error.to_string())))
@@ -110,6 +124,14 @@ fn empty(
     let salvaged = salvaged.collect();
     spool.close();
     Ok(salvaged)
+}
+
+fn write_pages(pages: &Pages, place: &Path) -> Result<Salvaged> {
+    place.parent().map(fs::create_dir_all).transpose()?;
+    let file = File::create_new(place)?;
+    pages.iter().try_for_each(|(offset, page)| file.write_all_at(page, *offset))?;
+    file.sync_all()?;
+    Ok(Salvaged::File(file.metadata()?.len()))
 }
 
 fn write(body: &Body, attributes: Attributes, place: &Path) -> Result<Salvaged> {

@@ -75,6 +75,9 @@ impl Volume {
     /// Saves every change so far that waits for nothing else.
     pub async fn save_all(self: &Arc<Self>) -> Result<()> {
         self.tree.lock().reconsider();
+        if !self.reader.cache().is_confined() {
+            self.offload(Self::confine_cache).await?;
+        }
         let hurry = Some(self.runtime.now());
         loop {
             let saved = join_all(Lane::ALL.map(|lane| self.save_next(lane, hurry))).await;
@@ -106,7 +109,7 @@ impl Volume {
             }
             Ok(plan)
         });
-        let mut plan = plan.await?;
+        let plan = plan.await?;
         let (claims, changes): (Vec<_>, Vec<_>) =
             plan.jobs.into_iter().map(|job| (job.claim.clone(), self.change(job))).unzip();
         if !changes.is_empty() {
@@ -117,17 +120,17 @@ impl Volume {
                 });
                 Row::Receipts(lane).with(&Vec::from_iter(receipts))
             };
-            for (outcome, claim) in
-                Box::pin(self.space.save(changes, remember)).await?.into_iter().zip(&claims)
-            {
-                match (outcome, claim.node) {
-                    (Ok(_), _) => {}
-                    (Err(error), Some(ino)) if error == Error::NEEDS_BYTES => {
-                        plan.need_bodies.push((claim.path().clone(), ino));
-                    }
-                    (Err(error), _) => {
-                        self.tree.lock().note_trouble(claim.path(), error.to_string())
-                    }
+            let saving = self.space.save_tied(changes, &plan.knots, || Ok(()), remember);
+            let outcomes = Box::pin(saving).await?;
+            let needs_bytes =
+                |at: &usize| outcomes[*at].as_ref().err() == Some(&Error::NEEDS_BYTES);
+            for (at, claim) in claims.iter().enumerate() {
+                let Err(error) = &outcomes[at] else { continue };
+                let mut knot = plan.knots.iter().filter(|it| it.contains(&at)).flatten();
+                if needs_bytes(&at) {
+                    self.tree.lock().note_need_of_body(claim.path());
+                } else if !knot.any(needs_bytes) {
+                    self.tree.lock().note_trouble(claim.path(), error.to_string());
                 }
             }
             self.settle(lane, turn.clone()).await?;

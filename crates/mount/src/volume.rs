@@ -7,7 +7,7 @@ use std::{
 use bytes::Bytes;
 use cranny_engine::{Event, Runtime, Space};
 use cranny_folder::{Folder, vetting};
-use cranny_format::{DocPath, document::BlobId};
+use cranny_format::{DocPath, document::BlobId, manifest::Vector};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -16,7 +16,10 @@ use crate::{
     error::{Result, errno},
     reading::{Cache, Reader, Stored, covers},
     rows::{Row, Settings},
-    spool::{Spool, records::Key},
+    spool::{
+        Spool,
+        records::{Key, Pages},
+    },
     tasks::offload,
     tree::{Ino, Lane, Receipt, Tree},
 };
@@ -53,12 +56,14 @@ pub struct Volume {
 pub struct Troubles {
     pub saving: [Option<String>; 2],
     pub attaching: Option<String>,
+    pub keeping: Option<String>,
 }
 
 /// Where a range of a file is to be had.
 pub enum Found {
     Bytes(Bytes),
-    In(Arc<Stored>),
+    /// In a saved version, under these pages.
+    In(Arc<Stored>, Pages),
 }
 
 impl Volume {
@@ -73,8 +78,13 @@ impl Volume {
         let (key, kit) = (&settings.spool_key, space.kit_key());
         let (spool, found) = Spool::open(places.spool(key), (key, &kit), open_db, runtime.clone())?;
         let spool = Arc::new(spool);
-        let mut tree = Tree::new(space.clone(), spool.clone());
-        tree.restore(found);
+        // Releases up to 0.3.0 kept none.
+        if Row::Outset.get::<Vector>(&space)?.is_none() {
+            Row::Outset.set(&space, &Vector::from([(space.device(), space.last_written())]))?;
+        }
+        let outset = Row::Outset.get(&space)?.unwrap_or_default();
+        let mut tree = Tree::new(space.clone(), spool.clone(), outset);
+        tree.restore(found)?;
         for lane in Lane::ALL {
             let receipts: Vec<Receipt> = Row::Receipts(lane).get(&space)?.unwrap_or_default();
             receipts.iter().for_each(|receipt| tree.hold_for(lane, &receipt.claim));
@@ -119,18 +129,39 @@ impl Volume {
 
     /// Begins a read of a file. It never waits for a store.
     pub fn find(&self, ino: Ino, range: &Range<u64>) -> Result<Found> {
-        let mut tree = self.tree.lock();
-        tree.note_read(ino);
+        let tree = self.tree.lock();
         let file = tree.node(ino)?.file.as_ref().ok_or_else(|| errno(libc::EISDIR))?;
         let (part, stored) =
             (file.body.as_ref().map(|it| it.snapshot(range.clone())), file.stored.clone());
+        let pages = file.extras.pages.range(..range.end).rev();
+        let pages = pages.take_while(|(at, page)| **at + page.len() as u64 > range.start);
+        let pages = pages.map(|(at, page)| (*at, page.clone())).collect();
         drop(tree);
         if let Some(part) = part {
             let mut bytes = vec![0; range.end.min(part.size).saturating_sub(range.start) as usize];
             return part.read_at(range.start, &mut bytes).map(|()| Found::Bytes(bytes.into()));
         }
         let stored = stored.expect("a file with no body is stored");
-        self.read_ahead(&stored, range).map(|()| Found::In(stored))
+        self.read_ahead(&stored, range).map(|()| Found::In(stored, pages))
+    }
+
+    /// Finishes that read, fetching what it must.
+    pub async fn read(self: Arc<Self>, found: Found, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (stored, pages) = match found {
+            Found::Bytes(bytes) => return Ok(vec![bytes]),
+            Found::In(stored, pages) => (stored, pages),
+        };
+        let parts = self.reader.clone().read(stored, range.clone()).await?;
+        if pages.is_empty() {
+            return Ok(parts);
+        }
+        let mut bytes = parts.concat();
+        for (at, page) in pages {
+            let old = bytes.iter_mut().skip(at.saturating_sub(range.start) as usize);
+            let new = page.into_iter().skip(range.start.saturating_sub(at) as usize);
+            old.zip(new).for_each(|(old, new)| *old = new);
+        }
+        Ok(vec![bytes.into()])
     }
 
     fn read_ahead(&self, stored: &Stored, read: &Range<u64>) -> Result<()> {
@@ -167,25 +198,24 @@ impl Volume {
     }
 
     /// A file that Git may take for its settings, and that was not written here.
-    pub fn foreign_settings(&self, ino: Ino) -> Result<Option<(DocPath, Arc<Stored>)>> {
-        let Some((path, stored)) =
-            self.stored(ino).filter(|(path, _)| vetting::may_be_settings(path))
-        else {
-            return Ok(None);
-        };
-        Ok(self
-            .spool
-            .get::<()>(&Key::OwnSettings(stored.info.hash))?
-            .is_none()
-            .then_some((path, stored)))
+    pub fn foreign_settings(&self, ino: Ino) -> Result<Option<DocPath>> {
+        let tree = self.tree.lock();
+        let node = tree.node(ino)?;
+        let saved = node.file.as_ref().and_then(|file| {
+            file.stored.as_ref().map(|stored| stored.info.hash).or(file.extras.copy_of)
+        });
+        let path = node.path.as_ref().filter(|path| vetting::may_be_settings(path));
+        let Some((path, hash)) = path.zip(saved) else { return Ok(None) };
+        Ok(self.spool.get::<()>(&Key::OwnSettings(hash))?.is_none().then(|| path.clone()))
     }
 
     /// Fails if those could run a program, unless the user has fetched the same into the folder.
-    pub async fn vet(self: &Arc<Self>, path: DocPath, stored: Arc<Stored>) -> Result<()> {
-        if stored.info.size > vetting::SETTINGS_BYTES_MAX {
+    pub async fn vet(self: &Arc<Self>, path: DocPath, ino: Ino) -> Result<()> {
+        if self.tree.lock().stat(ino)?.size > Some(vetting::SETTINGS_BYTES_MAX) {
             return Err(errno(libc::EACCES));
         }
-        let new = self.reader.clone().read(stored, 0..vetting::SETTINGS_BYTES_MAX).await?.concat();
+        let all = 0..vetting::SETTINGS_BYTES_MAX;
+        let new = self.clone().read(self.find(ino, &all)?, all).await?.concat();
         let vetted = self.offload(move |Self { folder, .. }| {
             let mut accepted = Vec::new();
             if folder.holds(&path)?
@@ -198,10 +228,18 @@ impl Volume {
         vetted.await
     }
 
+    /// Has every write so far survive a power cut, also those to files that are still open.
+    pub fn keep_all(&self) -> Result<()> {
+        let flushed = self.tree.lock().flush_all();
+        // Without these, a later save may be kept beside a version that it could have replaced.
+        let _ = self.tree.lock().flush_sights();
+        self.spool.commit().and(flushed)
+    }
+
     /// Commits the spool, and gives back the room that it no longer needs.
     pub fn tidy(&self) -> Result<()> {
-        self.tree.lock().flush_seen()?;
-        self.spool.commit()?;
+        let flushed = self.tree.lock().flush_sights();
+        self.spool.commit().and(flushed)?;
         self.spool.trim()?;
         let tree = self.tree.lock();
         self.spool.mark_unsaved(tree.has_queued())
@@ -210,8 +248,10 @@ impl Volume {
     pub async fn keep_tidy(self: &Arc<Self>) -> cranny_engine::Error {
         loop {
             self.runtime.sleep(TIDY_EVERY).await;
-            // A disk that fails also fails the next `fsync` and the next save, which say so.
-            let _ = self.offload(Self::tidy).await;
+            let tidied = self.offload(|volume| volume.tidy().map(|()| volume.spool.fill_reserve()));
+            let trouble = |error| format!("the mount cannot write to its disk: {error}");
+            let trouble = tidied.await.err().map(trouble);
+            self.troubles.lock().keeping = trouble;
         }
     }
 
@@ -235,11 +275,24 @@ impl Volume {
             let began = self.runtime.now();
             let blobs = self.offload(Self::confine_cache).await;
             let pause = PIN_PAUSE.max(9 * (self.runtime.now() - began));
-            let is_done = async { self.reader.fetch_all(blobs?).await }.await.is_ok();
+            let is_done = tokio::select! {
+                biased;
+                () = self.until(|| self.folder.is_paused().unwrap_or(true)) => false,
+                fetched = async { self.reader.pin_all(blobs?).await } => fetched.is_ok(),
+            };
             self.runtime.sleep(if is_done { pause } else { 5 * pause }).await;
             if is_done {
-                self.pins_changed.notified().await;
+                tokio::select! {
+                    () = self.pins_changed.notified() => {}
+                    () = self.until(|| self.reader.cache().lacks_pinned()) => {}
+                }
             }
+        }
+    }
+
+    async fn until(&self, is_so: impl Fn() -> bool) {
+        while !is_so() {
+            self.runtime.sleep(TIDY_EVERY).await;
         }
     }
 

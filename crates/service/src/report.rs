@@ -5,7 +5,7 @@ use cranny_api::{
     links::{Link, Showing},
     status::{Conflict, Details, Report, Revocation, State, Store},
 };
-use cranny_device::{Session, Slot};
+use cranny_device::{Home, Session, Slot};
 use cranny_engine::{LinkInfo, LinkStage};
 use cranny_folder::{ConflictKind, FolderStatus, PAUSED};
 use cranny_format::{DeviceId, Format};
@@ -53,7 +53,12 @@ pub fn unchecked(report: Report) -> Report {
 }
 
 /// A space that could not open, or could not finish its work.
-pub async fn of_troubled(slot: &Slot, session: Option<&Session>, failure: &Failure) -> Report {
+pub async fn of_troubled(
+    home: &Home,
+    slot: &Slot,
+    session: Option<&Session>,
+    failure: &Failure,
+) -> Report {
     let state = match failure.kind {
         Kind::Revoked => State::Revoked,
         Kind::Unfinished if session.is_none() && slot.is_joining() => State::Joining,
@@ -69,6 +74,8 @@ pub async fn of_troubled(slot: &Slot, session: Option<&Session>, failure: &Failu
         return Report { state: if busy { open.state } else { state }, trouble, ..open };
     }
     let queued = cranny_folder::count_unsaved(slot.folder()).ok().flatten();
+    // A mount's changes cannot be counted without its keys.
+    let queued = queued.filter(|_| !home.mount_places(slot.id).has_unsaved());
     Report { folder: slot.folder().into(), state, queued, trouble, open: None }
 }
 

@@ -2,14 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use cranny_format::{document::UploadId, epoch::EpochId};
 use parking_lot::Mutex;
 
 use super::{Transfer, inherited::open_spares, resume::LargeFile};
-use crate::{Db, Result, Space};
+use crate::{Db, Result, Space, VersionRef};
 
 #[derive(Default)]
 pub(crate) struct Claims {
@@ -22,6 +22,8 @@ pub(crate) struct Claims {
     pub(super) large: Mutex<BTreeMap<UploadId, Arc<LargeFile>>>,
     /// How many saves in progress rely on chunks that are already stored.
     reusers: Mutex<usize>,
+    /// The versions whose bytes a caller has yet to read. `None` may be any.
+    relied_on: Mutex<Vec<Weak<Option<VersionRef>>>>,
 }
 
 /// Holds back this device's view while a save is in progress.
@@ -57,12 +59,30 @@ impl Claims {
         Reuse(self)
     }
 
+    pub fn relied_on(&self) -> Vec<Option<VersionRef>> {
+        self.relied_on.lock().iter().filter_map(|it| Some(*it.upgrade()?)).collect()
+    }
+
     pub fn is_reusing(&self) -> bool {
         *self.reusers.lock() > 0
     }
 }
 
 impl Space {
+    /// Keeps a version from compaction for as long as the result lives, by keeping what supersedes it out
+    /// of this device's view. With `None`, the view does not grow at all.
+    #[must_use]
+    pub fn rely_on(&self, version: Option<VersionRef>) -> Arc<Option<VersionRef>> {
+        let (reliance, mut all) = (Arc::new(version), self.claims.relied_on.lock());
+        if all.len() == all.capacity() {
+            all.retain(|it| it.strong_count() > 0);
+            let live = all.len();
+            all.reserve(live);
+        }
+        all.push(Arc::downgrade(&reliance));
+        reliance
+    }
+
     /// Reserves this device's next small upload ahead of time, unless it has done so.
     #[boxed]
     pub(crate) async fn reserve_spare(&self, epoch: EpochId) -> Result<()> {

@@ -293,7 +293,7 @@ impl Space {
             return Ok(());
         }
         // This device needs no published view to know what it will not build on.
-        let view = if self.claims.is_reusing() { self.view_of(self.me)? } else { self.heads() };
+        let view = self.unsaid_view()?;
         let survey = self.survey(view, &run.silenced)?;
         for (draft, versions) in survey.drops() {
             let note = |state: &mut State, update: &mut _| {

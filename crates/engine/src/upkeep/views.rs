@@ -16,9 +16,11 @@ use crate::{
 };
 
 impl State {
-    /// Whether a view covers every manifest that supersedes a version.
-    fn is_all_seen_in(&self, view: &Vector) -> bool {
-        self.chains.iter().all(|(device, chain)| view.get(&device).unwrap_or(&0) >= &chain.wrote)
+    /// Each device's last manifest that supersedes a version, or its ceiling if that is lower.
+    fn viewable(&self, ceilings: &Vector) -> impl Iterator<Item = (DeviceId, u64)> {
+        self.chains.iter().map(|(device, chain)| {
+            (device, chain.wrote.min(ceilings.get(&device).copied().unwrap_or(u64::MAX)))
+        })
     }
 }
 
@@ -30,8 +32,10 @@ impl Space {
         let published = self.view_of(self.me)?;
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.claims.is_reusing();
+        let devices = Vec::from_iter(self.heads().into_keys());
+        let ceilings = self.view_ceilings(&devices)?;
         let is_current = self.with(|state| {
-            state.is_all_seen_in(&published)
+            state.viewable(&ceilings).all(|(it, last)| *published.get(&it).unwrap_or(&0) >= last)
                 && !state.owes_word_as_reader()
                 && !state.owes_first_word()
         });
@@ -44,15 +48,19 @@ impl Space {
             if held_back() {
                 return Err(Error::Waiting(HELD_BACK));
             }
-            let base = state.archive.latest();
+            let devices = Vec::from_iter(state.chains.iter().map(|(device, _)| device));
+            let ceilings = self.view_ceilings(&devices)?;
+            let base = state.archive.latest().filter(|(_, closing)| {
+                let head = |device| closing.heads.get(device).map_or(0, |head| head.sequence);
+                ceilings.iter().all(|(device, ceiling)| head(device) <= *ceiling)
+            });
             let archived = |device| {
                 base.and_then(|(_, closing)| closing.heads.get(&device))
                     .map_or(0, |head| head.sequence)
             };
-            let beyond =
-                state.chains.iter().filter(|(device, chain)| chain.wrote > archived(*device));
+            let beyond = state.viewable(&ceilings).filter(|(it, last)| *last > archived(*it));
             let beyond = beyond
-                .map(|(device, chain)| (device, chain.wrote.min(chain.head.sequence)))
+                .map(|(device, last)| (device, last.min(state.chains.get(device).head.sequence)))
                 .collect();
             Ok(Draft::from(vec![Fact::View { base: base.map(|(hash, _)| hash), beyond }]))
         };
@@ -65,6 +73,39 @@ impl Space {
             Err(Error::Waiting(HELD_BACK)) => Ok(()),
             result => result,
         }
+    }
+
+    /// What this device will not build on or read, whether or not it has said so.
+    pub(super) fn unsaid_view(&self) -> Result<Vector> {
+        if self.claims.is_reusing() {
+            return self.view_of(self.me);
+        }
+        let mut view = self.heads();
+        view.append(&mut self.view_ceilings(&Vec::from_iter(view.keys().copied()))?);
+        Ok(view)
+    }
+
+    /// How far the view may go, in those logs that supersede a version which is [relied on](Self::rely_on).
+    fn view_ceilings(&self, devices: &[DeviceId]) -> Result<Vector> {
+        let mut ends = Vec::new();
+        for version in self.claims.relied_on() {
+            let Some(version) = version else {
+                ends.extend(devices.iter().map(|device| (*device, 0)));
+                continue;
+            };
+            let Some(first) = self.version_row(version)?.superseded else { continue };
+            // A compactor goes by whichever of these it saw first.
+            let heirs = self.document(version.doc)?.into_iter().filter_map(|(_, row)| row.body);
+            let heirs = heirs.filter(|it| it.parents.contains(&version.id)).map(|it| it.origin);
+            ends.extend(heirs.chain([first]).map(|by| (by.author, by.sequence)));
+        }
+        let (published, mut ceilings) = (self.view_of(self.me)?, Vector::new());
+        for (device, end) in ends {
+            // A view cannot be taken back.
+            let ceiling = end.saturating_sub(1).max(published.get(&device).copied().unwrap_or(0));
+            ceilings.entry(device).and_modify(|it| *it = ceiling.min(*it)).or_insert(ceiling);
+        }
+        Ok(ceilings)
     }
 
     /// What a device has said that it has seen. A base that this device never read counts as

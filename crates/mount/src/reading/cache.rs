@@ -1,7 +1,7 @@
 //! Blobs on the disk, each in a file of pieces that are sealed one by one.
 //!
 //! Whole blobs are kept, since the sizes of chunks would tell which files these are. A file is only
-//! a copy, so nothing is synced, and one that does not open is removed.
+//! a copy, so one that does not open is removed. Only pinned ones are synced, and then made read-only to say so.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -62,6 +62,8 @@ struct Kept {
     length: u64,
     /// Whether its time says that it was used in this run. That orders the next run's index.
     is_dated: bool,
+    /// Whether it is whole and survives a power cut.
+    is_secure: bool,
     /// The chunks in it that have matched their hashes, and can now be read in parts.
     checked: Vec<Chunk>,
 }
@@ -93,19 +95,22 @@ impl Cache {
         for entry in dir.read_dir()? {
             let entry = entry?;
             match (entry.file_name().to_string_lossy().parse::<Name>(), entry.metadata()) {
-                (Ok(name), Ok(file)) => found.push((file.modified()?, name, file.len())),
+                (Ok(name), Ok(file)) => {
+                    found.push((file.modified()?, name, file.len(), file.permissions().readonly()))
+                }
                 _ => drop(fs::remove_file(entry.path())),
             }
         }
         found.sort();
         let mut index = Index { limit: u64::MAX, ..Index::default() };
-        for (_, name, length) in found {
+        for (_, name, length, is_secure) in found {
             index.bytes += on_disk(length);
             index.files.insert(
                 name,
                 Kept {
                     length,
                     is_dated: false,
+                    is_secure,
                     checked: checked.remove(&name).unwrap_or_default(),
                 },
             );
@@ -129,6 +134,47 @@ impl Cache {
     pub fn has(&self, blob: BlobId) -> bool {
         let name = self.place(blob).name;
         self.index.lock().files.contains_key(&name)
+    }
+
+    pub fn is_confined(&self) -> bool {
+        self.index.lock().limit < u64::MAX
+    }
+
+    pub fn has_secured(&self, blob: BlobId) -> bool {
+        let name = self.place(blob).name;
+        self.index.lock().files.get(&name).is_some_and(|kept| kept.is_secure)
+    }
+
+    pub fn lacks_pinned(&self) -> bool {
+        let index = self.index.lock();
+        index.pinned.iter().any(|name| index.files.get(name).is_none_or(|kept| !kept.is_secure))
+    }
+
+    /// Has a blob of this size survive a power cut. It is removed if it is not whole, or the disk refuses it.
+    pub fn secure(&self, blob: BlobId, size: u64) -> Result<()> {
+        if self.has_secured(blob) {
+            return Ok(());
+        }
+        let name = self.place(blob).name;
+        let length = self.index.lock().files.get(&name).ok_or_else(|| errno(libc::ENOENT))?.length;
+        let secure = || -> Result<()> {
+            let stride = sealed_size(PIECE_BYTES);
+            let pieces = (length as usize).div_ceil(stride).max(1);
+            let ends_early =
+                length as usize == pieces * stride && pieces * PIECE_BYTES < size as usize;
+            if ends_early || self.read(blob, 0..(pieces - 1) * PIECE_BYTES + 1).is_none() {
+                return Err(errno(libc::EIO));
+            }
+            let file = File::open(self.path(name))?;
+            file.sync_all()?;
+            files::sync_dir(&self.dir)?;
+            // A disk that keeps no modes has it checked in each run.
+            let _ = files::set_mode(&file, 0o400);
+            Ok(())
+        };
+        secure().inspect_err(|_| self.remove(blob))?;
+        self.index.lock().files.get_mut(&name).into_iter().for_each(|kept| kept.is_secure = true);
+        Ok(())
     }
 
     pub fn has_checked(&self, chunk: &Chunk) -> bool {
@@ -205,7 +251,10 @@ impl Cache {
         let is_new = written.map(|length| {
             index
                 .files
-                .insert(place.name, Kept { length, is_dated: true, checked: Vec::new() })
+                .insert(
+                    place.name,
+                    Kept { length, is_dated: true, is_secure: false, checked: Vec::new() },
+                )
                 .is_none()
         });
         if !matches!(is_new, Ok(true)) {

@@ -6,7 +6,10 @@ use cranny_format::{DocPath, document::BlobId};
 use futures::{StreamExt, stream};
 
 use super::{Need, Reader, cache::room_for};
-use crate::error::{Result, errno};
+use crate::{
+    error::{Result, errno},
+    tasks::offload,
+};
 
 const FETCHES_AT_ONCE: usize = 16;
 
@@ -45,6 +48,23 @@ impl Reader {
             }
         }
         Ok((pinned, fitting))
+    }
+
+    /// Fetches these blobs, and has them survive a power cut.
+    #[boxed]
+    pub async fn pin_all(&self, blobs: Vec<BlobId>) -> Result<()> {
+        let runtime = self.space.runtime();
+        let secure = || {
+            let (cache, blobs, space) = (self.cache().clone(), blobs.clone(), self.space.clone());
+            let secure = move |blob: BlobId| cache.secure(blob, space.size_of_blob(blob)?);
+            offload(&runtime, move || Ok(blobs.iter().filter(|it| secure(**it).is_err()).count()))
+        };
+        // That also removes what an earlier power cut has spoiled.
+        if secure().await? == 0 {
+            return Ok(());
+        }
+        let fetched = self.fetch_all(blobs.clone()).await;
+        fetched.and(if secure().await? == 0 { Ok(()) } else { Err(errno(libc::EIO)) })
     }
 
     /// Brings these blobs to the disk. One that cannot be had holds up no other.

@@ -2,7 +2,16 @@
 //!
 //! A block is never changed, and its slot is used again only once nothing refers to it.
 
-use std::{collections::BTreeSet, fs::File, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    mem::take,
+    os::unix::fs::FileExt,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use bytes::Bytes;
 use cranny_engine::{DiskError, Runtime};
@@ -31,6 +40,11 @@ pub struct Heap {
     key: Secret,
     runtime: Arc<dyn Runtime>,
     slots: Mutex<Slots>,
+    /// The blocks from since the last sync that succeeded, by their slots.
+    unsynced: Mutex<BTreeMap<u64, Weak<Block>>>,
+    has_failed: AtomicBool,
+    /// The stamps of blocks that the disk has refused, and that memory no longer had.
+    lost: Mutex<BTreeSet<u64>>,
 }
 
 #[derive(Default)]
@@ -61,7 +75,9 @@ impl Heap {
     pub fn new(file: File, key: Secret, runtime: Arc<dyn Runtime>) -> Result<Arc<Self>> {
         let count = file.metadata()?.len().div_ceil(SLOT_BYTES);
         let slots = Slots { count, free: (0..count).collect(), untrimmed: (0..count).collect() };
-        Ok(Arc::new(Self { file: Some(file).into(), key, runtime, slots: slots.into() }))
+        let (file, slots) = (Some(file).into(), slots.into());
+        let (unsynced, has_failed, lost) = Default::default();
+        Ok(Arc::new(Self { file, key, runtime, slots, unsynced, has_failed, lost }))
     }
 
     pub fn claim(self: &Arc<Self>, address: Address) -> Arc<Block> {
@@ -80,6 +96,7 @@ impl Heap {
         let address = Address { slot, length: sealed.len() as u32, stamp };
         let block = Arc::new(Block { heap: self.clone(), address });
         self.with_file(|file| file.write_all_at(&sealed, slot * SLOT_BYTES))?;
+        self.unsynced.lock().insert(slot, Arc::downgrade(&block));
         Ok(block)
     }
 
@@ -93,8 +110,40 @@ impl Heap {
         self.with_file(|file| check_room(file, RESERVE_BYTES))
     }
 
+    /// Linux reports a failed write once, and then calls its pages clean. So after a failure, only
+    /// blocks that are written again can count as synced.
     pub fn sync(&self) -> Result<()> {
-        self.with_file(File::sync_data)
+        let unsynced = take(&mut *self.unsynced.lock());
+        let blocks = Vec::from_iter(unsynced.values().filter_map(Weak::upgrade));
+        let mut doubted = blocks.iter().filter(|_| self.has_failed.load(SeqCst));
+        let written = doubted.try_for_each(|block| self.write_again(block.address));
+        let synced = written.and_then(|()| self.with_file(File::sync_data));
+        self.has_failed.store(synced.is_err(), SeqCst);
+        if synced.is_err() {
+            let again = blocks.iter().map(|block| (block.address.slot, Arc::downgrade(block)));
+            self.unsynced.lock().extend(again);
+        }
+        synced
+    }
+
+    fn write_again(&self, address: Address) -> Result<()> {
+        let Ok(plain) = self.get(address) else {
+            self.lost.lock().insert(address.stamp);
+            return Ok(());
+        };
+        let sealed = self.place(address.stamp).seal_bytes(&plain, &mut self.runtime.rng());
+        // No reader may meet the hole.
+        let (alone, start) = (self.file.write(), address.slot * SLOT_BYTES);
+        let file = alone.as_ref().ok_or_else(DiskError::closed)?;
+        // ext4 goes on reading an extent as zeros if the first write to it has failed.
+        let _ = files::punch_hole(file, start, SLOT_BYTES);
+        Ok(file.write_all_at(&sealed, start)?)
+    }
+
+    /// Whether any of these blocks is known to be on no disk.
+    pub fn has_lost<'a>(&self, mut blocks: impl Iterator<Item = &'a Arc<Block>>) -> bool {
+        let lost = self.lost.lock();
+        !lost.is_empty() && blocks.any(|block| lost.contains(&block.address.stamp))
     }
 
     /// Gives the room of free slots back to the disk.

@@ -82,6 +82,11 @@ impl Body {
         Ok(())
     }
 
+    /// Fails if the disk has lost a part of it.
+    pub fn check_whole(&self) -> Result<()> {
+        if self.heap.has_lost(self.now.blocks.values()) { Err(errno(libc::EIO)) } else { Ok(()) }
+    }
+
     /// Enough of it to read a range.
     pub fn snapshot(&self, range: Range<u64>) -> Snapshot {
         let span = range.start / BLOCK..range.end.div_ceil(BLOCK);

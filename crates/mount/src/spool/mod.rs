@@ -7,6 +7,7 @@
 mod blocks;
 mod body;
 pub mod records;
+mod reserve;
 #[cfg(test)]
 mod tests;
 
@@ -197,7 +198,7 @@ impl Spool {
         Body::new(self.heap.clone(), 0, Blocks::new())
     }
 
-    /// Reads a row that was written by [`Self::write_through`].
+    /// Reads a row that is committed, or was written by [`Self::write_through`].
     pub fn get<T: DeserializeOwned>(&self, key: &Key) -> Result<Option<T>> {
         Ok(self.db.get(&encode(key))?.map(|value| decode(&value)).transpose()?)
     }
@@ -216,7 +217,7 @@ impl Spool {
         }
         for (number, note) in notes.range(*unwritten..) {
             let row = (tentative(*number), Some(encode(&(&note.rows, &note.written))));
-            self.db.write([row].into(), false)?;
+            self.insist(|| Ok(self.db.write([row.clone()].into(), false)?))?;
             *unwritten = number + 1;
         }
         Ok(())
@@ -238,7 +239,7 @@ impl Spool {
         // A tentative row that came after its own commit would undo later ones.
         self.take(Note::default())?;
         self.heap.sync()?;
-        self.db.write(batch, true)?;
+        self.insist(|| Ok(self.db.write(batch.clone(), true)?))?;
         let mut pending = self.pending.lock();
         pending.notes = take(&mut pending.notes).split_off(&end);
         Ok(())
@@ -253,7 +254,9 @@ impl Spool {
         let mut is_marked = self.is_marked.lock();
         match (*is_marked, is_unsaved) {
             (false, true) => {
-                files::private_file().open(self.dir.join(UNSAVED))?;
+                self.insist(|| {
+                    Ok(files::private_file().open(self.dir.join(UNSAVED)).map(drop)?)
+                })?;
                 files::sync_dir(&self.dir)?;
             }
             (true, false) => fs::remove_file(self.dir.join(UNSAVED))?,

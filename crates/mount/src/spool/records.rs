@@ -1,8 +1,12 @@
 //! What a spool's database holds.
 
+use std::collections::BTreeMap;
+
 use cranny_engine::{Entry, FileInfo, VersionRef};
 use cranny_format::{DocPath, Hash, document::Attributes};
 use serde::{Deserialize, Serialize};
+
+use crate::programs::Program;
 
 /// A row's key. Its first byte is its variant.
 #[derive(Serialize, Deserialize)]
@@ -13,10 +17,41 @@ pub enum Key {
     Draft(DocPath),
     /// The address of a block, by its body and its position there.
     Block(u64, u64),
-    /// The [`Base`] that a program here last read or wrote at a path.
+    /// The [`Base`] that a release up to 0.3.0 kept in place of a [`Sight`].
     Seen(DocPath),
     /// Nothing: settings with this hash were written here.
     OwnSettings(Hash),
+    /// The [`Sight`] of a path.
+    Sight(DocPath),
+    /// The [`Extras`] of the file in a path's [`Record`], if it has any.
+    Extras(DocPath),
+    /// The mode that a program here gave to a hook or a launcher with this hash and name.
+    OwnMode(Hash, String),
+}
+
+/// Which versions of a file the programs here know.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sight {
+    /// The last that was read or written for the user.
+    pub last: Base,
+    /// The last of each program, the latest program last.
+    pub programs: Vec<(Program, Base)>,
+}
+
+/// Pages of a file, by their offsets.
+pub type Pages = BTreeMap<u64, Vec<u8>>;
+
+/// What few files have.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extras {
+    /// What was written through a memory map over a saved version, until that has a body.
+    pub pages: Pages,
+    /// Whether it is shown with fewer rights than a colleague gave it.
+    pub is_narrowed: bool,
+    /// The hash of the saved version of which its body is only a copy.
+    pub copy_of: Option<Hash>,
+    /// Whether it is no version of the document that its path had.
+    pub is_stranger: bool,
 }
 
 /// What the catalogue showed at a path. It has no versions if that was nothing.

@@ -1,12 +1,9 @@
 //! The paths that have changed here, and keeping them in the spool.
 
-use std::{mem::take, time::Duration};
+use std::time::Duration;
 
-use cranny_engine::{
-    Entry,
-    databases::{database_of, is_paged},
-};
-use cranny_folder::{WaitReason, Waiting, repository};
+use cranny_engine::databases::database_of;
+use cranny_folder::{WaitReason, Waiting};
 use cranny_format::DocPath;
 use rand::RngExt;
 
@@ -16,7 +13,7 @@ use crate::{
     reading::Stored,
     spool::{
         Found, Note,
-        records::{Base, Content, Key, Lineage, NodeRecord, Record},
+        records::{Content, Extras, Key, Lineage, NodeRecord, Record},
     },
 };
 
@@ -33,6 +30,8 @@ pub struct Draft {
     pub is_ignored: Option<bool>,
     /// Whether the user, or the brake, has let its deletion pass.
     pub has_passed: bool,
+    /// Whether the stores cannot lend it their bytes.
+    pub needs_body: bool,
     pub waits_for: Option<WaitReason>,
     /// Why its last save failed, and when.
     pub trouble: Option<(String, Duration)>,
@@ -48,7 +47,7 @@ pub struct Queue {
 
 impl Draft {
     fn new(lineage: Lineage, now: Duration) -> Self {
-        let (lane, is_ignored, has_passed, waits_for, trouble) = Default::default();
+        let (lane, is_ignored, has_passed, needs_body, waits_for, trouble) = Default::default();
         Self {
             lineage,
             first_at: now,
@@ -57,6 +56,7 @@ impl Draft {
             lane,
             is_ignored,
             has_passed,
+            needs_body,
             waits_for,
             trouble,
         }
@@ -70,15 +70,17 @@ impl Draft {
 
 impl Tree {
     /// Takes up what an earlier run left in the spool.
-    pub fn restore(&mut self, found: Vec<Found>) {
+    pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {
+                let extras = self.spool.get(&Key::Extras(path.clone()))?.unwrap_or_default();
+                let file = File { body, extras, ..File::default() };
                 let file = match content {
                     Content::Folder => None,
                     Content::Stored(version, info) => {
-                        Some(File { stored: Some(Stored::new(version, info)), ..File::default() })
+                        Some(File { stored: Some(Stored::new(version, info)), ..file })
                     }
-                    Content::Spooled(_) => Some(File { body, ..File::default() }),
+                    Content::Spooled(_) => Some(file),
                 };
                 self.nodes.insert(id, Node::new(Some(path.clone()), origin, attributes, file));
                 self.names.insert(path.clone(), id);
@@ -88,58 +90,45 @@ impl Tree {
             self.drafts
                 .insert(path, Draft { waits_for, ..Draft::new(lineage, self.runtime.now()) });
         }
+        Vec::from_iter(self.names.values().copied()).into_iter().for_each(|ino| self.rely(ino));
+        Ok(())
     }
 
-    /// Notes that a path is about to change. A change that `replaces` keeps nothing of what is there.
-    pub(super) fn begin_change(&mut self, path: &DocPath, replaces: bool) -> Result<()> {
-        self.spool.mark_unsaved(true)?;
-        self.keep_database_of(path)?;
-        let now = self.runtime.now();
+    /// A path's draft. A new one hides what the path last showed.
+    pub(super) fn draft(&mut self, path: &DocPath) -> &mut Draft {
         if !self.drafts.contains_key(path) {
             let shown = self.node_at(path).map(|node| node.origin.clone()).unwrap_or_default();
-            let id = self.runtime.rng().random();
-            let lineage = Lineage { id, changes: 0, shown, seen: None, after: 0 };
-            self.drafts.insert(path.clone(), Draft::new(lineage, now));
+            let (id, after) = (self.runtime.rng().random(), self.space.last_written());
+            let lineage = Lineage { id, changes: 0, shown, seen: None, after };
+            self.drafts.insert(path.clone(), Draft::new(lineage, self.runtime.now()));
+            self.is_due = true;
         }
-        let draft = self.drafts.get_mut(path).expect("it was just added");
-        let Lineage { changes, shown, seen, after, .. } = &mut draft.lineage;
-        // Git writes over its own notes without reading them.
-        if replaces && shown.hash.is_some() && seen.is_none() && repository(path).is_none() {
-            let last: Option<Base> = match self.seen.get(path) {
-                Some(last) => last.clone(),
-                None => self.spool.get(&Key::Seen(path.clone()))?,
-            };
-            // A document that has left the path may live on elsewhere, and this is no edit of it.
-            let doc = |base: &Base| base.versions.first().map(|version| version.doc);
-            let last = last.filter(|last| last.hash != shown.hash);
-            *seen = last.map(|last| if doc(&last) == doc(shown) { last } else { Base::default() });
-        }
-        (*changes, *after) = (*changes + 1, self.space.last_written());
+        self.drafts.get_mut(path).expect("it was just added")
+    }
+
+    /// Notes that a path is about to change.
+    pub(super) fn begin_change(&mut self, path: &DocPath) -> Result<()> {
+        self.spool.mark_unsaved(true)?;
+        // No more is accepted while the disk refuses the record of an earlier change.
+        self.spool.take(Note::default())?;
+        self.keep_database_of(path)?;
+        let (now, after) = (self.runtime.now(), self.space.last_written());
+        let draft = self.draft(path);
+        (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
         (draft.last_at, draft.is_noted, draft.has_passed, draft.waits_for) =
             (now, false, false, None);
-        draft.is_ignored.take_if(|_| replaces);
         self.is_due = true;
         Ok(())
     }
 
-    /// Gives a log's database a draft, so that no other device's version comes to lie beside that log.
-    fn keep_database_of(&mut self, log: &DocPath) -> Result<()> {
-        let Some((main, _)) = database_of(log) else { return Ok(()) };
-        let stored = self.node_at(&main).and_then(Node::stored);
-        if self.drafts.contains_key(&main) || !stored.is_some_and(|it| is_paged(it.info.size)) {
-            return Ok(());
+    /// Gives up the changes of these paths, which then show the catalogue again.
+    pub(super) fn discard(&mut self, paths: impl IntoIterator<Item = DocPath>) -> Result<()> {
+        let (paths, mut note) = (Vec::from_iter(paths), Note::default());
+        for path in &paths {
+            self.vacate(path, &mut note);
+            self.drafts.remove(path);
         }
-        self.begin_change(&main, false)?;
-        self.note(Note::default(), [&main])
-    }
-
-    /// Whether an entry is the log of some other version of a database that has changed here.
-    pub(super) fn is_foreign_log(&self, entry: &Entry) -> Result<bool> {
-        let main = database_of(&entry.path).and_then(|(main, _)| self.drafts.get(&main));
-        let Some(main) = main else { return Ok(false) };
-        let partners = self.space.partners(entry.version)?;
-        Ok(!partners.is_empty()
-            && !partners.iter().any(|it| main.lineage.shown.versions.contains(it)))
+        self.note(note, &paths)
     }
 
     pub(super) fn node_at(&self, path: &DocPath) -> Option<&Node> {
@@ -148,13 +137,14 @@ impl Tree {
 
     /// Adds to a note what a path holds now, or that it has no draft any more.
     pub(super) fn add_to(&mut self, path: &DocPath, note: &mut Note) -> Result<()> {
+        self.names.get(path).copied().into_iter().for_each(|ino| self.rely(ino));
         let draft = self.drafts.get_mut(path);
-        let mut record = None;
+        let (mut record, mut extras) = (None, None);
         if let Some(&id) = self.names.get(path) {
             let node = self.nodes.get_mut(&id).expect("a name has a node");
             if let Some(File { body: Some(body), stored, .. }) = &mut node.file {
                 match (&draft, stored) {
-                    (Some(_), None) => body.add_to(id, note)?,
+                    (Some(_), None) => self.spool.insist(|| body.add_to(id, note))?,
                     _ => body.remove_from(id, note),
                 }
             }
@@ -169,7 +159,9 @@ impl Tree {
                 attributes: node.attributes,
                 content,
             });
+            extras = node.file.as_ref().map(|file| &file.extras).filter(|_| draft.is_some());
         }
+        note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {
             draft.is_noted = true;
             let is_held = draft.waits_for == HELD;
@@ -190,9 +182,19 @@ impl Tree {
         added.into_iter().collect()
     }
 
+    /// The same for a change that has taken effect, and so must not be said to have failed. If the disk
+    /// refuses it, the next change, `fsync` or closing of the mount tries again, and fails.
+    pub(super) fn note_done<'a>(
+        &mut self,
+        note: Note,
+        paths: impl IntoIterator<Item = &'a DocPath>,
+    ) {
+        let _ = self.note(note, paths);
+    }
+
     /// Has a file's changes survive a kill.
     pub fn flush(&mut self, ino: Ino) -> Result<()> {
-        let path = self.node(ino)?.path.clone().filter(|path| self.names.get(path) == Some(&ino));
+        let path = self.path_of(ino);
         let path = path.filter(|path| self.drafts.get(path).is_some_and(|draft| !draft.is_noted));
         self.note(Note::default(), &path)
     }
@@ -201,27 +203,24 @@ impl Tree {
     pub fn flush_all(&mut self) -> Result<()> {
         let paths = self.drafts.iter().filter(|(_, draft)| !draft.is_noted);
         let paths = Vec::from_iter(paths.map(|(path, _)| path.clone()));
-        self.note(Note::default(), &paths)?;
-        self.flush_seen()
-    }
-
-    pub fn flush_seen(&mut self) -> Result<()> {
-        let mut note = Note::default();
-        take(&mut self.seen)
-            .into_iter()
-            .for_each(|(path, base)| note.set(Key::Seen(path), base.as_ref()));
-        self.spool.write_through(note)
+        self.note(Note::default(), &paths)
     }
 
     /// Refuses any further change.
-    pub fn close(&mut self) -> Result<()> {
+    pub fn close(&mut self) {
         self.is_closed = true;
-        self.flush_all()
+    }
+
+    /// Whether a file is not to be saved. A log goes wherever its database does.
+    fn stays_here(&self, path: &DocPath) -> bool {
+        let main = database_of(path).filter(|_| self.is_companion(path));
+        let main = main.and_then(|(main, _)| self.drafts.get(&main));
+        main.unwrap_or(&self.drafts[path]).stays_here() || self.is_leftover(path)
     }
 
     fn queued(&self) -> impl Iterator<Item = (&DocPath, &Draft)> {
         self.drafts.iter().filter(|(path, draft)| match self.names.contains_key(*path) {
-            true => !draft.stays_here(),
+            true => !self.stays_here(path) && (draft.lane.is_some() || !self.is_unchanged(path)),
             // A folder that waits for its files is no change of its own.
             false => {
                 draft.lane.is_some()

@@ -1,14 +1,26 @@
 //! The changes that programs make.
 
+use std::time::Duration;
+
 use cranny_folder::holds_rules;
 use cranny_format::DocPath;
 
 use super::{FOLDER_MODE, File, Ino, Node, Stat, Tree, join};
 use crate::{
     error::{Error, Result, errno},
+    programs::Program,
     reading::Stored,
-    spool::{Body, Note, records::Base},
+    spool::{
+        Body, Note,
+        records::{Base, Sight},
+    },
 };
+
+/// The kernel's pages are multiples of this.
+const PAGE_BYTES: usize = 4096;
+
+/// A file that is made so long after another of its name was removed is no version of that.
+const REWRITE_GAP_MAX: Duration = Duration::from_secs(5);
 
 /// What `truncate`, `chmod` and `utimensat` set.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -27,22 +39,44 @@ impl Tree {
         }
     }
 
-    /// Makes a file with this mode, or with `None` a folder.
-    pub fn create(&mut self, parent: Ino, name: &str, mode: Option<u16>) -> Result<Stat> {
-        let path = self.new_path(parent, name)?;
+    /// Makes a program's file with this mode, or with `None` a folder.
+    pub fn create(
+        &mut self,
+        parent: Ino,
+        name: &str,
+        kind: Option<(Program, u16)>,
+    ) -> Result<Stat> {
+        let (path, (program, mode)) = (self.new_path(parent, name)?, kind.unzip());
+        program.map(|program| self.take_log(&path, program)).transpose()?;
         if self.find(&path)?.is_some() {
             return Err(errno(libc::EEXIST));
         }
-        self.begin_change(&path, true)?;
-        let file = mode.map(|_| File { body: Some(self.spool.new_body()), ..File::default() });
+        let is_stranger = self.is_long_gone(&path);
+        self.begin_change(&path)?;
+        self.make_way(&path, program.filter(|_| !is_stranger))?;
+        let mut file = mode.map(|_| File { body: Some(self.spool.new_body()), ..File::default() });
+        file.iter_mut().for_each(|file| file.extras.is_stranger = is_stranger);
         let attributes = self.attributes_now(mode.unwrap_or(FOLDER_MODE) & 0o777);
         let node = Node::new(Some(path.clone()), Base::default(), attributes, file);
         let ino = self.add(&path, &self.runtime.seed(), node);
         self.date_parent(&path);
-        if mode.is_none() {
-            self.flush(ino)?;
+        match program {
+            Some(program) => self.note_known(ino, program, true)?,
+            None => self.note_done(Note::default(), [&path]),
         }
         self.refer_to(ino)
+    }
+
+    fn is_long_gone(&self, path: &DocPath) -> bool {
+        self.is_gone(path.as_str())
+            && (self.runtime.now() > self.drafts[path].last_at + REWRITE_GAP_MAX
+                || self.inherited.contains(path))
+    }
+
+    /// Readies a drafted path for a program's other file, or with `None` for what replaces nothing.
+    fn make_way(&mut self, path: &DocPath, program: Option<Program>) -> Result<()> {
+        self.draft(path).is_ignored = None;
+        program.map_or(Ok(()), |program| self.spare_unseen(path, program, false))
     }
 
     /// Rules count only in the space's folder. One here would seem to keep files back, and not do so.
@@ -52,56 +86,91 @@ impl Tree {
         if holds_rules(path.as_str()) { Err(errno(libc::EPERM)) } else { Ok(path) }
     }
 
-    pub fn write(&mut self, ino: Ino, offset: u64, bytes: &[u8]) -> Result<()> {
-        self.edit(ino, false)?.write(offset, bytes)
+    pub fn write(&mut self, ino: Ino, program: Program, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.edit(ino, program, offset, false)?.write(offset, bytes)
     }
 
-    pub fn set(&mut self, ino: Ino, changes: Changes) -> Result<Stat> {
+    /// Keeps pages of a memory map beside a file that has no body, and says whether they are its first.
+    /// Their program takes them for written, so they must wait for no store.
+    pub fn keep_pages(
+        &mut self,
+        ino: Ino,
+        program: Program,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<bool> {
+        let pages = &mut self.begin_edit(ino, program, offset)?.extras.pages;
+        let are_first = pages.is_empty();
+        pages.extend((offset..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES).map(Vec::from)));
+        Ok(are_first)
+    }
+
+    pub fn set(&mut self, ino: Ino, program: Program, changes: Changes) -> Result<Stat> {
         let is_file = self.node(ino)?.file.is_some();
         if changes == Changes::default() {
             return self.stat(ino);
         }
         self.check_writable()?;
         match changes.size {
-            Some(size) => self.edit(ino, size == 0)?.resize(size)?,
-            None if is_file => self.begin_change_of(ino, false)?,
+            Some(size) => self.edit(ino, program, size, size == 0)?.resize(size)?,
+            None if is_file => drop(self.begin_change_of(ino)?),
             None => {}
         }
         let node = self.node_mut(ino)?;
         node.attributes.mode = changes.mode.map_or(node.attributes.mode, |mode| mode & 0o777);
         node.attributes.modified_ns = changes.modified_ns.unwrap_or(node.attributes.modified_ns);
-        if node.writers == 0 {
-            self.flush(ino)?;
+        node.file.iter_mut().for_each(|file| file.extras.is_narrowed &= changes.mode.is_none());
+        if is_file && node.writers == 0 {
+            self.note_done(Note::default(), &self.path_of(ino));
         }
         self.stat(ino)
     }
 
-    /// The body of a file that is about to change, or [`Error::NeedsBody`].
-    fn edit(&mut self, ino: Ino, replaces: bool) -> Result<&mut Body> {
+    /// The body of a file that is about to change from an offset on, or [`Error::NeedsBody`].
+    fn edit(&mut self, ino: Ino, program: Program, from: u64, empties: bool) -> Result<&mut Body> {
+        let file = self.node(ino)?.file.as_ref().ok_or_else(|| errno(libc::EISDIR))?;
+        if file.body.is_none() && !empties && file.size() > 0 {
+            return Err(Error::NeedsBody);
+        }
+        let spool = self.spool.clone();
+        let file = self.begin_edit(ino, program, from)?;
+        (file.stored, file.extras.pages) = Default::default();
+        file.extras.copy_of = None;
+        Ok(file.body.get_or_insert_with(|| spool.new_body()))
+    }
+
+    fn begin_edit(&mut self, ino: Ino, program: Program, from: u64) -> Result<&mut File> {
         if self.is_closed {
             return Err(cranny_engine::Error::Closed.into());
         }
-        let file = self.node(ino)?.file.as_ref().ok_or_else(|| errno(libc::EISDIR))?;
-        if file.body.is_none() && !replaces && file.size() > 0 {
-            return Err(Error::NeedsBody);
+        // What is only added at the end destroys nothing.
+        let file = self.node(ino)?.file.as_ref().filter(|_| self.path_of(ino).is_some());
+        let may_be_blind = file.is_some_and(|file| {
+            (from == 0 || from < file.size()) && !file.readers.contains(&program)
+        });
+        if let Some(path) = self.begin_change_of(ino)?.filter(|_| may_be_blind) {
+            self.spare_unseen(&path, program, true)?;
+            self.note_known(ino, program, true)?;
         }
-        self.begin_change_of(ino, replaces)?;
         let now = self.attributes_now(0).modified_ns;
-        let node = self.nodes.get_mut(&ino).expect("it was just found");
+        let node = self.node_mut(ino)?;
         node.attributes.modified_ns = now;
-        let file = node.file.get_or_insert_default();
-        file.stored = None;
-        Ok(file.body.get_or_insert_with(|| self.spool.new_body()))
+        Ok(node.file.get_or_insert_default())
     }
 
     /// Gives a file the body that was copied from `source`, unless it has changed meanwhile. A draft
     /// then no longer depends on that version.
-    pub fn give_body(&mut self, ino: Ino, source: &Stored, body: Body) -> Result<()> {
+    pub fn give_body(&mut self, ino: Ino, source: &Stored, mut body: Body) -> Result<()> {
         let Some(Node { file: Some(file), path: Some(path), .. }) = self.nodes.get_mut(&ino) else {
             return Ok(());
         };
         if file.stored.as_ref().is_some_and(|it| it.info.hash == source.info.hash) {
+            file.extras.pages.iter().try_for_each(|(offset, page)| body.write(*offset, page))?;
             file.body.get_or_insert(body);
+            match std::mem::take(&mut file.extras.pages).is_empty() {
+                true => file.extras.copy_of = Some(source.info.hash),
+                false => file.stored = None,
+            }
             if self.names.get(path) == Some(&ino)
                 && let Some(draft) = self.drafts.get_mut(path)
             {
@@ -111,54 +180,88 @@ impl Tree {
         self.flush(ino)
     }
 
-    /// A file that a newer version has displaced takes its path back, and the space then keeps both.
-    fn begin_change_of(&mut self, ino: Ino, replaces: bool) -> Result<()> {
+    /// Gives the path that is changing. A file that a newer version has displaced takes its path back, and
+    /// the space then keeps both.
+    pub(super) fn begin_change_of(&mut self, ino: Ino) -> Result<Option<DocPath>> {
         let node = self.node(ino)?;
-        let Some(mut path) = node.path.clone().filter(|_| !node.is_removed) else { return Ok(()) };
+        let Some(mut path) = node.path.clone().filter(|_| !node.is_removed) else {
+            return Ok(None);
+        };
         if self.names.get(&path) != Some(&ino) {
             let version = *node.origin.versions.first().ok_or_else(|| errno(libc::ESTALE))?;
-            while self.drafts.contains_key(&path) {
+            while self.drafts.contains_key(&path) || self.is_pinned(&path) {
                 path = self.space.conflict_name(&path, version)?;
                 self.node_mut(ino)?.origin = Base::default();
             }
             self.node_mut(ino)?.path = Some(path.clone());
             self.names.insert(path.clone(), ino).inspect(|newer| self.forget(*newer, 0));
+            // Whatever else its program has read since, this is an edit of the older version.
+            let sight = Sight { last: self.basis(&path), programs: Vec::new() };
+            self.sights.insert(path.clone(), Some(sight));
         }
-        self.begin_change(&path, replaces)
+        self.begin_change(&path).map(|()| Some(path))
     }
 
     /// Removes a file, or an empty folder.
-    pub fn remove(&mut self, parent: Ino, name: &str) -> Result<()> {
+    pub fn remove(&mut self, parent: Ino, name: &str, program: Program) -> Result<()> {
         self.check_writable()?;
         let (path, mut note) = (self.path_in(parent, name)?, Note::default());
         self.last_shown(&path)?.ok_or_else(|| errno(libc::ENOENT))?;
         self.check_empty(&path)?;
         self.keep_folder(parent)?;
-        self.begin_change(&path, true)?;
+        self.begin_change(&path)?;
+        self.spare_unseen_backup(&path, program)?;
         self.vacate(&path, &mut note);
-        self.note(note, [&path])
+        self.note_done(note, [&path]);
+        Ok(())
     }
 
-    pub fn rename(&mut self, from: (Ino, &str), to: (Ino, &str), may_replace: bool) -> Result<()> {
+    pub fn rename(
+        &mut self,
+        from: (Ino, &str),
+        to: (Ino, &str),
+        may_replace: bool,
+        program: Program,
+    ) -> Result<()> {
         let (old, new) = (self.path_in(from.0, from.1)?, self.new_path(to.0, to.1)?);
-        self.last_shown(&old)?.ok_or_else(|| errno(libc::ENOENT))?;
+        let ino = self.last_shown(&old)?.ok_or_else(|| errno(libc::ENOENT))?;
         if self.last_shown(&new)?.is_some() && !may_replace {
             return Err(errno(libc::EEXIST));
         }
         self.check_empty(&new)?;
-        let moves = self.moves(old.clone(), new.clone())?;
+        let (moves, is_stranger) = (self.moves(old.clone(), new.clone())?, self.is_long_gone(&new));
+        // What is known of a saved version goes with it.
+        let mut sights = Vec::new();
+        for (old, new) in
+            moves.iter().filter(|(old, _)| self.nodes[&self.names[old]].origin.hash.is_some())
+        {
+            sights.push((new.clone(), Some(self.sight(old)?)));
+        }
+        let is_file = self.node(ino)?.file.is_some();
         self.keep_folder(from.0)?;
         let paths = || moves.iter().flat_map(|(old, new)| [old, new]);
-        paths().try_for_each(|path| self.begin_change(path, true))?;
+        paths().try_for_each(|path| self.begin_change(path))?;
+        for (old, new) in &moves {
+            let replaces = !is_stranger && self.node_at(old).is_some_and(|it| it.file.is_some());
+            self.make_way(new, replaces.then_some(program))?;
+        }
         let mut note = Note::default();
         for (old, new) in &moves {
             self.vacate(new, &mut note);
             let ino = self.names.remove(old).expect("it was just found");
             self.names.insert(new.clone(), ino);
-            self.nodes.entry(ino).and_modify(|node| node.path = Some(new.clone()));
+            let node = self.nodes.get_mut(&ino).expect("a name has a node");
+            node.path = Some(new.clone());
+            node.file.iter_mut().for_each(|file| file.extras.is_stranger = is_stranger);
         }
+        if is_file && sights.is_empty() {
+            // At worst, its next save is kept beside this one.
+            let _ = self.note_known(ino, program, true);
+        }
+        self.sights.extend(sights);
         self.date_parent(&old);
-        self.note(note, paths())
+        self.note_done(note, paths());
+        Ok(())
     }
 
     /// A path and each below it, with where it goes. Whatever can fail for one of them fails here.
@@ -201,12 +304,12 @@ impl Tree {
         match path
             .filter(|path| self.names.get(path) == Some(&ino) && !self.drafts.contains_key(path))
         {
-            Some(path) => self.begin_change(&path, false).and_then(|()| self.flush(ino)),
+            Some(path) => self.begin_change(&path).and_then(|()| self.flush(ino)),
             None => Ok(()),
         }
     }
 
-    fn vacate(&mut self, path: &DocPath, note: &mut Note) {
+    pub(super) fn vacate(&mut self, path: &DocPath, note: &mut Note) {
         self.date_parent(path);
         let Some(ino) = self.names.remove(path) else { return };
         let node = self.nodes.get_mut(&ino).expect("a name has a node");

@@ -79,7 +79,9 @@ impl Inherited {
                 it.author == space.device()
                     && it.sequence > self.lineage.after
                     && !self.lineage.shown.versions.contains(&it.version)
-                    && it.file.is_none_or(|file| file.attributes.unmarked() == self.attributes)
+                    && it.file.is_none_or(|file| {
+                        Attributes { bond: None, ..file.attributes.unmarked() } == self.attributes
+                    })
                     && it.path.as_ref() == Some(path)
                     && !it.version.is_repack()
             }));

@@ -5,35 +5,47 @@
 //! and the kernel may cache them for as long as it likes.
 
 mod brake;
+mod databases;
 mod drafts;
 mod editing;
 mod inherited;
 mod planning;
 mod receipts;
+mod sight;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound,
     sync::Arc,
 };
 
-use cranny_engine::{Child, Entry, Runtime, Space};
+use cranny_engine::{Child, Entry, FileInfo, Runtime, Space, VersionRef};
 use cranny_folder::vetting;
-use cranny_format::{DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX};
+use cranny_format::{
+    DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX, manifest::Vector,
+};
 
 use self::{brake::Brake, drafts::Draft};
 pub use self::{
+    drafts::Queue,
     editing::Changes,
     planning::{Job, Lane, Outgoing},
     receipts::Receipt,
 };
 use crate::{
     error::{Error, Result, errno},
+    programs::Program,
     reading::Stored,
-    spool::{Body, Spool, records::Base},
+    spool::{
+        Body, Spool,
+        records::{Base, Extras, Key, Sight},
+    },
 };
 
 pub type Ino = u64;
+
+/// Keeps a version from compaction.
+pub type Reliance = Arc<Option<VersionRef>>;
 
 const ROOT: Ino = 1;
 
@@ -52,7 +64,11 @@ pub struct Tree {
     /// The drafts of an earlier run, until it is known that they are not saved already.
     inherited: Vec<DocPath>,
     /// What programs have read or written since the spool was last told.
-    seen: HashMap<DocPath, Option<Base>>,
+    sights: HashMap<DocPath, Option<Sight>>,
+    /// How far each log went when the space was first mounted.
+    outset: Vector,
+    /// The files that programs have open.
+    open: BTreeSet<Ino>,
     brake: Brake,
     /// Whether some draft may be worth saving.
     is_due: bool,
@@ -72,6 +88,7 @@ pub struct Node {
     lookups: u64,
     opens: u32,
     writers: u32,
+    reliance: Option<Reliance>,
 }
 
 /// A file's bytes. It has both while it stays open for writing after a save.
@@ -79,7 +96,11 @@ pub struct Node {
 pub struct File {
     pub stored: Option<Arc<Stored>>,
     pub body: Option<Body>,
-    was_read: bool,
+    pub extras: Extras,
+    /// The programs that know what it holds.
+    readers: Vec<Program>,
+    /// Whether it was opened to read and write since it was last closed, as a shared mapping needs.
+    may_be_mapped: bool,
 }
 
 /// What `stat` says.
@@ -105,12 +126,26 @@ impl Node {
         attributes: Attributes,
         file: Option<File>,
     ) -> Self {
-        Self { path, is_removed: false, origin, attributes, file, lookups: 0, opens: 0, writers: 0 }
+        let (is_removed, lookups, opens, writers, reliance) = Default::default();
+        Self { path, is_removed, origin, attributes, file, lookups, opens, writers, reliance }
     }
 
     fn stored(&self) -> Option<&Arc<Stored>> {
         self.file.as_ref()?.stored.as_ref()
     }
+}
+
+/// What a program may do with a file that it opens.
+#[derive(Clone, Copy)]
+pub struct Access {
+    pub reads: bool,
+    pub writes: bool,
+    pub empties: bool,
+}
+
+/// A saved version's attributes as a node has them.
+fn plain(attributes: Attributes) -> Attributes {
+    Attributes { mode: attributes.mode & 0o777 | 0o400, bond: None, ..attributes }
 }
 
 /// The rows of a map that lie below a folder.
@@ -131,8 +166,8 @@ fn join(folder: Option<&DocPath>, name: &str) -> Result<DocPath> {
 }
 
 impl Tree {
-    pub fn new(space: Space, spool: Arc<Spool>) -> Self {
-        let (nodes, names, drafts, inherited, seen, brake) = Default::default();
+    pub fn new(space: Space, spool: Arc<Spool>, outset: Vector) -> Self {
+        let (nodes, names, drafts, inherited, sights, open, brake) = Default::default();
         let (runtime, is_due, is_closed) = (space.runtime(), true, false);
         let mut tree = Self {
             space,
@@ -142,7 +177,9 @@ impl Tree {
             names,
             drafts,
             inherited,
-            seen,
+            sights,
+            outset,
+            open,
             brake,
             is_due,
             is_closed,
@@ -160,14 +197,17 @@ impl Tree {
         self.nodes.get_mut(&ino).ok_or_else(|| errno(libc::ESTALE))
     }
 
+    /// The path that shows a node, if one does.
+    fn path_of(&self, ino: Ino) -> Option<DocPath> {
+        self.nodes.get(&ino)?.path.clone().filter(|path| self.names.get(path) == Some(&ino))
+    }
+
     pub fn stat(&self, ino: Ino) -> Result<Stat> {
-        let Node { file, attributes, is_removed, .. } = self.node(ino)?;
-        Ok(Stat {
-            ino,
-            size: file.as_ref().map(File::size),
-            attributes: *attributes,
-            is_removed: *is_removed,
-        })
+        let &Node { ref path, ref file, attributes, is_removed, .. } = self.node(ino)?;
+        let vetted =
+            path.as_ref().filter(|_| file.as_ref().is_some_and(|it| it.extras.is_narrowed));
+        let attributes = vetted.map_or(attributes, |path| vetting::attributes(path, attributes));
+        Ok(Stat { ino, size: file.as_ref().map(File::size), attributes, is_removed })
     }
 
     /// Gives the kernel a reference to what a folder has under a name.
@@ -184,7 +224,18 @@ impl Tree {
         self.stat(ino)
     }
 
+    /// Keeps a node's version from compaction while a program or a draft may need its bytes.
+    fn rely(&mut self, ino: Ino) {
+        let is_drafted = self.path_of(ino).is_some_and(|path| self.drafts.contains_key(&path));
+        let Some(node) = self.nodes.get_mut(&ino) else { return };
+        let version = node.stored().filter(|_| is_drafted || node.opens > 0).map(|it| it.version);
+        if node.reliance.as_deref().copied().flatten() != version {
+            node.reliance = version.map(|version| self.space.rely_on(Some(version)));
+        }
+    }
+
     pub fn forget(&mut self, ino: Ino, lookups: u64) {
+        self.rely(ino);
         let Some(node) = self.nodes.get_mut(&ino) else { return };
         node.lookups = node.lookups.saturating_sub(lookups);
         if node.writers == 0
@@ -207,6 +258,8 @@ impl Tree {
     /// Drops every reference of a kernel that is no longer attached.
     pub fn forget_all(&mut self) {
         self.nodes.values_mut().for_each(|node| (node.opens, node.writers) = (0, 0));
+        self.open.clear();
+        self.is_due = true;
         Vec::from_iter(self.nodes.keys().copied())
             .into_iter()
             .for_each(|ino| self.forget(ino, u64::MAX));
@@ -214,46 +267,69 @@ impl Tree {
 
     /// The files that programs have open.
     pub fn open_files(&self) -> Vec<Ino> {
-        self.nodes.iter().filter(|(_, node)| node.opens > 0).map(|(ino, _)| *ino).collect()
+        self.open.iter().copied().collect()
     }
 
-    /// Fails if a newer version has come, which makes the kernel look the name up again.
-    pub fn open(&mut self, ino: Ino, writes: bool) -> Result<()> {
+    /// Those of which the kernel may hold changes, each with its path and whether that shows it.
+    pub fn mappable_files(&mut self) -> Vec<(Ino, DocPath, bool)> {
+        let mut mappable = Vec::new();
+        for ino in self.open_files() {
+            let Node { path, file, is_removed, writers, .. } = &self.nodes[&ino];
+            let may_be_mapped = *writers > 0 && file.as_ref().is_some_and(|it| it.may_be_mapped);
+            if let Some(path) = path.clone().filter(|_| may_be_mapped && !is_removed) {
+                let is_shown = self.find(&path).is_ok_and(|found| found == Some(ino));
+                mappable.push((ino, path, is_shown));
+            }
+        }
+        mappable
+    }
+
+    /// Says whether the kernel may answer the program's reads from its cache. It fails if a newer version
+    /// has come, which makes the kernel look the name up again.
+    pub fn open(
+        &mut self,
+        ino: Ino,
+        Access { reads, writes, empties }: Access,
+        program: Program,
+    ) -> Result<bool> {
         if writes {
             self.check_writable()?;
         }
         let node = self.node(ino)?;
-        if let Some(path) = node.path.clone().filter(|_| !node.is_removed)
-            && self.find(&path)? != Some(ino)
-        {
-            return Err(errno(libc::ESTALE));
+        if let Some(path) = node.path.clone().filter(|_| !node.is_removed) {
+            if writes {
+                self.take_log(&path, program)?;
+            }
+            if self.find(&path)? != Some(ino) {
+                return Err(errno(libc::ESTALE));
+            }
+        }
+        // The kernel asks for no byte of an empty file. Whoever may write need not read at all.
+        let is_empty = self.node(ino)?.file.as_ref().is_some_and(|file| file.size() == 0);
+        let has_read = reads && !empties && (!writes || is_empty || self.knows(program, ino)?);
+        if has_read {
+            self.note_read(ino, program)?;
         }
         let node = self.node_mut(ino)?;
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
-        // The kernel asks for no byte of an empty file.
-        if node.file.as_ref().is_some_and(|file| file.size() == 0) {
-            self.note_read(ino);
-        }
-        Ok(())
+        node.file.iter_mut().for_each(|file| file.may_be_mapped |= reads && writes);
+        self.open.insert(ino);
+        self.rely(ino);
+        Ok(has_read || !reads)
     }
 
     pub fn release(&mut self, ino: Ino, writes: bool) {
         let Some(node) = self.nodes.get_mut(&ino) else { return };
         node.opens = node.opens.saturating_sub(1);
         node.writers = node.writers.saturating_sub(writes.into());
-        node.stored().filter(|_| node.opens == 0).inspect(|stored| stored.rest());
-        self.forget(ino, 0);
-    }
-
-    /// Notes that a program knows what a file holds.
-    pub fn note_read(&mut self, ino: Ino) {
-        if let Some(Node { path: Some(path), origin, file: Some(file), .. }) =
-            self.nodes.get_mut(&ino)
-            && !std::mem::replace(&mut file.was_read, true)
-            && !self.drafts.contains_key(path)
-        {
-            self.seen.insert(path.clone(), Some(origin.clone()));
+        if node.opens == 0 {
+            node.stored().inspect(|stored| stored.rest());
+            node.file.iter_mut().for_each(|file| file.may_be_mapped = false);
+            self.open.remove(&ino);
         }
+        // A database may have waited for that.
+        self.is_due |= writes;
+        self.forget(ino, 0);
     }
 
     /// The names in a folder, in order.
@@ -307,7 +383,8 @@ impl Tree {
 
     /// The node that a path shows now.
     fn find(&mut self, path: &DocPath) -> Result<Option<Ino>> {
-        if self.drafts.contains_key(path) {
+        self.clear_leftover(path)?;
+        if self.drafts.contains_key(path) || self.is_pinned(path) {
             return Ok(self.names.get(path).copied());
         }
         let entry = match self.space.entry(path)? {
@@ -318,36 +395,54 @@ impl Tree {
             self.names.remove(path).inspect(|old| self.forget(*old, 0));
             return Ok(None);
         }
-        Ok(Some(self.show(path, entry.as_ref())))
+        self.show(path, entry.as_ref()).map(Some)
     }
 
     /// The node for an entry, or for a folder that has none.
-    fn show(&mut self, path: &DocPath, entry: Option<&Entry>) -> Ino {
+    fn show(&mut self, path: &DocPath, entry: Option<&Entry>) -> Result<Ino> {
         let origin = entry.map(Base::from).unwrap_or_default();
         let known =
             self.names.get(path).copied().filter(|ino| self.nodes[ino].origin.hash == origin.hash);
         if let Some(ino) = known.filter(|ino| self.nodes[ino].origin == origin) {
-            return ino;
+            return Ok(ino);
         }
         let (mut attributes, mut file) = (self.attributes_now(FOLDER_MODE), None);
-        if let Some(&Entry { file: Some(info), version, author, .. }) = entry {
-            let is_own = author == self.space.device() && !version.is_repack();
-            attributes =
-                if is_own { info.attributes } else { vetting::attributes(path, info.attributes) };
-            attributes =
-                Attributes { mode: attributes.mode & 0o777 | 0o400, bond: None, ..attributes };
-            file = Some(File { stored: Some(Stored::new(version, info)), ..File::default() });
+        if let Some(&Entry { file: Some(info), version, .. }) = entry {
+            attributes = plain(info.attributes);
+            let is_narrowed = vetting::attributes(path, attributes) != attributes
+                && !self.has_own_mode(path, version, info)?;
+            let extras = Extras { is_narrowed, ..Extras::default() };
+            let stored = Some(Stored::new(version, info));
+            file = Some(File { stored, extras, ..File::default() });
         }
         match known.and_then(|ino| Some((ino, self.nodes.get_mut(&ino)?))) {
             Some((ino, node)) => {
+                if let Some((new, old)) = file.as_mut().zip(node.file.take()) {
+                    (new.readers, new.may_be_mapped) = (old.readers, old.may_be_mapped);
+                }
                 (node.origin, node.attributes, node.file) = (origin, attributes, file);
-                ino
+                self.rely(ino);
+                Ok(ino)
             }
             None => {
                 let salt = origin.hash;
-                self.add(path, &salt, Node::new(Some(path.clone()), origin, attributes, file))
+                Ok(self.add(path, &salt, Node::new(Some(path.clone()), origin, attributes, file)))
             }
         }
+    }
+
+    /// Whether a program here gave a version its mode. This device also signs what it only restores.
+    fn has_own_mode(&self, path: &DocPath, version: VersionRef, info: FileInfo) -> Result<bool> {
+        let given = self.spool.get(&Key::OwnMode(info.hash, path.file_name().into()))?;
+        if given == Some(plain(info.attributes).mode) {
+            return Ok(true);
+        }
+        // Nothing was recorded before the outset.
+        let mut same = self.space.history(version.doc)?;
+        same.retain(|it| it.file.is_some_and(|file| file.hash == info.hash));
+        let me = self.space.device();
+        Ok(same.iter().all(|it| it.author == me && !it.version.is_repack())
+            && same.iter().any(|it| self.outset.get(&me) >= Some(&it.sequence)))
     }
 
     /// Numbers a node, and puts it at a path. An unchanged file gets the same number in every run,

@@ -5,14 +5,11 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{
-    VersionRef,
-    databases::{database_of, is_paged, logs_of},
-};
-use cranny_folder::{WaitReason, repository};
-use cranny_format::{DocPath, document::Attributes};
+use cranny_engine::{VersionRef, databases::bond};
+use cranny_folder::repository;
+use cranny_format::{Bond, DocId, DocPath, Hash, document::Attributes};
 
-use super::{Draft, File, Ino, Node, Tree, below, receipts::Claim};
+use super::{File, Ino, Node, Tree, below, plain, receipts::Claim};
 use crate::{
     error::Result,
     spool::{Note, Snapshot},
@@ -59,7 +56,9 @@ pub struct Plan {
     /// It may have no jobs all the same, if some drafts only had to be dropped.
     pub has_work: bool,
     pub jobs: Vec<Job>,
-    /// Files that stay here, and must not depend on a version that is about to be deleted.
+    /// The positions of jobs that are saved together or not at all.
+    pub knots: Vec<Vec<usize>>,
+    /// Files that have to be copied into the spool: to be saved, or to outlast their version's deletion.
     pub need_bodies: Vec<(DocPath, Ino)>,
 }
 
@@ -88,106 +87,163 @@ fn bytes_to_send(node: Option<&Node>) -> u64 {
     node.and_then(|it| it.file.as_ref()).filter(|it| it.stored.is_none()).map_or(0, File::size)
 }
 
-/// Whether a path is as it was, so that nothing is to be saved.
-fn is_unchanged(draft: &Draft, node: Option<&Node>) -> bool {
-    let shown = &draft.lineage.shown;
-    match node {
-        None => shown.versions.is_empty(),
-        Some(Node { file: None, .. }) => !shown.versions.is_empty() && shown.hash.is_none(),
-        Some(node) => node.stored().is_some_and(|it| {
-            shown.versions.contains(&it.version) && it.info.attributes.unmarked() == node.attributes
-        }),
-    }
-}
-
 impl Tree {
     pub fn is_due(&self) -> bool {
         self.is_due
     }
 
+    /// What the space is to have at a path.
+    pub(super) fn outgoing(&self, path: &DocPath) -> Option<&Node> {
+        self.node_at(path).filter(|_| !self.is_spent(path))
+    }
+
+    /// Whether a drafted path is as it was, so that nothing is to be saved.
+    pub(super) fn is_unchanged(&self, path: &DocPath) -> bool {
+        let shown = &self.drafts[path].lineage.shown;
+        match self.node_at(path) {
+            None => shown.versions.is_empty(),
+            Some(Node { file: None, .. }) => !shown.versions.is_empty() && shown.hash.is_none(),
+            Some(Node { file: Some(file), attributes, .. }) => {
+                file.extras.pages.is_empty()
+                    && file.stored.as_ref().is_some_and(|it| {
+                        shown.versions.contains(&it.version)
+                            && plain(it.info.attributes) == *attributes
+                    })
+            }
+        }
+    }
+
     /// Hands a lane its next changes. Those from before `hurry` need not have rested.
     pub fn plan(&mut self, lane: Lane, hurry: Option<Duration>) -> Result<Plan> {
+        let mut logs = self.gather_databases()?;
+        self.release_versions_that_moved(hurry);
         let moved_from = self.moved_from();
-        let sources = HashSet::<&DocPath>::from_iter(moved_from.values());
+        // These are saved as a part of another path's change.
+        let mut riders = HashSet::<&DocPath>::from_iter(moved_from.values());
+        logs.values_mut().for_each(|logs| logs.retain(|log| !riders.contains(log)));
+        riders.extend(logs.values().flatten());
         let deleted = self.drafts.iter().filter(|(path, draft)| {
             !self.names.contains_key(*path)
                 && draft.lineage.shown.hash.is_some()
-                && !sources.contains(path)
+                && !riders.contains(path)
         });
         let deleted = Vec::from_iter(deleted.map(|(path, _)| path.clone()));
+        // Whoever removes a repository removes its folder last.
+        let shrinking = deleted.iter().filter(|path| !self.has_rested(path, hurry));
+        let mut restless = HashSet::<&str>::from_iter(shrinking.filter_map(repository));
         // A program that removes files to write them anew has done so by then.
         if deleted.iter().any(|path| self.has_rested(path, hurry)) {
-            self.apply_brake(deleted)?;
+            self.apply_brake(deleted.clone())?;
         }
-        self.note_open_databases()?;
 
         let (mut plan, mut taken, mut bytes) = (Plan::default(), Vec::new(), 0);
-        // The versions and the repositories of the drafts that are left for later. Deletions wait for those.
-        let (mut needed, mut growing, mut is_due) = (HashSet::new(), HashSet::new(), false);
+        // Deletions wait for the versions and the repositories of the drafts that are left for later.
+        let (mut needed, mut is_due) = (HashSet::new(), false);
         let (there, gone): (Vec<_>, Vec<_>) =
             self.drafts.iter().partition(|(path, _)| self.names.contains_key(*path));
-        for (path, draft) in
-            there.into_iter().chain(gone).filter(|(path, _)| !sources.contains(path))
-        {
-            let (node, source) = (self.node_at(path), moved_from.get(path));
-            let (size, stored) = (bytes_to_send(node), node.and_then(Node::stored));
-            if node.is_some() && draft.stays_here() {
-                if let Some(stored) = stored {
-                    needed.insert(stored.version);
-                    is_due = true;
-                    let is_now = Lane::of(stored.info.size) == lane && self.has_rested(path, hurry);
-                    plan.need_bodies.extend(is_now.then(|| (path.clone(), self.names[path])));
-                }
+        for (path, draft) in there.into_iter().chain(gone) {
+            if riders.contains(path) || self.is_leftover(path) {
                 continue;
             }
-            let shown = &draft.lineage.shown;
-            let is_awaited = repository(path).is_some_and(|it| growing.contains(it))
+            let parts =
+                Vec::from_iter([path].into_iter().chain(logs.get(path).into_iter().flatten()));
+            let stored = parts.iter().filter_map(|it| Some((*it, self.node_at(it)?.stored()?)));
+            let (node, shown) = (self.node_at(path), &draft.lineage.shown);
+            let stays = node.is_some() && draft.stays_here();
+            let mut lacks_bytes = false;
+            for (part, stored) in stored.clone().filter(|(it, _)| stays || self.needs_body(it)) {
+                let is_now = Lane::of(stored.info.size) == lane && self.has_rested(part, hurry);
+                plan.need_bodies.extend(is_now.then(|| (part.clone(), self.names[part])));
+                (lacks_bytes, is_due) = (true, true);
+            }
+            let is_awaited = repository(path).is_some_and(|it| restless.contains(it))
                 || shown.versions.iter().any(|it| needed.contains(it));
-            let waits_for_others = [path].into_iter().chain(source).any(|it| self.is_blocked(it))
+            let waits = stays
+                || parts.iter().any(|it| {
+                    self.drafts[*it].waits_for.is_some() || self.is_blocked(it, moved_from.get(*it))
+                })
                 || node.is_none()
                     && shown.hash.is_some()
                     && is_awaited
                     && !self.is_under_file(path);
-            let is_ready = !waits_for_others
-                && draft.waits_for.is_none()
-                && (node.is_none() || draft.is_ignored.is_some())
-                && [path].into_iter().chain(source).all(|it| self.drafts[it].lane.is_none())
-                && self.has_rested(path, hurry);
-            if is_ready
+            let is_ready = |part: &&DocPath| {
+                let mut claimed = [*part].into_iter().chain(moved_from.get(*part));
+                (!self.names.contains_key(*part) || self.drafts[*part].is_ignored.is_some())
+                    && claimed.all(|it| self.drafts[it].lane.is_none())
+                    && self.has_rested(part, hurry)
+            };
+            let size = parts.iter().map(|it| bytes_to_send(self.outgoing(it))).sum();
+            if !(waits || lacks_bytes)
+                && parts.iter().all(is_ready)
                 && Lane::of(size) == lane
                 && taken.len() < SAVE_CHANGES_MAX
                 && bytes < lane.save_bytes()
             {
-                taken.push((path.clone(), source));
+                taken.push(Vec::from_iter(parts.iter().copied().cloned()));
                 bytes += size;
                 continue;
             }
-            growing.extend(node.and_then(|_| repository(path)));
-            needed.extend(stored.map(|it| it.version));
-            is_due |= draft.waits_for.is_none() && !waits_for_others;
+            restless.extend(node.filter(|_| !stays).and_then(|_| repository(path)));
+            needed.extend(stored.map(|(_, it)| it.version));
+            is_due |= !waits;
         }
         self.is_due = is_due || !taken.is_empty();
 
-        let unnoted =
-            taken.iter().map(|(path, _)| path).filter(|path| !self.drafts[*path].is_noted);
+        let unnoted = taken.iter().flatten().filter(|path| !self.drafts[*path].is_noted);
         self.note(Note::default(), Vec::from_iter(unnoted))?;
         let mut note = Note::default();
         plan.has_work = !taken.is_empty() || !plan.need_bodies.is_empty();
-        for (path, source) in taken {
-            match source.is_none() && is_unchanged(&self.drafts[&path], self.node_at(&path)) {
-                true => self.drop_draft(&path, &mut note)?,
-                false => plan.jobs.push(self.job(lane, &path, source)),
+        for parts in taken {
+            let (first, bond) = (plan.jobs.len(), self.bond_for(&parts));
+            for path in &parts {
+                let (source, bond) = (moved_from.get(path), self.outgoing(path).and(bond));
+                match source.is_none() && bond.is_none() && self.is_unchanged(path) {
+                    true => self.drop_draft(path, &mut note)?,
+                    false => plan.jobs.push(self.job(lane, path, source, bond)),
+                }
             }
+            plan.knots.extend((parts.len() > 1).then(|| Vec::from_iter(first..plan.jobs.len())));
         }
         self.spool.take(note).map(|()| plan)
     }
 
-    /// Whether the catalogue would show something else at or above a path, if its draft were saved and
-    /// dropped now. A folder lasts while any document is below it, and displaces a file of its name.
-    fn is_blocked(&self, path: &DocPath) -> bool {
-        let is_folder = self.node_at(path).is_some_and(|node| node.file.is_none());
-        let mut above = folders_above(path).filter_map(|folder| self.drafts.get(folder));
-        !is_folder && below(&self.drafts, Some(path)).next().is_some()
+    fn needs_body(&self, path: &DocPath) -> bool {
+        let file = self.node_at(path).and_then(|node| node.file.as_ref());
+        self.drafts[path].needs_body || file.is_some_and(|file| !file.extras.pages.is_empty())
+    }
+
+    /// A new bond for a database and its logs, if any has changed and there are rows in a log.
+    fn bond_for(&self, parts: &[DocPath]) -> Option<Bond> {
+        let times = parts.iter().filter_map(|it| Some(self.outgoing(it)?.attributes.modified_ns));
+        let is_needed = times.clone().count() > 1 && !parts.iter().all(|it| self.is_unchanged(it));
+        times.max().filter(|_| is_needed).map(|latest| bond(latest, Hash::of(&self.runtime.seed())))
+    }
+
+    /// A version that was moved out of a new file's way is kept under its new name, and needs no sparing.
+    fn release_versions_that_moved(&mut self, hurry: Option<Duration>) {
+        if self.drafts.values().all(|draft| draft.lineage.seen.is_none()) {
+            return;
+        }
+        let kept = self.drafts.iter().filter(|(path, draft)| {
+            draft.is_ignored == Some(false) && self.has_rested(path, hurry)
+        });
+        let kept: HashSet<_> =
+            kept.filter_map(|(path, _)| Some(self.node_at(path)?.stored()?.version)).collect();
+        for lineage in self.drafts.values_mut().map(|draft| &mut draft.lineage) {
+            lineage.seen.take_if(|_| lineage.shown.versions.iter().any(|it| kept.contains(it)));
+        }
+    }
+
+    /// Whether the catalogue would show something else at or above a path or its `source`, if its draft were
+    /// saved and dropped now. A folder lasts while any document is below it, and displaces a file of its name.
+    fn is_blocked(&self, path: &DocPath, source: Option<&DocPath>) -> bool {
+        let hides_drafts = |path: &DocPath| {
+            self.node_at(path).is_none_or(|node| node.file.is_some())
+                && below(&self.drafts, Some(path)).next().is_some()
+        };
+        let above = folders_above(path).filter(|it| Some(*it) != source.map(DocPath::as_str));
+        let mut above = above.filter_map(|folder| self.drafts.get(folder));
+        [path].into_iter().chain(source).any(hides_drafts)
             || self.names.contains_key(path)
                 && above.any(|it| it.lineage.shown.hash.is_some() || it.lane.is_some())
     }
@@ -198,11 +254,11 @@ impl Tree {
         above.any(|ino| self.nodes[ino].file.is_some())
     }
 
-    /// For each path whose file has come from one that is empty now, that path.
+    /// For each path whose file has come from one that has no file now, that path.
     pub(super) fn moved_from(&self) -> HashMap<DocPath, DocPath> {
         let gone = self.drafts.iter().filter(|(path, it)| {
             it.lineage.shown.hash.is_some()
-                && !self.names.contains_key(*path)
+                && self.node_at(path).is_none_or(|node| node.file.is_none())
                 && !self.is_under_file(path)
         });
         let mut gone: HashMap<_, _> = gone
@@ -210,7 +266,10 @@ impl Tree {
             .collect();
         let leaving = self.drafts.iter().filter(|(_, draft)| !draft.stays_here());
         let moves = leaving.filter_map(|(path, _)| {
-            Some((path.clone(), gone.remove(self.node_at(path)?.origin.versions.first()?)?.clone()))
+            let source = gone.remove(self.outgoing(path)?.origin.versions.first()?)?;
+            // What is in a folder there waits for this move, which must then wait for nothing.
+            let may_jam = self.names.contains_key(source) && self.is_blocked(path, Some(source));
+            (!may_jam).then(|| (path.clone(), source.clone()))
         });
         moves.collect()
     }
@@ -226,41 +285,21 @@ impl Tree {
                 || hurry.is_some_and(|asked_at| draft.first_at <= asked_at))
     }
 
-    /// A database holds its committed rows only together with its log, so both wait until that is gone.
-    fn note_open_databases(&mut self) -> Result<()> {
-        let size = |path: &DocPath| -> Result<u64> {
-            Ok(match self.drafts.contains_key(path) {
-                true => self.node_at(path).and_then(|it| it.file.as_ref()).map_or(0, File::size),
-                false => self.space.entry(path)?.and_then(|it| it.file).map_or(0, |it| it.size),
-            })
-        };
-        let mut open = HashSet::new();
-        for path in self.drafts.keys() {
-            if let Some((main, _)) = database_of(path)
-                && size(path)? > 0
-                && is_paged(size(&main)?)
-            {
-                open.extend(logs_of(&main).chain(DocPath::new(&format!("{main}-shm"))));
-                open.insert(main);
-            }
-        }
-        for (path, draft) in &mut self.drafts {
-            draft.waits_for.take_if(|reason| *reason == WaitReason::DatabaseOpen);
-            draft.waits_for =
-                draft.waits_for.or(open.contains(path).then_some(WaitReason::DatabaseOpen));
-        }
-        Ok(())
-    }
-
-    fn job(&mut self, lane: Lane, path: &DocPath, source: Option<&DocPath>) -> Job {
-        let (lineage, node) = (&self.drafts[path].lineage, self.node_at(path));
-        let outgoing = match node {
+    fn job(
+        &mut self,
+        lane: Lane,
+        path: &DocPath,
+        source: Option<&DocPath>,
+        bond: Option<Bond>,
+    ) -> Job {
+        let (lineage, node) = (&self.drafts[path].lineage, self.outgoing(path));
+        let outgoing = match node.map(|it| (&it.file, Attributes { bond, ..it.attributes })) {
             None => Outgoing::Deleted,
-            Some(Node { file: Some(File { stored: Some(it), .. }), attributes, .. }) => {
-                Outgoing::Copy(*attributes, it.version)
+            Some((Some(File { stored: Some(it), .. }), attributes)) => {
+                Outgoing::Copy(attributes, it.version)
             }
-            Some(Node { file: Some(File { body: Some(body), .. }), attributes, .. }) => {
-                Outgoing::Bytes(*attributes, body.snapshot(0..body.size()))
+            Some((Some(File { body: Some(body), .. }), attributes)) => {
+                Outgoing::Bytes(attributes, body.snapshot(0..body.size()))
             }
             Some(_) => Outgoing::Folder,
         };
@@ -270,7 +309,14 @@ impl Tree {
         let replaced =
             lineage.seen.as_ref().filter(|_| is_file && !is_as_shown).unwrap_or(&lineage.shown);
         let bases = [replaced].into_iter().chain(source.map(|it| &self.drafts[it].lineage.shown));
-        let mut base = Vec::new();
+        let is_stranger = source.is_none()
+            && node.is_some_and(|it| {
+                it.origin != *replaced && it.file.as_ref().is_some_and(|it| it.extras.is_stranger)
+            });
+        let stranger = replaced.versions.first().filter(|_| is_stranger);
+        let anew =
+            |it: &VersionRef| VersionRef { doc: DocId::random(&mut self.runtime.rng()), ..*it };
+        let mut base = Vec::from_iter(stranger.map(|it| anew(it).offshoot()));
         for one in bases {
             // A conflict copy that is changed, or a file that a folder replaces, leaves its document.
             let leaves = node.is_some() && (one.is_conflict_copy || one.hash.is_some() != is_file);

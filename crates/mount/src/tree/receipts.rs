@@ -1,11 +1,16 @@
 //! Letting go of drafts once the stores have them.
 
-use cranny_engine::{FileInfo, VersionRef};
-use cranny_folder::vetting::may_be_settings;
+use std::collections::HashSet;
+
+use cranny_engine::{
+    FileInfo, VersionRef,
+    databases::{database_of, logs_of},
+};
+use cranny_folder::vetting;
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
-use super::{Ino, Lane, Tree};
+use super::{Ino, Lane, Node, Tree, plain};
 use crate::{
     error::Result,
     reading::Stored,
@@ -38,13 +43,40 @@ impl Claim {
     }
 }
 
+impl Receipt {
+    fn base(&self) -> Base {
+        let hash = self.file.map(|file| file.hash);
+        Base { versions: vec![self.version], hash, is_conflict_copy: false }
+    }
+}
+
+impl Node {
+    /// Goes on from a saved version, and notes in `own` what of that needs no vetting.
+    fn accept(&mut self, receipt: &Receipt, is_as_sent: bool, own: &mut Note) {
+        let (old, path) =
+            (std::mem::replace(&mut self.origin, receipt.base()), receipt.claim.path());
+        let Some((file, info)) = self.file.as_mut().zip(receipt.file) else { return };
+        let is_copy = file.stored.is_some() || file.extras.copy_of.is_some();
+        if old.hash != Some(info.hash) && !is_copy && vetting::may_be_settings(path) {
+            own.set(Key::OwnSettings(info.hash), Some(&()));
+        }
+        let attributes = plain(info.attributes);
+        if !file.extras.is_narrowed && vetting::attributes(path, attributes) != attributes {
+            own.set(Key::OwnMode(info.hash, path.file_name().into()), Some(&attributes.mode));
+        }
+        if is_as_sent || file.stored.as_ref().is_some_and(|it| it.info.hash == info.hash) {
+            file.stored = Some(Stored::new(receipt.version, info));
+        }
+    }
+}
+
 impl Tree {
     pub(super) fn claim(&self, path: &DocPath, source: Option<&DocPath>) -> Claim {
         let drafts = [path].into_iter().chain(source).map(|path| {
             let lineage = &self.drafts[path].lineage;
             (path.clone(), lineage.id, lineage.changes)
         });
-        Claim { drafts: drafts.collect(), node: self.names.get(path).copied() }
+        Claim { drafts: drafts.collect(), node: self.outgoing(path).map(|_| self.names[path]) }
     }
 
     /// Keeps the other lane from a change's drafts.
@@ -61,6 +93,10 @@ impl Tree {
         }
     }
 
+    pub fn note_need_of_body(&mut self, path: &DocPath) {
+        self.drafts.entry(path.clone()).and_modify(|draft| draft.needs_body = true);
+    }
+
     pub fn note_trouble(&mut self, path: &DocPath, why: String) {
         let now = self.runtime.now();
         self.drafts.entry(path.clone()).and_modify(|draft| draft.trouble = Some((why, now)));
@@ -69,44 +105,58 @@ impl Tree {
     /// Drops the drafts that are saved as they stand, and has the others go on from what was saved.
     /// Each receipt comes with whether the stores have its content. Doing this twice changes nothing.
     pub fn accept(&mut self, receipts: &[(Receipt, bool)]) -> Result<()> {
-        let (mut note, mut own, mut changed) = (Note::default(), Note::default(), Vec::new());
-        for (written @ Receipt { claim, .. }, is_whole) in receipts {
-            let hash = written.file.map(|file| file.hash);
-            let saved = Base { versions: vec![written.version], hash, is_conflict_copy: false };
-            let mut finished = Vec::new();
-            for (path, id, changes) in &claim.drafts {
-                let Some(draft) = self.drafts.get_mut(path).filter(|it| it.lineage.id == *id)
-                else {
-                    continue;
-                };
-                let shown = (claim.node.is_some() && path == claim.path()).then(|| saved.clone());
-                self.seen.insert(path.clone(), shown.clone().filter(|_| hash.is_some()));
-                (draft.lineage.shown, draft.lineage.seen) = (shown.unwrap_or_default(), None);
-                (draft.first_at, draft.trouble) = (draft.last_at, None);
-                if *is_whole && draft.lineage.changes == *changes {
-                    finished.push(path)
-                } else {
-                    changed.push(path.clone())
+        let (mut note, mut own) = (Note::default(), Note::default());
+        let (mut changed, mut finished) = (HashSet::new(), HashSet::new());
+        for (receipt @ Receipt { claim, .. }, is_whole) in receipts {
+            let drafts = Vec::from_iter(claim.drafts.iter().filter_map(|(path, id, changes)| {
+                let lineage = &self.drafts.get(path).filter(|it| it.lineage.id == *id)?.lineage;
+                Some((path, lineage.changes == *changes, lineage.has_restarted_since(*changes)))
+            }));
+            // What was saved has bytes that a later change is to spare.
+            if drafts.iter().any(|(.., has_restarted)| *has_restarted) {
+                continue;
+            }
+            let mut paths = HashSet::<DocPath>::from_iter(drafts.iter().map(|it| it.0.clone()));
+            paths.extend(claim.node.and_then(|ino| self.path_of(ino)));
+            let sights = paths.iter().map(|path| Ok((path, self.sight(path)?, self.basis(path))));
+            let sights = sights.collect::<Result<Vec<_>>>()?;
+            for (path, is_as_sent, _) in drafts {
+                let sent = claim.node.filter(|_| path == claim.path());
+                let draft = self.draft(path);
+                draft.lineage.shown = sent.map(|_| receipt.base()).unwrap_or_default();
+                (draft.first_at, draft.lineage.seen) = (draft.last_at, None);
+                (draft.trouble, draft.needs_body) = (None, false);
+                if *is_whole && is_as_sent && self.names.get(path) == sent.as_ref() {
+                    finished.insert(path.clone());
                 }
             }
             if let Some(node) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)) {
-                let was_written = std::mem::replace(&mut node.origin, saved).hash != hash;
-                if let Some((file, info)) = node.file.as_mut().zip(written.file) {
-                    if was_written && file.stored.is_none() && may_be_settings(claim.path()) {
-                        own.set(Key::OwnSettings(info.hash), Some(&()));
-                    }
-                    if finished.contains(&claim.path())
-                        || file.stored.as_ref().is_some_and(|it| it.info.hash == info.hash)
-                    {
-                        file.stored = Some(Stored::new(written.version, info));
-                    }
-                }
-                changed.extend(node.path.clone().filter(|path| path != claim.path()));
+                node.accept(receipt, finished.contains(claim.path()), &mut own);
             }
-            finished.into_iter().try_for_each(|path| self.drop_draft(path, &mut note))?;
+            for (path, mut sight, before) in sights {
+                sight.advance(&before, &self.basis(path));
+                let is_file = self.node_at(path).is_some_and(|node| node.file.is_some());
+                let is_needed = is_file || !finished.contains(path);
+                self.sights.insert(path.clone(), is_needed.then_some(sight));
+            }
+            changed.extend(paths);
+        }
+        // The files of a database keep their drafts until all are saved.
+        let is_settled = |path: &DocPath| {
+            finished.contains(path) || !self.drafts.contains_key(path) || self.is_leftover(path)
+        };
+        let is_over = |path: &&DocPath| {
+            let main = database_of(path).map_or_else(|| (*path).clone(), |(main, _)| main);
+            let logs = Vec::from_iter(logs_of(&main).filter(|it| self.drafts.contains_key(it)));
+            !logs.iter().any(|it| self.is_companion(it))
+                || logs.iter().chain([&main]).all(is_settled)
+        };
+        for path in Vec::from_iter(finished.iter().filter(is_over)) {
+            changed.remove(path);
+            self.drop_draft(path, &mut note)?;
         }
         self.is_due = true;
-        let remembered = self.spool.write_through(own).and(self.flush_seen());
+        let remembered = self.spool.write_through(own).and(self.flush_sights());
         self.note(note, &changed).and(remembered)
     }
 

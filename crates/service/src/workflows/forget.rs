@@ -23,8 +23,7 @@ async fn leave(args: &Forget, cx: &Context) -> Result<()> {
     if slot.is_in_use() && !args.force {
         let session = cx.session(slot.folder()).await?;
         cx.catch_up(&session).await?;
-        cx.retry(|| session.mount.sync()).await?;
-        super::mount::check_saved(&slot, cx)?;
+        super::mount::save(&slot, &session, cx).await?;
         super::travel::check_requests(&slot, false, cx)?;
         super::travel::check_can_leave(cx, &session).await?;
         session.space.secure_own_log().await?;
@@ -37,6 +36,10 @@ async fn leave(args: &Forget, cx: &Context) -> Result<()> {
         cx.confirm(Confirmation::Forget { folder: slot.folder().into(), is_unchecked: args.force })
             .await?;
     }
+    let _withdrawal = match slot.is_in_use() && !args.force {
+        true => super::mount::withdraw(&slot, false, cx).await?,
+        false => None,
+    };
     let _departure =
         match cx.device().open_session(slot.id).filter(|_| slot.is_in_use() && !args.force) {
             Some(session) => Some(super::travel::depart(&session, false, cx).await?),

@@ -1,13 +1,24 @@
+use std::time::Duration;
+
 use anyhow::Result;
 use cranny_api::{cards, device::Reply};
 
 use crate::{
     context::Context,
+    failure::Failure,
     latch::{self, Latch},
 };
 
+/// A disk that hangs must not keep the keys in memory.
+const PATIENCE: Duration = Duration::from_secs(5);
+
 pub async fn lock(cx: &Context) -> Result<()> {
     let has_passphrase = cx.device().home().has_passphrase()?;
+    if let Ok(Err(error)) = tokio::time::timeout(PATIENCE, cx.device().keep_mounts_writes()).await {
+        let why = format!("nothing was locked, since a mount cannot keep its last writes: {error}");
+        let hint = "Make room on that disk, and lock again. Stopping `cranny run` drops the keys without them.";
+        return Err(Failure::error(why).hint(hint).into());
+    }
     // Once it is locked, it cannot tell what it holds.
     let watched = cx.device().held_cards().iter().flatten().filter(|it| it.vigil.is_some()).count();
     let tell = || {

@@ -5,7 +5,7 @@ use cranny_api::{
 };
 use cranny_device::{Session, Slot, resolve};
 use cranny_format::{code::Kit, keys::DeviceKeys};
-use cranny_mount::{CACHE_BYTES_MIN, Places, Salvaged};
+use cranny_mount::{CACHE_BYTES_MIN, Places, Salvaged, Withdrawal};
 
 use crate::{
     codes,
@@ -153,6 +153,31 @@ pub fn report(slots: &[Slot], cx: &Context) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Saves the changes of a space's mount, and fails if any is left.
+pub async fn save(slot: &Slot, session: &Session, cx: &Context) -> Result<(), Failure> {
+    cx.retry(|| session.mount.sync()).await?;
+    check_saved(slot, cx)
+}
+
+/// Keeps programs from the mount of a space that is about to be left, and then fails unless all their
+/// changes are saved. The mount is back once the result is dropped, if the space is still here.
+pub async fn withdraw(
+    slot: &Slot,
+    is_offline: bool,
+    cx: &Context,
+) -> Result<Option<Withdrawal>, Failure> {
+    let Some(session) = cx.device().open_session(slot.id) else {
+        return check_saved(slot, cx).map(|()| None);
+    };
+    let check = || async {
+        if is_offline { check_saved(slot, cx) } else { save(slot, &session, cx).await }
+    };
+    // A refusal now leaves open files as they are.
+    check().await?;
+    let withdrawal = cx.retry(|| session.mount.withdraw()).await?;
+    check().await.map(|()| Some(withdrawal))
 }
 
 /// Fails if leaving a space would leave changes behind that only `salvage` can open.

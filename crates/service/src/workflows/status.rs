@@ -113,7 +113,10 @@ async fn look(
         Ok(report) => (report, None),
         Err(failure) => {
             let session = cx.device().open_session(slot.id);
-            (report::of_troubled(slot, session.as_ref(), &failure).await, Some(failure))
+            (
+                report::of_troubled(cx.device().home(), slot, session.as_ref(), &failure).await,
+                Some(failure),
+            )
         }
     }
 }

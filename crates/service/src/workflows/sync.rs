@@ -78,7 +78,9 @@ async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
             // The pass has looked at everything. Any later look is the daemon's.
             report::of_open(session, FolderStatus { scanning: false, ..files.clone() }, None)
         }
-        (session, Err(failure)) => report::of_troubled(slot, session.as_ref(), failure).await,
+        (session, Err(failure)) => {
+            report::of_troubled(cx.device().home(), slot, session.as_ref(), failure).await
+        }
     };
     cx.reply(Reply::Synced(report));
     synced.and_then(|(session, files)| check_in_step(&session, &files))

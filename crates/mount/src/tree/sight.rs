@@ -1,0 +1,203 @@
+//! Which version a save goes on from.
+//!
+//! A path shows a colleague's version as soon as that comes, while an editor still holds the one before.
+//! So a change that destroys bytes goes on from the version that its program knows, and the space then
+//! keeps both.
+
+use cranny_folder::repository;
+use cranny_format::{DocId, DocPath, Hash};
+
+use super::{Ino, Tree};
+use crate::{
+    error::Result,
+    programs::Program,
+    spool::{
+        Note,
+        records::{Base, Key, Lineage, Sight},
+    },
+};
+
+/// Beyond so many programs, those that have ended are forgotten.
+const PROGRAMS_KEPT: usize = 4;
+
+/// What going on from another version adds to a draft's count of changes.
+const NEW_START: u64 = 1 << 44;
+
+impl Sight {
+    fn known_to(&self, program: Program, now: &Base) -> &Base {
+        let own = self.programs.iter().find(|(it, _)| *it == program).map(|(_, base)| base);
+        own.filter(|own| program.is_process() || own.hash == now.hash).unwrap_or(&self.last)
+    }
+
+    /// Has those who knew a draft know the version that it was saved as.
+    pub(super) fn advance(&mut self, from: &Base, to: &Base) {
+        let all = self.programs.iter_mut().map(|(_, base)| base).chain([&mut self.last]);
+        all.filter(|base| base.hash == from.hash).for_each(|base| base.clone_from(to));
+    }
+}
+
+impl Lineage {
+    /// Whether it has gone on from another version since it had this many changes.
+    pub(super) fn has_restarted_since(&self, changes: u64) -> bool {
+        self.changes / NEW_START != changes / NEW_START
+    }
+}
+
+fn doc(base: &Base) -> Option<DocId> {
+    base.versions.first().map(|version| version.doc)
+}
+
+impl Tree {
+    /// The saved version of which a path's content is an edit.
+    pub(super) fn basis(&self, path: &DocPath) -> Base {
+        let origin = self.node_at(path).map(|node| &node.origin).filter(|it| it.hash.is_some());
+        let lineage = self.drafts.get(path).map(|draft| &draft.lineage);
+        let hidden = lineage.map(|it| it.seen.as_ref().unwrap_or(&it.shown));
+        origin.or(hidden).cloned().unwrap_or_default()
+    }
+
+    fn recorded_sight(&self, path: &DocPath) -> Result<Option<Sight>> {
+        if let Some(sight) = self.sights.get(path) {
+            return Ok(sight.clone());
+        }
+        if let Some(sight) = self.spool.get(&Key::Sight(path.clone()))? {
+            return Ok(Some(sight));
+        }
+        let last = self.spool.get(&Key::Seen(path.clone()))?;
+        Ok(last.map(|last| Sight { last, programs: Vec::new() }))
+    }
+
+    /// The hash of the version that was last read or written at a path.
+    pub fn seen_hash(&self, path: &DocPath) -> Result<Option<Hash>> {
+        Ok(self.recorded_sight(path)?.and_then(|sight| sight.last.hash))
+    }
+
+    pub(super) fn sight(&self, path: &DocPath) -> Result<Sight> {
+        if let Some(sight) = self.recorded_sight(path)? {
+            return Ok(sight);
+        }
+        let basis = self.basis(path);
+        let last = if self.is_news(&basis)? { Base::default() } else { basis };
+        Ok(Sight { last, programs: Vec::new() })
+    }
+
+    /// Whether a colleague has saved these bytes since the space was first mounted.
+    fn is_news(&self, base: &Base) -> Result<bool> {
+        let Some((doc, hash)) = doc(base).zip(base.hash) else { return Ok(false) };
+        let mut same = self.space.history(doc)?;
+        same.retain(|it| it.file.is_some_and(|file| file.hash == hash && file.size > 0));
+        Ok(same.iter().any(|it| it.author != self.space.device() || it.version.is_repack())
+            && same.iter().all(|it| self.outset.get(&it.author) < Some(&it.sequence)))
+    }
+
+    /// Whether a program has read or written what a file holds.
+    pub(super) fn knows(&self, program: Program, ino: Ino) -> Result<bool> {
+        let node = self.node(ino)?;
+        let is_reader = node.file.as_ref().is_some_and(|file| file.readers.contains(&program));
+        let Some(path) = self.path_of(ino).filter(|_| !is_reader) else { return Ok(true) };
+        let basis = self.basis(&path);
+        Ok(self.sight(&path)?.known_to(program, &basis).hash == basis.hash)
+    }
+
+    /// Notes that it has.
+    pub fn note_read(&mut self, ino: Ino, program: Program) -> Result<()> {
+        if self.node(ino)?.file.as_ref().is_none_or(|file| file.readers.contains(&program)) {
+            return Ok(());
+        }
+        self.note_known(ino, program, !program.is_searcher())
+    }
+
+    pub(super) fn note_known(&mut self, ino: Ino, program: Program, to_user: bool) -> Result<()> {
+        if let Some(path) = self.path_of(ino) {
+            let (mut sight, basis) = (self.sight(&path)?, self.basis(&path));
+            let is_long = sight.programs.len() >= PROGRAMS_KEPT;
+            sight.programs.retain(|(it, _)| *it != program && !(is_long && it.has_ended()));
+            sight.programs.push((program, basis.clone()));
+            if to_user {
+                sight.last = basis;
+            }
+            self.sights.insert(path, Some(sight));
+        }
+        if let Some(file) = &mut self.node_mut(ino)?.file {
+            let is_long = file.readers.len() >= PROGRAMS_KEPT;
+            file.readers.retain(|it| *it != program && !(is_long && it.has_ended()));
+            file.readers.push(program);
+        }
+        Ok(())
+    }
+
+    /// What a program's change of a path has to go on from, unless that is what the path holds.
+    fn start_for(&self, program: Program, path: &DocPath) -> Result<Option<Base>> {
+        let basis = self.basis(path);
+        // Git writes over its own notes without reading them, and a log goes by its database.
+        if basis.hash.is_none() || repository(path).is_some() || self.is_companion(path) {
+            return Ok(None);
+        }
+        let known = self.sight(path)?.known_to(program, &basis).clone();
+        if known.hash == basis.hash {
+            return Ok(None);
+        }
+        // A document that has left the path may live on elsewhere, and this is no edit of it.
+        let is_here = doc(&known) == doc(&basis)
+            || self.space.entries_at(path)?.iter().any(|it| Some(it.version.doc) == doc(&known));
+        Ok(Some(if is_here { known } else { Base::default() }))
+    }
+
+    /// Spares the version at a drafted path if a program that does not know it is about to destroy it:
+    /// `in_place`, or by putting another file there.
+    pub(super) fn spare_unseen(
+        &mut self,
+        path: &DocPath,
+        program: Program,
+        in_place: bool,
+    ) -> Result<()> {
+        let Some(start) = self.start_for(program, path)? else { return Ok(()) };
+        let basis = self.basis(path);
+        let edited = self.names.get(path).and_then(|ino| self.nodes.get_mut(ino));
+        let edited = edited.filter(|node| node.origin == basis);
+        let lineage = &mut self.drafts.get_mut(path).expect("its change has begun").lineage;
+        lineage.changes += NEW_START;
+        match edited {
+            Some(node) if lineage.shown != basis => {
+                node.origin = start.clone();
+                self.spare_moved(&basis, &start)?;
+            }
+            // It is now as if the version had come after the change.
+            Some(node) if in_place => (node.origin, lineage.shown) = (start.clone(), start),
+            _ => lineage.seen = Some(start),
+        }
+        self.leave_logs(path)
+    }
+
+    /// The same for a file that is removed after a move, as an editor's backup is. One that was never
+    /// read is removed on purpose.
+    pub(super) fn spare_unseen_backup(&mut self, path: &DocPath, program: Program) -> Result<()> {
+        let basis = self.basis(path);
+        if self.drafts[path].lineage.shown != basis
+            && let Some(start) = self.start_for(program, path)?.filter(|it| it.hash.is_some())
+        {
+            self.spare_moved(&basis, &start)?;
+        }
+        Ok(())
+    }
+
+    /// Has the path from which a version was moved give up `start` in its place.
+    fn spare_moved(&mut self, moved: &Base, start: &Base) -> Result<()> {
+        let mut vacant = self.drafts.iter_mut().filter(|(path, _)| !self.names.contains_key(*path));
+        let source = vacant.find(|(_, it)| it.lineage.shown == *moved).map(|(path, draft)| {
+            draft.lineage.shown = start.clone();
+            draft.lineage.changes += NEW_START;
+            path.clone()
+        });
+        self.note(Note::default(), &source)
+    }
+
+    pub fn flush_sights(&mut self) -> Result<()> {
+        let mut note = Note::default();
+        for (path, sight) in &self.sights {
+            note.remove(Key::Seen(path.clone()));
+            note.set(Key::Sight(path.clone()), sight.as_ref());
+        }
+        self.spool.write_through(note).map(|()| self.sights.clear())
+    }
+}
