@@ -447,7 +447,10 @@ fn check_fit(pinned: Pinned, limit: u64) -> Result<()> {
 async fn until_offline_too_long(Volume { space, runtime, settings, .. }: &Volume) -> Error {
     loop {
         runtime.sleep(LOOK_EVERY).await;
-        let is_overdue = || space.time_without_lease() > settings.lock().offline_for;
+        let is_overdue = || {
+            let (offline_for, settings) = (space.time_without_lease(), settings.lock());
+            settings.dir.is_some() && offline_for > settings.offline_for
+        };
         if is_overdue() {
             runtime.timeout(LEASE_PATIENCE, space.check_reach()).await;
             if is_overdue() && space.check_running().is_ok() {

@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cranny_engine::Space;
+use cranny_engine::{Error, Space};
 use cranny_format::document::BlobId;
 use futures::{
     FutureExt,
@@ -18,6 +18,9 @@ use crate::tasks::{offload, spawn};
 /// A thin link drops some requests, and a program takes a failed read for final.
 const RETRIES: u32 = 2;
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// After so long a fetch is not tried again, and ends if no home store has answered meanwhile.
+const PATIENCE: Duration = Duration::from_secs(20);
 
 /// So many blobs stay in memory if the disk has no room for them.
 const HOMELESS_BLOBS_MAX: usize = 12;
@@ -83,13 +86,27 @@ impl Blobs {
             Need::Pin => 1 << 40,
         };
         let (runtime, mut retries) = (self.space.runtime(), 0..RETRIES);
-        let plain = loop {
-            match self.space.fetch_one_blob(blob, among).await {
-                Err(error) if error.is_transient() && retries.next().is_some() => {
-                    runtime.sleep(RETRY_PAUSE).await;
+        let fetch = async {
+            loop {
+                let began = runtime.now();
+                let fetched = self.space.fetch_one_blob(blob, among).await;
+                let may_pass = fetched.as_ref().is_err_and(Error::is_transient);
+                if !may_pass || runtime.now() > began + PATIENCE || retries.next().is_none() {
+                    return fetched;
                 }
-                fetched => break fetched?,
+                runtime.sleep(RETRY_PAUSE).await;
             }
+        };
+        // A deadline would fail a large blob on a slow link, on which leases are still renewed.
+        let silence = async {
+            runtime.sleep(PATIENCE).await;
+            while let Some(rest) = PATIENCE.checked_sub(self.space.time_without_lease()) {
+                runtime.sleep(rest + RETRY_PAUSE).await;
+            }
+        };
+        let plain = tokio::select! {
+            fetched = fetch => fetched?,
+            () = silence => return Err(Error::Waiting("the stores do not answer")),
         };
         let (cache, copy) = (self.cache.clone(), plain.clone());
         if offload(&runtime, move || cache.put(blob, &copy)).await.is_err() {

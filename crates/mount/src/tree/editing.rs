@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use cranny_engine::without_conflict_mark;
 use cranny_folder::holds_rules;
 use cranny_format::DocPath;
 
-use super::{FOLDER_MODE, File, Ino, Node, Stat, Tree, join};
+use super::{Draft, FOLDER_MODE, File, Ino, Node, Stat, Tree, join};
 use crate::{
     error::{Error, Result, errno},
     programs::Program,
@@ -55,7 +56,8 @@ impl Tree {
         self.begin_change(&path)?;
         self.make_way(&path, program.filter(|_| !is_stranger))?;
         let mut file = mode.map(|_| File { body: Some(self.spool.new_body()), ..File::default() });
-        file.iter_mut().for_each(|file| file.extras.is_stranger = is_stranger);
+        file.iter_mut()
+            .for_each(|it| (it.extras.is_stranger, it.is_first_writing) = (is_stranger, true));
         let attributes = self.attributes_now(mode.unwrap_or(FOLDER_MODE) & 0o777);
         let node = Node::new(Some(path.clone()), Base::default(), attributes, file);
         let ino = self.add(&path, &self.runtime.seed(), node);
@@ -71,6 +73,31 @@ impl Tree {
         self.is_gone(path.as_str())
             && (self.runtime.now() > self.drafts[path].last_at + REWRITE_GAP_MAX
                 || self.inherited.contains(path))
+    }
+
+    /// Whether a file that is moved is a document of its own, and neither a temporary file nor a side of a
+    /// conflict of the one at its new path.
+    fn is_stranger(&self, old: &DocPath, new: &DocPath) -> bool {
+        let doc = |base: &Base| base.versions.first().map(|version| version.doc);
+        let hidden = self.drafts.get(new).map(|draft| &draft.lineage.shown);
+        let replaced = hidden.or(self.node_at(new).map(|node| &node.origin)).and_then(doc);
+        // It would be saved by now, if the stores were in reach.
+        let has_settled = |draft: &Draft| {
+            !draft.stays_here() && self.runtime.now() > draft.last_at + REWRITE_GAP_MAX
+        };
+        // A temporary file that took long to write has been saved in part.
+        let is_unfinished = |node: &Node| {
+            node.file.as_ref().is_some_and(|file| file.is_first_writing && file.stored.is_none())
+        };
+        without_conflict_mark(old.as_str()).is_none_or(|it| it != new.as_str())
+            && match self
+                .node_at(old)
+                .filter(|it| !is_unfinished(it))
+                .and_then(|it| doc(&it.origin))
+            {
+                None => self.is_long_gone(new) || self.drafts.get(old).is_some_and(has_settled),
+                moved => moved != replaced,
+            }
     }
 
     /// Readies a drafted path for a program's other file, or with `None` for what replaces nothing.
@@ -229,7 +256,10 @@ impl Tree {
             return Err(errno(libc::EEXIST));
         }
         self.check_empty(&new)?;
-        let (moves, is_stranger) = (self.moves(old.clone(), new.clone())?, self.is_long_gone(&new));
+        let moves = self.moves(old.clone(), new.clone())?;
+        let is_long_gone = self.is_long_gone(&new);
+        let strangers = moves.iter().map(|(old, new)| self.is_stranger(old, new));
+        let strangers = Vec::from_iter(strangers);
         // What is known of a saved version goes with it.
         let mut sights = Vec::new();
         for (old, new) in
@@ -242,11 +272,11 @@ impl Tree {
         let paths = || moves.iter().flat_map(|(old, new)| [old, new]);
         paths().try_for_each(|path| self.begin_change(path))?;
         for (old, new) in &moves {
-            let replaces = !is_stranger && self.node_at(old).is_some_and(|it| it.file.is_some());
+            let replaces = !is_long_gone && self.node_at(old).is_some_and(|it| it.file.is_some());
             self.make_way(new, replaces.then_some(program))?;
         }
         let mut note = Note::default();
-        for (old, new) in &moves {
+        for ((old, new), is_stranger) in moves.iter().zip(strangers) {
             self.vacate(new, &mut note);
             let ino = self.names.remove(old).expect("it was just found");
             self.names.insert(new.clone(), ino);

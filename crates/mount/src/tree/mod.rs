@@ -101,6 +101,8 @@ pub struct File {
     readers: Vec<Program>,
     /// Whether it was opened to read and write since it was last closed, as a shared mapping needs.
     may_be_mapped: bool,
+    /// Whether it was made in this run, and not opened for writing again after a save.
+    is_first_writing: bool,
 }
 
 /// What `stat` says.
@@ -312,7 +314,10 @@ impl Tree {
         }
         let node = self.node_mut(ino)?;
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
-        node.file.iter_mut().for_each(|file| file.may_be_mapped |= reads && writes);
+        if let Some(file) = &mut node.file {
+            file.may_be_mapped |= reads && writes;
+            file.is_first_writing &= !writes || node.origin.hash.is_none();
+        }
         self.open.insert(ino);
         self.rely(ino);
         Ok(has_read || !reads)

@@ -24,6 +24,9 @@ const REST_WHILE_OPEN: Duration = Duration::from_secs(5);
 /// A file that never rests is saved after this long, at a moment when it was just closed or synced.
 const DELAY_MAX: Duration = Duration::from_secs(10);
 
+/// The same for one that is neither.
+const DELAY_WHILE_OPEN_MAX: Duration = Duration::from_secs(15);
+
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 
 const SMALL_FILE_BYTES_MAX: u64 = 1 << 20;
@@ -282,6 +285,7 @@ impl Tree {
                 || draft.is_noted
                     && self.names.contains_key(path)
                     && now >= draft.first_at + DELAY_MAX
+                || is_open && now >= draft.first_at + DELAY_WHILE_OPEN_MAX
                 || hurry.is_some_and(|asked_at| draft.first_at <= asked_at))
     }
 
@@ -308,16 +312,17 @@ impl Tree {
             matches!(outgoing, Outgoing::Copy(_, it) if lineage.shown.versions.contains(&it));
         let replaced =
             lineage.seen.as_ref().filter(|_| is_file && !is_as_shown).unwrap_or(&lineage.shown);
-        let bases = [replaced].into_iter().chain(source.map(|it| &self.drafts[it].lineage.shown));
-        let is_stranger = source.is_none()
-            && node.is_some_and(|it| {
-                it.origin != *replaced && it.file.as_ref().is_some_and(|it| it.extras.is_stranger)
-            });
-        let stranger = replaced.versions.first().filter(|_| is_stranger);
+        let moved = source.map(|it| &self.drafts[it].lineage.shown);
+        let is_stranger = node.is_some_and(|it| {
+            it.origin != *replaced && it.file.as_ref().is_some_and(|it| it.extras.is_stranger)
+        });
+        // The first of these goes on, and the other is deleted.
+        let bases = if is_stranger { [moved, Some(replaced)] } else { [Some(replaced), moved] };
+        let stranger = replaced.versions.first().filter(|_| is_stranger && moved.is_none());
         let anew =
             |it: &VersionRef| VersionRef { doc: DocId::random(&mut self.runtime.rng()), ..*it };
         let mut base = Vec::from_iter(stranger.map(|it| anew(it).offshoot()));
-        for one in bases {
+        for one in bases.into_iter().flatten() {
             // A conflict copy that is changed, or a file that a folder replaces, leaves its document.
             let leaves = node.is_some() && (one.is_conflict_copy || one.hash.is_some() != is_file);
             base.extend(
