@@ -144,10 +144,8 @@ impl Space {
         let used = BTreeSet::from_iter(chunks.map(|chunk| chunk.upload));
         let mut facts = Vec::new();
         for upload in stored.uploads {
-            match used.contains(&upload.id) || upload.blobs.is_empty() {
-                true => facts.push(Fact::Upload(upload)),
-                false => transfer.give_up(upload.id)?,
-            }
+            let is_used = used.contains(&upload.id);
+            facts.extend(transfer.finish(upload, is_used)?);
         }
         let author = (self.me, self.format());
         let mut write = |(plan, node): (Plan, _)| plan.write(author, node, &mut facts, &mut rng);

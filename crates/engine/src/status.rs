@@ -50,6 +50,8 @@ impl Space {
         let unfinished = state.standing.revoked.iter().filter(|device| {
             !state.is_locked_out(**device)
                 || state.awaits_recall(**device)
+                || state.awaits_a_full_look(**device)
+                || state.restored_store(&[**device]).is_some()
                 || !state.outstanding_credentials(&[**device]).is_empty()
                 || !state.strangers(**device).is_empty()
                 || !state.absent_witnesses(&[**device], self.wall()).is_empty()

@@ -153,8 +153,9 @@ pub enum Table {
     Bundle = 0x57,
     /// Epoch: what is known of the members of its bundles.
     Round = 0x58,
-    /// Hash of a batch's subject: that, and when this admin was the first to look for its names.
-    FirstLook = 0x59,
+    // Earlier releases may have left rows in tables 0x59 and 0x7a, which nothing reads.
+    /// Epoch: a digest of its bundles' members, once this admin has swept them, and when if it will again.
+    SweptRound = 0x42,
     /// `true` and a document that has had a deletion: that document. `false`: that those are all.
     Deleted = 0x47,
     /// Kind, hash of the subject, author, and the remark's hash unless only the latest is kept: the remark.
@@ -215,8 +216,10 @@ pub enum Table {
     SetAside = 0x78,
     /// Admin: that device, and the least depth below which it has called epochs empty.
     Say = 0x79,
-    /// Epoch, store: both, and when this admin is to look there for puts that landed after its move.
-    Latecomers = 0x7a,
+    /// Epoch, store: both, and when this admin is to look there for puts that landed after the move.
+    LateLook = 0x40,
+    /// No key: the epochs that have had such rows.
+    Watched = 0x41,
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
     /// No key: this admin's count on each store, and what is owed to those that have gone back.

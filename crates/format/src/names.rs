@@ -130,17 +130,6 @@ impl PairSecret {
         Place::derive(&self.0, "tally", &(from, to))
     }
 
-    /// Where an admin tells another which deleted names a store did not serve. There are two halves.
-    pub fn attestation(
-        &self,
-        from: DeviceId,
-        to: DeviceId,
-        store: crate::StoreId,
-        is_second: bool,
-    ) -> Place {
-        Place::derive(&self.0, "attestation", &(from, to, store, is_second))
-    }
-
     /// Where an admin tells another that it cannot read a `closing`, or else whose papers it lacks.
     pub fn lacks(&self, from: DeviceId, to: DeviceId, closing: Option<crate::Hash>) -> Place {
         Place::derive(&self.0, "lacks", &(from, to, closing))

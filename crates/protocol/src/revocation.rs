@@ -91,6 +91,8 @@ pub struct Target {
     pub hides_a_pickup: bool,
     /// Whether an epoch that it held is empty by the word of another lost device, and nobody has looked.
     pub rests_on_a_lost_word: bool,
+    /// Whether an epoch that it held is called empty, though no admin has asked for every name.
+    pub awaits_a_full_look: bool,
     /// Whether it could know a link that has not ended.
     pub knows_a_link: bool,
     /// What it may still be able to fetch of any vault.
@@ -189,6 +191,8 @@ pub enum Blocker {
     Move,
     /// A look at what another lost device has said of that.
     LostHelper,
+    /// A look at every name of those epochs, which an earlier release's move has left out.
+    FullLook,
     /// The sweep of the store at this URL.
     Restored(String),
     /// The recall of their loans.
@@ -269,6 +273,7 @@ impl Evidence {
         let lacking = restored.or(first([
             (self.any(|it| !it.keys.are_useless()), Blocker::Move),
             (self.any(|it| it.rests_on_a_lost_word), Blocker::LostHelper),
+            (self.any(|it| it.awaits_a_full_look), Blocker::FullLook),
             (self.any(|it| it.vault == Exposure::Whole), Blocker::Vault),
             (self.any(|it| it.vault == Exposure::Loans), Blocker::Lender),
             (self.any(|it| it.knows_a_link), Blocker::Links),
@@ -334,6 +339,7 @@ impl fmt::Display for Blocker {
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
             Self::Move => "old data to be moved under the new keys",
             Self::LostHelper => "an admin's device to check that old data was moved, because a device that said so is lost too",
+            Self::FullLook => "an admin to update Cranny and run `cranny sync`, because an earlier release checked only a sample of the old data",
             Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
@@ -381,6 +387,7 @@ mod tests {
             is_cut_owed: false,
             hides_a_pickup: false,
             rests_on_a_lost_word: false,
+            awaits_a_full_look: false,
             knows_a_link: false,
             vault: Exposure::Nothing,
         };
@@ -415,11 +422,12 @@ mod tests {
     #[test]
     fn each_missing_piece_holds_done_back_and_is_named() {
         type Edit = fn(&mut Evidence, &mut Target);
-        let cases: [(Edit, Blocker); 11] = [
+        let cases: [(Edit, Blocker); 12] = [
             (|_, it| it.keys.is_revoked = false, Move),
             (|_, it| it.keys.is_forked = true, Fork),
             (|_, it| it.keys.holds_live = true, Move),
             (|_, it| it.keys.holds_resurfaced = true, Move),
+            (|_, it| it.awaits_a_full_look = true, FullLook),
             (|_, it| it.knows_a_link = true, Links),
             (|_, it| it.vault = Exposure::Loans, Lender),
             (|_, it| it.vault = Exposure::Whole, Vault),

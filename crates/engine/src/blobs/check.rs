@@ -9,6 +9,7 @@ use cranny_format::{
     layout::{Layout, Pieces},
 };
 
+use super::Warrant;
 use crate::{
     Check, Error, Result, Space, Traffic,
     content::offload,
@@ -55,8 +56,8 @@ impl Space {
                 is_leaving = true;
                 continue;
             }
-            // It may have been bundled since it was listed, and a move passes a member's name over.
-            if !bad.is_empty() && self.upload_row(blob.upload)?.slot.is_some() {
+            // It may have been bundled or freed since it was listed.
+            if !bad.is_empty() && !self.upload_row(blob.upload)?.is_kept(blob.index) {
                 return Ok((check, None));
             }
             check.bad_copies = bad.len() as u64;
@@ -64,9 +65,14 @@ impl Space {
                 let (shared, mut rng) = (layout.clone(), self.rng());
                 let seal = move || shared.seal(&plain, &bad, &mut rng);
                 for (rank, bytes) in offload(&self.runtime(), seal).await {
-                    let stores = vec![layout.stores[rank]];
-                    check.repaired +=
-                        self.put_back(epoch, layout.name(), bytes, stores, Traffic::Move).await?;
+                    let lease = self.leases.hold_epoch().await?;
+                    let permit = match self.permit(&lease, blob, Warrant::Refill(epoch)) {
+                        Err(error) if error.is_waiting() => break,
+                        permit => permit?,
+                    };
+                    let put =
+                        self.put_permitted(&permit, layout.stores[rank], bytes, Traffic::Move);
+                    check.repaired += u64::from(put.await.is_ok());
                 }
             }
             return Ok((check, None));

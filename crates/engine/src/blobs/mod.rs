@@ -11,6 +11,7 @@ mod line;
 mod local;
 mod losses;
 mod members;
+mod permit;
 mod put;
 mod receipts;
 mod resume;
@@ -36,6 +37,7 @@ pub(crate) use self::{
     clearance::Clearance,
     escrow::Deposit,
     local::Recipes,
+    permit::Warrant,
     put::Sealed,
     transfer::Transfer,
 };

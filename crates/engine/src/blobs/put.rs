@@ -19,7 +19,10 @@ use cranny_format::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::sync::OwnedMutexGuard;
 
-use super::Clearance;
+use super::{
+    Clearance,
+    permit::{NOT_KEPT, Permit, Warrant},
+};
 use crate::{
     Error, Obstacle, Result, Space, Traffic,
     content::{SMALL_SHIFT, offload},
@@ -45,7 +48,7 @@ const ROTATION_WAIT: Duration = Duration::from_secs(20);
 /// of an upload. The few puts that need them again decrypt them.
 #[derive(Clone)]
 pub(crate) struct Sealed {
-    blob: BlobId,
+    permit: Permit,
     layout: Arc<Layout>,
     /// The ranks to use, best first.
     ranks: VecDeque<usize>,
@@ -133,9 +136,9 @@ impl Space {
                     continue;
                 }
             };
-            let sealed = self.seal_blob(&lease, blob, plain).await;
+            let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Record)?, plain).await;
             let epoch = lease.epoch.id();
-            match self.spread_blob(&lease, sealed.clone(), traffic).await {
+            match self.spread_blob(sealed.clone(), traffic).await {
                 Ok(true) => {
                     tried.remove(&epoch);
                     return self.discard_tries(tried.into_values().collect()).map(|()| epoch);
@@ -152,7 +155,8 @@ impl Space {
     /// Stores a blob of an earlier upload under the newest epoch. That is recorded first, since
     /// nobody would know to delete a copy whose maker failed halfway.
     ///
-    /// `source` is the epoch in which it was found, unless it was made from local files.
+    /// `source` is the epoch in which it was found, unless it was made from local files. A blob that
+    /// is no longer kept needs no copy, and gets none.
     #[boxed]
     pub(crate) async fn copy_blob(
         &self,
@@ -160,17 +164,31 @@ impl Space {
         plain: Bytes,
         source: Option<EpochId>,
     ) -> Result<()> {
-        let row = uploads::row(&*self.db, blob.upload)?;
-        let recorded = row.map(|row| row.epochs).unwrap_or_default();
+        match self.copy_kept_blob(blob, plain, source).await {
+            Err(error) if error == NOT_KEPT => Ok(()),
+            copied => copied,
+        }
+    }
+
+    async fn copy_kept_blob(
+        &self,
+        blob: BlobId,
+        plain: Bytes,
+        source: Option<EpochId>,
+    ) -> Result<()> {
         let epoch = self.hold_epoch_to_copy(source).await?.epoch.id();
-        match recorded.contains(&epoch) {
+        let row = uploads::row(&*self.db, blob.upload)?;
+        if row.as_ref().is_some_and(|row| !row.is_kept(blob.index)) {
+            return Err(NOT_KEPT);
+        }
+        match row.is_some_and(|row| row.epochs.contains(&epoch)) {
             true => self.flush().await?,
             false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
         }
         let lease = self.hold_epoch_to_copy(source).await?;
         if lease.epoch.id() == epoch {
-            let sealed = self.seal_blob(&lease, blob, plain).await;
-            if self.spread_blob(&lease, sealed, Traffic::Move).await? {
+            let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Record)?, plain).await;
+            if self.spread_blob(sealed, Traffic::Move).await? {
                 return self.note_found(blob);
             }
         }
@@ -207,14 +225,15 @@ impl Space {
 
     /// Encrypts a blob for the stores that are healthy now.
     #[boxed]
-    pub(crate) async fn seal_blob(&self, lease: &EpochLease, blob: BlobId, plain: Bytes) -> Sealed {
+    pub(crate) async fn seal_blob(&self, permit: Permit, plain: Bytes) -> Sealed {
+        let (lease, blob) = (permit.lease(), permit.blob());
         let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
         let ranks = self.ranks_to_try(&layout);
         let _copy = self.freight.budget.admit_copy(blob).await;
         offload(&self.runtime(), move || {
             let first = &ranks[..ranks.len().min(layout.scheme.kept)];
             let pieces = layout.seal(&plain, first, &mut rng).into();
-            Sealed { blob, layout: layout.into(), ranks: ranks.into(), pieces }
+            Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces }
         })
         .await
     }
@@ -222,17 +241,13 @@ impl Space {
     /// Puts a sealed blob's pieces, moving down the ranks for each store that is out. Once a quorum
     /// is acknowledged it says whether that was in time, and the rest follow in the background.
     #[boxed]
-    pub(crate) async fn spread_blob(
-        &self,
-        lease: &EpochLease,
-        sealed: Sealed,
-        traffic: Traffic,
-    ) -> Result<bool> {
+    pub(crate) async fn spread_blob(&self, sealed: Sealed, traffic: Traffic) -> Result<bool> {
+        let lease = sealed.permit.lease().clone();
         self.reach.hold_lease().await?;
         let (scheme, size, start) = (sealed.layout.scheme, sealed.size(), self.now());
         let kept = sealed.pieces.len();
         let quorum = scheme.quorum.min(kept).max(scheme.needed);
-        let mut spread = Spread::new(self, lease, sealed, traffic);
+        let mut spread = Spread::new(self, sealed, traffic);
         (0..kept).for_each(|_| spread.try_next_store());
         spread.until_stored(quorum).await?;
         // No save waits for the last piece, and upkeep makes up for it.
@@ -240,7 +255,8 @@ impl Space {
 
         let patience = PATIENCE.max(self.now() - start);
         // The run may end before a store that is ailing has failed.
-        let (short, stores) = (Shortfall::Blob(spread.sealed.blob), &spread.sealed.layout.stores);
+        let (short, stores) =
+            (Shortfall::Blob(spread.sealed.permit.blob()), &spread.sealed.layout.stores);
         let is_noted = spread.awaited.iter().any(|rank| self.is_ailing(stores[*rank]));
         self.note_shortfalls(is_noted.then_some(short))?;
         let rest = async move {
@@ -268,17 +284,11 @@ impl Space {
             // Twice, so that a stand-in gets its turn.
             self.clock().timeout(2 * patience, rest).await;
         }
-        self.leases.landed_in_time(lease).await
+        self.leases.landed_in_time(&lease).await
     }
 
-    async fn put_piece(
-        self,
-        lease: EpochLease,
-        sealed: Sealed,
-        rank: usize,
-        traffic: Traffic,
-    ) -> Result<()> {
-        let (store, name) = (sealed.layout.stores[rank], sealed.layout.name());
+    async fn put_piece(self, sealed: Sealed, rank: usize, traffic: Traffic) -> Result<()> {
+        let (store, permit) = (sealed.layout.stores[rank], sealed.permit.clone());
         let bytes = match sealed.pieces.get(&rank) {
             Some(bytes) => bytes.clone(),
             None => {
@@ -290,23 +300,13 @@ impl Space {
                 offload(&self.runtime(), stand_in).await?
             }
         };
-        // A stand-in is tried only while nobody can be deleting this epoch.
-        if !self.leases.is_still_leased(&lease).await? {
-            return Err(Error::Waiting("the keys changed during an upload"));
-        }
-        // A put that failed may have landed all the same.
-        let put = self.reach.put(&self.leases.cover(&lease), store, name, bytes, traffic).await;
-        if put.is_err() {
-            self.note_failed_put(&lease, name, vec![store]);
-        }
-        self.sweep_if_late(&lease, name, vec![store]).await.and(put)
+        self.put_permitted(&permit, store, bytes, traffic).await
     }
 }
 
 /// The puts of one blob's pieces.
 struct Spread {
     space: Space,
-    lease: EpochLease,
     sealed: Sealed,
     traffic: Traffic,
     flight: FuturesUnordered<BoxFuture<'static, (usize, Result<()>)>>,
@@ -321,12 +321,13 @@ struct Spread {
 }
 
 impl Spread {
-    fn new(space: &Space, lease: &EpochLease, sealed: Sealed, traffic: Traffic) -> Self {
+    fn new(space: &Space, sealed: Sealed, traffic: Traffic) -> Self {
         let (flight, awaited, stored, pace) = Default::default();
-        let is_small = traffic == Traffic::Content && sealed.blob.upload.shift <= SMALL_SHIFT;
+        let is_small =
+            traffic == Traffic::Content && sealed.permit.blob().upload.shift <= SMALL_SHIFT;
         let repeats = is_small.then(BTreeMap::new);
-        let (space, lease, started) = (space.clone(), lease.clone(), space.now());
-        Self { space, lease, sealed, traffic, flight, awaited, stored, repeats, started, pace }
+        let (space, started) = (space.clone(), space.now());
+        Self { space, sealed, traffic, flight, awaited, stored, repeats, started, pace }
     }
 
     fn try_next_store(&mut self) {
@@ -337,11 +338,10 @@ impl Spread {
 
     /// Puts a piece. One that is sent again keeps its `turn` until it ends.
     fn send(&mut self, rank: usize, turn: Option<OwnedMutexGuard<()>>) {
-        let (lease, sealed) = (self.lease.clone(), self.sealed.clone());
         if let Some(repeats) = &mut self.repeats {
             repeats.insert(rank, self.space.now() + REPEAT_AFTER);
         }
-        let put = self.space.clone().put_piece(lease, sealed, rank, self.traffic);
+        let put = self.space.clone().put_piece(self.sealed.clone(), rank, self.traffic);
         let put = async move {
             let _turn = turn;
             (rank, put.await)

@@ -71,6 +71,8 @@ pub(crate) struct LargeFile {
     pub source: Arc<dyn Source>,
     recipe: Option<Hash>,
     doc: DocId,
+    /// Whether an earlier attempt reserved its upload, and so may have put any of it.
+    pub is_taken_up: bool,
     /// It is there once the upload is reserved.
     progress: Mutex<Option<Progress>>,
     recorded_at: Mutex<Duration>,
@@ -106,6 +108,7 @@ impl LargeFile {
             source: item.source.clone(),
             recipe,
             doc: item.doc,
+            is_taken_up: progress.is_some(),
             progress: Mutex::new(progress),
             recorded_at: Mutex::new(space.now()),
             vouched: OnceCell::new(),

@@ -126,8 +126,22 @@ impl Transfer {
         Ok(())
     }
 
+    /// The record that finishes an upload, if a version needs it or nothing was ever put under it.
+    pub fn finish(&self, upload: Upload, is_used: bool) -> Result<Option<Fact>> {
+        if is_used {
+            return Ok(Some(Fact::Upload(upload)));
+        } else if !upload.blobs.is_empty() {
+            return self.give_up(upload.id).map(|()| None);
+        }
+        // Only its reservation names what the earlier attempts put. It is resumed or abandoned later.
+        let is_taken_up = self.large_file(upload.id).is_some_and(|file| file.is_taken_up);
+        // The epoch tells it from one that is [hollow](UploadRow::hollow).
+        let empty = Upload { epochs: vec![self.space.top().id()], ..upload };
+        Ok((!is_taken_up).then_some(Fact::Upload(empty)))
+    }
+
     /// Has nothing go on with an upload whose files have all failed.
-    pub fn give_up(&self, upload: UploadId) -> Result<()> {
+    fn give_up(&self, upload: UploadId) -> Result<()> {
         self.large_file(upload).map_or(Ok(()), |file| file.give_up(&self.space))
     }
 

@@ -140,7 +140,7 @@ impl Space {
         }
     }
 
-    fn is_seated(&self) -> Result<bool> {
+    pub(crate) fn is_seated(&self) -> Result<bool> {
         let seat = tables::get(&*self.db, &Table::Seat.key(()))?;
         let is_here = seat.is_none_or(|seat: Seat| seat == Seat::Held(self.reach.env.whereabouts));
         Ok(is_here && !self.has_clock_jumped()?)

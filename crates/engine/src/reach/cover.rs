@@ -37,6 +37,17 @@ impl Cover {
         Self { renew: Some(Arc::new(move || renew().boxed())), ..Self::until(until) }
     }
 
+    /// Has each renewal pass `check` too, once it has waited for whatever it needs.
+    pub fn provided(self, check: impl Fn() -> Result<()> + Clone + Send + Sync + 'static) -> Self {
+        let checked = |renew: Arc<Renewal>| -> Arc<Renewal> {
+            Arc::new(move || {
+                let check = check.clone();
+                renew().map(move |until| until.and_then(|it| check().map(|()| it))).boxed()
+            })
+        };
+        Self { renew: self.renew.map(checked), ..self }
+    }
+
     /// Lets a slow put be sent again. A copy may land after another is acknowledged: see [`Self::keeping`].
     pub fn repeatable(self) -> Self {
         Self { is_repeatable: true, ..self }

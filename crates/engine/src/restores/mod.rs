@@ -5,7 +5,7 @@
 //!
 //! | until the store is | what holds | who ends that |
 //! |---|---|---|
-//! | swept | no revocation whose keys it had is `done` | [`Space::sweep_store`] |
+//! | swept | no revocation whose keys it had is `done`, on [any device](word) | [`Space::sweep_store`] |
 //! | swept of a vault's places | a lender gives no word | `vault::restored` |
 //! | refilled | its "not found" counts for no quorum | `upkeep::refill` |
 //!
@@ -13,6 +13,7 @@
 //! each look also asks for the signs of what was deleted, and for what is new.
 
 mod counts;
+mod word;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,10 +63,12 @@ impl Restores {
 }
 
 impl State {
-    /// The stores whose sweep this device owes or has begun, whatever its role.
+    /// The stores whose sweep this device owes or has begun, whatever its role, or that it could make
+    /// for another admin.
     pub fn unswept_stores(&self) -> BTreeSet<StoreId> {
         let begun = self.local.resurfaced.iter().map(|(_, store)| store);
-        begun.chain(self.restores.unswept.keys()).copied().collect()
+        let doubted = self.doubted_stores().into_iter().filter(|_| self.is_acting_admin());
+        begun.chain(self.restores.unswept.keys()).copied().chain(doubted).collect()
     }
 
     /// A store that may serve again what these devices' keys name.
@@ -75,11 +78,12 @@ impl State {
             let strata = self.epochs.strata.values();
             strata.filter(|it| devices.iter().any(|id| !it.excluded.contains(id)))
         };
-        let mut stores =
-            Vec::from_iter(unswept.keys().filter_map(|it| self.standing.stores.get(it)));
+        let all = &self.doubted_stores() | &unswept.keys().copied().collect();
+        let mut stores = Vec::from_iter(all.iter().filter_map(|it| self.standing.stores.get(it)));
         stores.retain(|store| store.state != StoreState::Destroyed);
         let store = stores.iter().find(|store| held().any(|it| it.stores.contains(&store.id)))?;
-        let unseen = || stores.iter().filter(|it| !unswept[&it.id].has_seen_shares);
+        let unseen =
+            || stores.iter().filter(|it| unswept.get(&it.id).is_none_or(|it| !it.has_seen_shares));
         let may_open_a_pickup = held().any(|epoch| {
             let homes = unseen().filter(|it| epoch.homes.contains(&it.id));
             homes.count() >= read_quorum(epoch.homes.len())
@@ -106,6 +110,8 @@ impl Space {
     /// Sweeps and refills a store that has gone back, and fails while any of that is left.
     #[boxed]
     pub async fn mend_restored(&self, store: StoreId) -> Result<()> {
+        self.settle_to_write().await.or_else(Error::unless_transient)?;
+        self.tell_of_restores().await?;
         let _needed = self.reach.need(store);
         self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control).await?;
         self.refresh().await?;
@@ -168,6 +174,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
         self.release_left_deposits().await.or_else(Error::unless_transient)?;
+        self.tell_of_restores().await?;
         let stores = Vec::from_iter(self.with(State::unswept_stores));
         self.sweep_reachable(&stores, Search::Markers).await
     }
@@ -191,7 +198,8 @@ impl Space {
         }
         let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let looks = stores.iter().map(|store| self.sweep_if_it_answers(*store, &[]));
-        let looked = concurrently(stores.len(), looks).await;
+        let mut looked = concurrently(stores.len(), looks).await;
+        looked.push(self.look_at_sampled_epochs().await);
         looked.into_iter().try_for_each(|it| it.or_else(Error::unless_transient))
     }
 
@@ -211,9 +219,10 @@ impl Space {
         leaving: &[EpochId],
     ) -> Result<()> {
         self.read_count(store).await?;
-        match self.with(|state| state.restores.unswept.contains_key(&store))
-            || self.is_vacated(store)
-        {
+        let is_doubted = |it: &State| {
+            it.restores.unswept.contains_key(&store) || it.doubted_stores().contains(&store)
+        };
+        match self.with(is_doubted) || self.is_vacated(store) {
             true => self.sweep_store(store, Search::Markers, leaving).await,
             false => self.sweep_emptied_epochs(store, Search::Markers, leaving).await,
         }
@@ -229,6 +238,9 @@ impl Space {
         leaving: &[EpochId],
     ) -> Result<()> {
         let owed = self.with(|state| state.restores.unswept.get(&store).copied());
+        self.tell_of_restores().await?;
+        let awaited = self.with(|state| state.sweeps_awaited_of(store));
+        let search = if awaited.is_empty() { search } else { Search::Complete };
         let search = owed.map_or(search, |owed| owed.search.max(search));
         if search == Search::Complete {
             // The user may have spoken before the backup must show.
@@ -244,7 +256,10 @@ impl Space {
         }
         self.sweep_emptied_epochs(store, search, leaving).await?;
         links?;
-        self.advance_sweep(store, owed, |_| None)
+        self.advance_sweep(store, owed, |_| None)?;
+        // It may have gone back again meanwhile.
+        self.tell_of_restores().await?;
+        self.tell_of_sweep(&awaited).await
     }
 
     /// Notes how far the sweep has come that was `owed`, unless the store has gone back again since.

@@ -1,19 +1,14 @@
 //! The names that were deleted before anyone was revoked: archived logs, and the members of bundles.
 //!
-//! A move passes them over. In its place an admin asks each store for each of them, a batch at a time,
-//! and [attests](super::attest) that it found none (I8).
+//! A move passes them over, and its admin [asks for each](super::full_look) all the same.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use cranny_format::{
-    Hash, Name, StoreId, bundle::Bundle, content_only::Size, encode, epoch::EpochId,
-    layout::Layout, manifest::Vector,
-};
+use cranny_format::{Hash, Name, StoreId, content_only::Size, encode, epoch::EpochId};
 use futures::{FutureExt, StreamExt};
-use serde::{Deserialize, Serialize};
 
 use super::leeway::Leeway;
 use crate::{
@@ -32,17 +27,13 @@ const REQUESTS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 128;
 /// One request that fails, among tens of thousands, must not start them all over.
 const TRIES: usize = 4;
-/// How many of an epoch's logs, and of a bundle's members, stand for the others on each store.
-const SIGNS: usize = 2;
-/// How many logs are asked for a late entry. The looks after 16 minutes find those of any others.
-const ENDS_MAX: usize = 64;
-const SIGNS_AT_ONCE: usize = 1024;
+const BATCHES_AT_ONCE: usize = 4;
 
 /// Names by the store that they may lie on.
 pub(super) type Names = BTreeMap<StoreId, Vec<Name>>;
 
 /// Whose names a batch is.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) enum Subject {
     /// The logs and hints of an epoch.
     Logs(EpochId),
@@ -52,7 +43,7 @@ pub(crate) enum Subject {
 
 /// What a look at a batch follows.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Look {
+enum Look {
     First,
     /// This device has deleted what the first found.
     ReadBack,
@@ -62,45 +53,37 @@ pub(super) enum Look {
 #[derive(Clone)]
 pub(crate) struct Batch {
     pub subject: Subject,
-    /// The same on two devices only if they mean the same names.
+    /// It changes with the logs or the members.
     pub digest: Hash,
-    /// The epochs that those are in.
+    /// The epochs in which they are looked for.
     pub epochs: BTreeSet<EpochId>,
     pub stores: Vec<StoreId>,
 }
 
 impl Space {
-    /// Every batch with names in an epoch that `is_wanted` accepts, oldest first.
-    pub(crate) async fn batches(&self, is_wanted: impl Fn(&EpochId) -> bool) -> Result<Vec<Batch>> {
-        let mut batches = self.all_batches().await?;
-        batches.retain(|batch| batch.epochs.iter().any(&is_wanted));
-        Ok(batches)
-    }
-
+    /// Every batch, as far as it has names in these epochs.
     #[boxed]
-    pub(super) async fn all_batches(&self) -> Result<Vec<Batch>> {
+    pub(crate) async fn batches(&self, wanted: &BTreeSet<EpochId>) -> Result<Vec<Batch>> {
         let mut batches = Vec::new();
-        for epoch in self.with(State::archived_epochs) {
-            let lengths = self.db.get(&Table::ClosedLogs.key(epoch).0)?;
-            let digest = Hash::of(&encode(&(epoch, lengths, self.with(State::has_vault))));
+        for epoch in &self.with(State::archived_epochs) & wanted {
+            let digest = Hash::of(&encode(&self.db.get(&Table::ClosedLogs.key(epoch).0)?));
             let (subject, stores) = (Subject::Logs(epoch), self.stratum(epoch).homes.clone());
             batches.push(Batch { subject, digest, epochs: [epoch].into(), stores });
         }
         let rounds = tables::values::<Round>(&self.db, Table::Round.key(()));
-        for round in rounds.collect::<Result<Vec<_>>>()? {
+        for round in rounds.take_while(|_| !wanted.is_empty()).collect::<Result<Vec<_>>>()? {
             let subject = Subject::Members(round.epoch);
-            let Summary { hash, spans } = self.summary_of(round).await?;
-            let epochs = Vec::from_iter(spans.iter().map(|span| self.closed_epochs_of(span)));
-            let digest = Hash::of(&encode(&(hash, &epochs)));
-            let epochs = BTreeSet::from_iter(epochs.concat());
-            batches.push(Batch {
+            let Summary { hash: digest, spans } = self.summary_of(round).await?;
+            let epochs = spans.iter().flat_map(|span| self.closed_epochs_of(span));
+            let epochs = &BTreeSet::from_iter(epochs) & wanted;
+            let stores = self.stores_for(Size::Small, epochs.clone());
+            batches.extend((!epochs.is_empty()).then_some(Batch {
                 subject,
                 digest,
-                stores: self.stores_for(Size::Small, epochs.clone()),
                 epochs,
-            });
+                stores,
+            }));
         }
-        batches.sort_by_key(|batch| batch.epochs.last().copied());
         Ok(batches)
     }
 
@@ -127,66 +110,10 @@ impl Space {
         })
     }
 
-    /// Each batch with each store that serves one of its signs.
-    #[boxed]
-    pub(super) async fn resurfaced(&self, batches: Vec<Batch>) -> Result<Vec<(Batch, StoreId)>> {
-        let mut looks = Vec::new();
-        let newest = batches.iter().map(|it| it.subject).rfind(|it| matches!(it, Subject::Logs(_)));
-        for batch in &batches {
-            let signs = self.signs_of(batch, newest)?;
-            for store in self.reach.existing(&batch.stores) {
-                let names = signs.get(&store).cloned().unwrap_or_default();
-                looks.extend(names.into_iter().map(|name| async move {
-                    let is_served = self.reach.holds(store, name, Traffic::Move).await?;
-                    Ok(is_served.then(|| (batch.clone(), store)))
-                }));
-            }
-        }
-        let served = try_concurrently(SIGNS_AT_ONCE, looks).boxed().await?;
-        Ok(served.into_iter().flatten().collect())
-    }
-
-    /// A few names that a backup with any of a batch's is likely to have: how the longest logs began, and
-    /// where some of each bundle's members were put. The `newest` logs add where a late entry would land.
-    fn signs_of(&self, batch: &Batch, newest: Option<Subject>) -> Result<Names> {
-        let round = match batch.subject {
-            Subject::Members(round) => round,
-            Subject::Logs(epoch) => {
-                let logs = tables::get::<Vector>(&*self.db, &Table::ClosedLogs.key(epoch))?;
-                let (mut logs, stratum) =
-                    (Vec::from_iter(logs.unwrap_or_default()), self.stratum(epoch));
-                logs.sort_by_key(|(_, length)| *length);
-                let firsts = logs.iter().rev().take(SIGNS).map(|(device, _)| (*device, 0));
-                let is_newest = newest == Some(batch.subject);
-                let ends = logs.iter().rev().take(if is_newest { ENDS_MAX } else { 0 }).copied();
-                let names = firsts.chain(ends).map(|(device, at)| stratum.key.log(device, at).name);
-                let names = Vec::from_iter(names);
-                return Ok(batch.stores.iter().map(|store| (*store, names.clone())).collect());
-            }
-        };
-        let mut signs = Names::new();
-        for (earlier, bundle) in
-            tables::values::<Bundle>(&self.db, Table::Bundle.key(round)).enumerate()
-        {
-            // Each lay on three stores, so this many reach nearly every store.
-            for (id, _) in bundle?.members.into_iter().take(SIGNS * batch.stores.len()) {
-                let put = bundles::member(&*self.db, id)?.map(|row| row.epochs).unwrap_or_default();
-                let Some(epoch) = put.intersection(&batch.epochs).last() else { continue };
-                let layout = Layout::new(&self.stratum(*epoch), id.blob(0));
-                for store in layout.stores.iter().take(layout.scheme.kept) {
-                    let names = signs.entry(*store).or_default();
-                    names.push(layout.name());
-                    names.truncate(SIGNS * (earlier + 1));
-                }
-            }
-        }
-        Ok(signs)
-    }
-
     /// A batch's names, with the members that had them.
     #[boxed]
-    async fn names_of(&self, subject: Subject) -> Result<(Vec<Arc<UploadRow>>, Names)> {
-        let space = self.clone();
+    async fn names_of(&self, batch: &Batch) -> Result<(Vec<Arc<UploadRow>>, Names)> {
+        let (space, Batch { subject, epochs, .. }) = (self.clone(), batch.clone());
         let list = move || match subject {
             Subject::Logs(epoch) => {
                 let stratum = space.stratum(epoch);
@@ -199,18 +126,23 @@ impl Space {
             Subject::Members(round) => {
                 let rows = bundles::members_of(&space.db, round)?;
                 let rows = Vec::from_iter(rows.into_iter().map(Arc::new));
-                let names = space.names_of_members(&rows);
+                let names = space.names_of_members(&rows, |it| epochs.contains(it));
                 Ok((rows, names))
             }
         };
         offload(&self.runtime(), list).await
     }
 
-    fn names_of_members(&self, members: &[Arc<UploadRow>]) -> Names {
+    fn names_of_members(
+        &self,
+        members: &[Arc<UploadRow>],
+        is_wanted: impl Fn(&EpochId) -> bool,
+    ) -> Names {
         let (mut names, mut epochs) = (Names::new(), BTreeMap::new());
         for (row, slot) in members.iter().filter_map(|row| Some((row, row.slot?))) {
             let span = epochs.entry(Span::of(row, slot.epoch));
-            for epoch in span.or_insert_with_key(|span| self.closed_epochs_of(span)) {
+            let closed = span.or_insert_with_key(|span| self.closed_epochs_of(span));
+            for epoch in closed.iter().filter(|it| is_wanted(it)) {
                 for blob in row.blobs() {
                     let (name, stores) = self.blob_sites(&self.stratum(*epoch), blob);
                     stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
@@ -223,7 +155,7 @@ impl Space {
     /// Deletes the names of members that have just been bundled. A look at their batch reads that back.
     #[boxed]
     pub(crate) async fn delete_members(&self, members: Vec<Arc<UploadRow>>) -> Result<()> {
-        self.delete_names(self.names_of_members(&members), members).await
+        self.delete_names(self.names_of_members(&members, |_| true), members).await
     }
 
     async fn delete_names(&self, names: Names, members: Vec<Arc<UploadRow>>) -> Result<()> {
@@ -243,7 +175,7 @@ impl Space {
 
     /// Asks `stores` for every name of a batch. Deletes what they serve, and returns those that served any.
     #[boxed]
-    pub(super) async fn look_at_batch(
+    async fn look_at_batch(
         &self,
         batch: &Batch,
         stores: &[StoreId],
@@ -254,12 +186,9 @@ impl Space {
         if stores.is_empty() {
             return Ok(stores);
         }
-        let (members, mut names) = self.names_of(batch.subject).await?;
+        let (members, mut names) = self.names_of(batch).await?;
         names.retain(|store, _| stores.contains(store));
-        let holds = |space: Space, store, name| async move {
-            space.reach.holds(store, name, Traffic::Move).await
-        };
-        let (served, mut shown) = (self.for_each_name(names, holds).await?, Names::new());
+        let (served, mut shown) = (self.served_of(names).await?, Names::new());
         served.iter().for_each(|(store, name)| shown.entry(*store).or_default().push(*name));
         let stores = Vec::from_iter(shown.keys().copied());
         if stores.is_empty() {
@@ -280,17 +209,25 @@ impl Space {
         self.release_deposits().await.map(|()| stores)
     }
 
-    /// [`Self::sweep_batch`] for each with names in these epochs, whatever has been attested.
+    /// [`Self::sweep_batch`] for all that they have in these epochs.
     #[boxed]
     pub(crate) async fn sweep_batches(
         &self,
         epochs: &BTreeSet<EpochId>,
-        store: StoreId,
+        stores: &[StoreId],
     ) -> Result<()> {
-        for batch in self.batches(|epoch| epochs.contains(epoch)).await? {
-            self.sweep_batch(&batch, &[store]).await?;
-        }
-        Ok(())
+        let batches = self.batches(epochs).await?;
+        let sweeps = batches.iter().map(|batch| self.sweep_batch(batch, stores));
+        try_concurrently(BATCHES_AT_ONCE, sweeps).boxed().await.map(drop)
+    }
+
+    /// The names that their stores serve.
+    #[boxed]
+    pub(super) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Name)>> {
+        let holds = |space: Space, store, name| async move {
+            space.reach.holds(store, name, Traffic::Move).await
+        };
+        self.for_each_name(names, holds).await
     }
 
     /// Makes a request for each name on each store, at a move's pace, and returns those that say yes.

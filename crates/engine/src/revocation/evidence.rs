@@ -51,6 +51,7 @@ impl State {
             is_cut_owed: owed.contains(id),
             hides_a_pickup: self.doubts.uncut.contains(id),
             rests_on_a_lost_word: self.rests_on_a_lost_word(*id),
+            awaits_a_full_look: self.awaits_a_full_look(*id),
             knows_a_link: self.knows_a_link(*id),
             vault: self.exposure_here(*id),
         };

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 
 use super::share::owner;
 use crate::{
-    Power, Result, Safeguard, Space, Traffic,
+    Error, Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
     reach::Need,
     state::{State, Update, jobs::JobState},
@@ -69,20 +69,14 @@ impl Space {
         if !job.moves {
             return self.hear_until_swept(job).await.map(|()| Next::Again);
         }
-        let (batches, batches_seen) = oneshot::channel();
         let (earlier, earlier_seen) = oneshot::channel();
-        let looks = async {
-            self.confirm_batches(&job.from).await?;
-            let _ = batches.send(());
-            self.check_earlier_moves(job).await.map(|()| _ = earlier.send(()))
-        };
+        let looks = async { self.check_earlier_moves(job).await.map(|()| _ = earlier.send(())) };
         let own = async {
             self.hear_until_swept(job).await?;
             let is_ripe = |(it, progress): (Job, JobState)| {
                 it == *job && progress.is_planned_by(self.me) && progress.is_swept(true)
             };
-            let may_end = batches_seen.await.is_ok() && self.with(State::is_acting_admin);
-            match may_end && self.job_at_hand().is_some_and(is_ripe) {
+            match self.with(State::is_acting_admin) && self.job_at_hand().is_some_and(is_ripe) {
                 true => self.conclude(job, Some(earlier_seen)).await,
                 false => Ok(Next::Again),
             }
@@ -108,7 +102,9 @@ impl Space {
             self.outlast_readers(job).await;
             self.check_lost_helpers_of(job, self.progress_of(job).vouchers()).await?;
         }
-        self.publish_cleared(job).await.map(|()| Next::Again)
+        self.publish_cleared(job).await?;
+        self.watch_emptied_epochs()?;
+        self.look_at_sampled_epochs().await.or_else(Error::unless_transient).map(|()| Next::Again)
     }
 
     fn owes_a_cut(&self, job: &Job) -> bool {
@@ -270,12 +266,11 @@ impl Space {
         let draft = |state: &State| {
             let cleared = Fact::Cleared { below: job.below, moves: job.moves };
             let next = state.job_after(job).map(Fact::Clear);
-            Ok(Draft::from(Vec::from_iter(vouched.into_iter().chain([cleared]).chain(next))))
+            let seen = state.tell_of_full_look(&job.from.iter().copied().collect());
+            let words = vouched.into_iter().chain(seen.filter(|_| job.moves));
+            Ok(Draft::from(Vec::from_iter(words.chain([cleared]).chain(next))))
         };
-        let then = |state: &mut State, update: &mut Update| {
-            state.expect_latecomers(update, job);
-            Ok(())
-        };
+        let then = |state: &mut State, update: &mut Update| state.expect_latecomers(update, job);
         self.publish_with(draft, then).await
     }
 

@@ -186,7 +186,7 @@ impl Space {
             self.ask_destroyed_stores().await?;
         }
         let whole = doubted.iter().filter(|(_, pieces)| *pieces == all_pieces());
-        self.confirm_batches(&Vec::from_iter(whole.map(|(epoch, _)| *epoch))).await?;
+        self.confirm_batches(&whole.map(|(epoch, _)| *epoch).collect()).await?;
         let archived = &self.with(State::archived_epochs);
         let checks = doubted.into_iter().map(|(epoch, pieces)| async move {
             if follows_an_admin && !archived.contains(&epoch) {
@@ -241,10 +241,19 @@ impl Space {
         epochs: Vec<EpochId>,
         leaving: &[EpochId],
     ) -> Result<()> {
-        self.confirm_batches(&epochs).await?;
+        self.confirm_batches(&epochs.iter().copied().collect()).await?;
         let looks =
             epochs.into_iter().map(|epoch| self.look_at_pieces(epoch, all_pieces(), leaving));
         try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+    }
+
+    /// Succeeds once no store serves what was archived or bundled in these epochs.
+    #[boxed]
+    pub(crate) async fn confirm_batches(&self, epochs: &BTreeSet<EpochId>) -> Result<()> {
+        let archived = (&self.with(State::archived_epochs) & epochs).into_iter();
+        let measures = archived.map(|it| async move { self.measure_logs(&self.stratum(it)).await });
+        try_concurrently(EPOCHS_AT_ONCE, measures).await?;
+        self.sweep_batches(epochs, &self.stores_of(epochs.iter().copied())).await
     }
 
     /// Asks for every name in these pieces of an emptied epoch, so that nobody's word for them is
@@ -287,13 +296,23 @@ impl Space {
     /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
     #[boxed]
     pub(super) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
+        self.measure_logs_on(stratum, &stratum.homes).await
+    }
+
+    /// The same on some of its homes.
+    #[boxed]
+    pub(super) async fn measure_logs_on(
+        &self,
+        stratum: &Stratum,
+        homes: &[StoreId],
+    ) -> Result<bool> {
         let key = Table::ClosedLogs.key(stratum.id);
         let known: &Vector = &tables::get(&*self.db, &key)?.unwrap_or_default();
         let devices = self.with(|state| Vec::from_iter(state.roster.devices.keys().copied()));
         let walks = devices.into_iter().map(|device| async move {
             // A job deletes one entry more than its closing saw.
             let first = known.get(&device).map_or(0, |length| length.saturating_add(1));
-            let end = self.log_end(stratum, device, first).await?;
+            let end = self.log_end(stratum, homes, device, first).await?;
             Ok((end > first).then_some((device, end)))
         });
         let longer: Vector =
@@ -309,9 +328,15 @@ impl Space {
         Ok(!longer.is_empty())
     }
 
-    /// The first position of a log, from `first` on, that no home store holds.
-    async fn log_end(&self, stratum: &Stratum, device: DeviceId, first: u64) -> Result<u64> {
-        let (homes, mut end) = (self.reach.existing(&stratum.homes), first);
+    /// The first position of a log, from `first` on, that none of `homes` holds.
+    async fn log_end(
+        &self,
+        stratum: &Stratum,
+        homes: &[StoreId],
+        device: DeviceId,
+        first: u64,
+    ) -> Result<u64> {
+        let (homes, mut end) = (self.reach.existing(homes), first);
         while end - first < UNLISTED_ENTRIES_MAX && end < u64::MAX {
             let name = stratum.key.log(device, end).name;
             let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Move));

@@ -1,57 +1,143 @@
 //! Puts that land after the move has deleted their names.
 //!
 //! No store can refuse one, and its writer may never run again. So the admin that finished a move keeps
-//! looking for the commits, and asks for every name once more when no connection can still deliver one.
+//! looking for the commits, and every admin asks for every name once more when no connection can still
+//! deliver one.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     StoreId,
     epoch::{EpochId, StoreState},
     manifest::Job,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::Search;
 use crate::{
     Result, Space,
-    state::{State, Update, doubts::all_pieces},
+    state::{State, Update},
     tables::{self, Key, Table},
     upkeep::hung::LAST_AGE,
 };
 
 /// The seconds from the end of a move to the first look. Each further one comes at twice the age.
 const FIRST_AGE: u64 = 10;
+/// A running admin puts the last look off by up to these seconds, if it then needs no second one.
+const SECOND_LOOK_SPARED: u64 = 30;
 
-/// A row of [`Table::Latecomers`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// When this run first knew each epoch to be empty, by a clock that nobody can set.
+#[derive(Default)]
+pub(super) struct EmptiedSince(Mutex<BTreeMap<EpochId, Duration>>);
+
+/// A row of [`Table::LateLook`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Watch {
     epoch: EpochId,
     store: StoreId,
-    /// The wall time at which the move ended, in seconds.
-    emptied_at: u64,
+    /// A wall time at which the move had ended, in seconds.
+    since: u64,
     /// The age at which the next look is due.
     age: u64,
+    next: Look,
+}
+
+/// What a watch is waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Look {
+    /// Looks for the commits, and at the last age for every name.
+    First,
+    /// One for every name at once, since the move seems long over.
+    Overdue,
+    /// One more for every name, in case the first was early because the clock was set forward.
+    Second,
 }
 
 impl Watch {
     fn key(&self) -> Key {
-        Table::Latecomers.key((self.epoch, self.store))
+        Table::LateLook.key((self.epoch, self.store))
+    }
+
+    /// A clock that is set back must not put a look off for good.
+    fn is_due(&self, wall: u64) -> bool {
+        wall.abs_diff(self.since) >= self.age
+    }
+
+    fn wants_every_name(&self, wall: u64, last_age: u64) -> bool {
+        self.next == Look::Overdue || wall.abs_diff(self.since) >= last_age
+    }
+
+    /// What is owed after a look that began at `wall`, and at least `sure_age` after the move. No single
+    /// step of the clock ends a watch.
+    fn after_look(self, wall: u64, last_age: u64, sure_age: u64) -> Option<Self> {
+        let anew = |next| Some(Self { since: wall, age: last_age, next, ..self });
+        match self.next {
+            _ if !self.wants_every_name(wall, last_age) => {
+                Some(Self { age: last_age.min(2 * wall.abs_diff(self.since)), ..self })
+            }
+            _ if sure_age >= last_age => None,
+            _ if wall < self.since => anew(Look::First),
+            Look::First | Look::Overdue => anew(Look::Second),
+            Look::Second => None,
+        }
     }
 }
 
 impl State {
     /// Arranges the looks that follow a job which this admin has finished.
-    pub(super) fn expect_latecomers(&self, update: &mut Update, job: &Job) {
-        let strata = job.from.iter().filter(|_| job.moves).map(|epoch| &self.epochs.strata[epoch]);
+    pub(super) fn expect_latecomers(&self, update: &mut Update, job: &Job) -> Result<()> {
+        let epochs = job.from.iter().copied().filter(|_| job.moves);
+        self.watch_epochs(update, &epochs.collect(), FIRST_AGE, Look::First)
+    }
+
+    fn watch_epochs(
+        &self,
+        update: &mut Update,
+        epochs: &BTreeSet<EpochId>,
+        age: u64,
+        next: Look,
+    ) -> Result<()> {
+        let strata = epochs.iter().filter_map(|epoch| self.epochs.strata.get(epoch));
         for (epoch, store) in strata.flat_map(|it| it.stores.iter().map(|store| (it.id, *store))) {
-            let watch = Watch { epoch, store, emptied_at: update.wall, age: FIRST_AGE };
+            let watch = Watch { epoch, store, since: update.wall, age, next };
             update.tx.put(watch.key(), &watch);
         }
+        let key = Table::Watched.key(());
+        let watched: BTreeSet<EpochId> = update.tx.get(&key)?.unwrap_or_default();
+        update.tx.put(key, &(&watched | epochs));
+        Ok(())
     }
 }
 
 impl Space {
+    /// Has an admin owe the last look at the epochs that others have emptied, for those may never run again.
+    pub(crate) fn watch_emptied_epochs(&self) -> Result<()> {
+        let mut emptied = self.with(|state| state.standing.emptied.clone());
+        for epoch in &emptied {
+            self.revoker.emptied_since.0.lock().entry(*epoch).or_insert(self.now());
+        }
+        let watched = tables::get::<BTreeSet<EpochId>>(&*self.db, &Table::Watched.key(()))?;
+        let watched = watched.unwrap_or_default();
+        // With no closing, it is empty only by an admin's word, and its logs may hold unread writes.
+        self.with(|it| {
+            emptied.retain(|id| !watched.contains(id) && it.standing.closed.contains(id))
+        });
+        if emptied.is_empty() || !self.with(State::is_acting_admin) {
+            return Ok(());
+        }
+        self.update(|state, update| {
+            let age = LAST_AGE.as_secs();
+            match state.latest_full_look().is_some_and(|at| at.saturating_add(age) <= update.wall) {
+                true => state.watch_epochs(update, &emptied, 0, Look::Overdue),
+                false => state.watch_epochs(update, &emptied, age, Look::First),
+            }
+        })
+    }
+
     /// The stores on which [`Self::look_for_latecomers`] has something to do. Those on a vacated one
     /// that is out stay due.
     pub(crate) fn stores_with_looks_due(&self) -> Result<BTreeSet<StoreId>> {
@@ -73,40 +159,72 @@ impl Space {
         if exists && needed.is_none() {
             return Ok(());
         }
+        let (wall, mut whole, mut owed) = (self.wall(), BTreeSet::new(), Vec::new());
         for watch in watches {
-            let (stratum, age) =
-                (self.stratum(watch.epoch), self.wall().abs_diff(watch.emptied_at));
+            if !exists || !self.with(|it| it.standing.emptied.contains(&watch.epoch)) {
+                owed.push((watch.key(), None));
+                continue;
+            }
+            let stratum = self.stratum(watch.epoch);
             let staleness = stratum.staleness.max(self.content_only_bound([watch.epoch]));
             let last_age = (LAST_AGE + staleness).as_secs();
-            let is_over = !exists || !self.with(|it| it.standing.emptied.contains(&watch.epoch));
-            if !is_over && age >= last_age {
-                if stratum.homes.contains(&store) {
-                    self.measure_logs(&stratum).await?;
+            let since = self.revoker.emptied_since.0.lock().get(&watch.epoch).copied();
+            let sure_age = since.map_or(0, |it| (self.now() - it).as_secs());
+            if !watch.wants_every_name(wall, last_age) {
+                if self.has_come_back(&stratum, store, Search::Markers).await? {
+                    self.sweep_again(&stratum, store, &[]).await?;
+                    self.call_for_words()?;
                 }
-                self.sweep_leftovers(&stratum, (&[store].into(), &all_pieces()), &[]).await?;
-                self.sweep_batches(&[watch.epoch].into(), store).await?;
-            } else if !is_over && self.has_come_back(&stratum, store, Search::Markers).await? {
-                self.sweep_again(&stratum, store, &[]).await?;
-                self.call_for_words()?;
+            } else if sure_age < last_age && sure_age + SECOND_LOOK_SPARED >= last_age {
+                continue;
+            } else {
+                whole.insert(watch.epoch);
             }
-            self.update(|_, update| {
-                match is_over || age >= last_age {
-                    true => update.tx.remove(watch.key()),
-                    false => {
-                        update.tx.put(watch.key(), &Watch { age: last_age.min(2 * age), ..watch })
-                    }
-                }
-                Ok(())
-            })?;
+            owed.push((watch.key(), watch.after_look(wall, last_age, sure_age)));
         }
-        Ok(())
+        self.look_at_every_name(&whole, &[store], &[]).await?;
+        self.update(|_, update| {
+            for (key, watch) in owed {
+                match watch {
+                    Some(watch) => update.tx.put(key, &watch),
+                    None => update.tx.remove(key),
+                }
+            }
+            Ok(())
+        })
     }
 
     fn watches_due(&self) -> Result<Vec<Watch>> {
-        let watches = tables::values::<Watch>(&self.db, Table::Latecomers.key(()));
+        let watches = tables::values::<Watch>(&self.db, Table::LateLook.key(()));
         let mut watches = watches.collect::<Result<Vec<_>>>()?;
-        // A clock that is set back must not put a look off for good.
-        watches.retain(|watch| self.wall().abs_diff(watch.emptied_at) >= watch.age);
+        watches.retain(|watch| watch.is_due(self.wall()));
         Ok(watches)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const END: u64 = 100_000;
+    const LAST: u64 = 960;
+
+    /// Whether a watch outlasts runs at these wall times, each too short to measure anything.
+    fn outlasts(walls: &[u64]) -> bool {
+        let (epoch, store) = Default::default();
+        let first = Watch { epoch, store, since: END, age: FIRST_AGE, next: Look::First };
+        let run = |watch: Watch, wall: &u64| match watch.is_due(*wall) {
+            true => watch.after_look(*wall, LAST, 0),
+            false => Some(watch),
+        };
+        walls.iter().try_fold(first, run).is_some()
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_for_a_while_ends_no_watch() {
+        for wrong in [END - 3600, END + 3600] {
+            assert!(outlasts(&[wrong, wrong + 20, END + 40, END + 60]));
+            assert!(!outlasts(&[wrong, END + 40, END + 40 + LAST, END + 40 + 2 * LAST]));
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! Revocation, layer by layer: the request, the cut-off, the rotation, the drain and the move.
 
 mod along;
-mod attest;
 mod batches;
 mod bundles;
 mod clear;
@@ -10,6 +9,7 @@ mod cut_off;
 mod drain;
 mod evidence;
 mod finish;
+mod full_look;
 mod hearsay;
 mod heirs;
 mod hidden;
@@ -41,11 +41,7 @@ use std::{
 use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
-pub(crate) use self::{
-    batches::{Batch, Subject},
-    bundles::in_bundles,
-    restored::Search,
-};
+pub(crate) use self::{batches::Subject, bundles::in_bundles, restored::Search};
 use crate::Error;
 
 /// How far this run has come with each layer.
@@ -61,6 +57,7 @@ pub(crate) struct Revoker {
     roll_due: Mutex<Duration>,
     /// When it last looked for other admins' signs of life.
     watched_at: Mutex<Duration>,
+    emptied_since: latecomers::EmptiedSince,
 }
 
 impl Revoker {

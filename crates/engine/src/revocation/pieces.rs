@@ -28,7 +28,7 @@ use self::ahead::Ahead;
 use super::leeway::Leeway;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
-    blobs::{LOOKS, Recipes, Sealed, Site},
+    blobs::{LOOKS, Recipes, Sealed, Site, Warrant},
     content::{Window, offload},
     state::{
         State,
@@ -242,42 +242,6 @@ impl Space {
             });
         }
         Ok(tasks)
-    }
-
-    /// For each store and each piece of a finished job, a name that the piece deleted there. It is
-    /// one that the store most likely had. They come piece by piece, so that all stores are asked at once.
-    pub(super) fn witnesses(&self, job: &Job) -> Result<Vec<(StoreId, Name)>> {
-        let mut chosen = BTreeMap::new();
-        let stores = self.with(|state| state.standing.stores.len());
-        for (piece, mut tasks) in self.tasks(job, &Vec::from_iter(0..JOB_PIECES))? {
-            // A blob that was never finished, or was freed, may not have been there to delete.
-            tasks.sort_by_key(|task| match task {
-                Task::Blob(row, blob) if row.complete.is_some() && row.is_wanted(blob.index) => 0,
-                Task::Control(..) => 1,
-                Task::Blob(..) => 2,
-            });
-            // Each lies on three stores or more, so this many reach nearly every store.
-            for task in tasks.iter().take(2 * stores) {
-                let Some((name, sites)) = self.likely_sites(job, task) else { continue };
-                for store in self.reach.existing(&sites) {
-                    chosen.entry((piece, store)).or_insert(name);
-                }
-            }
-        }
-        Ok(chosen.into_iter().map(|((_, store), name)| (store, name)).collect())
-    }
-
-    /// Where a task's object lay if no store was out when it was put.
-    fn likely_sites(&self, job: &Job, task: &Task) -> Option<(Name, Vec<StoreId>)> {
-        match task {
-            Task::Control(name, stratum) => Some((*name, stratum.homes.clone())),
-            Task::Blob(row, blob) => {
-                let holds = |epoch: &&EpochId| self.with(|state| state.may_hold(row, **epoch));
-                let mut layout = Layout::new(&self.stratum(*job.from.iter().rfind(holds)?), *blob);
-                layout.stores.truncate(layout.scheme.kept);
-                Some((layout.name(), layout.stores))
-            }
-        }
     }
 
     /// [`Self::log_names`], less those of a [batch](super::batches).
@@ -577,9 +541,9 @@ impl Round {
             if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
                 return Err(KEYS_CHANGED);
             }
-            space.check_move_is_current(&self.job)?;
-            let sealed = space.seal_blob(&lease, blob, plain).await;
-            match space.spread_blob(&lease, sealed.clone(), Traffic::Move).await {
+            let permit = space.permit(&lease, blob, Warrant::Move(self.job.from.clone()))?;
+            let sealed = space.seal_blob(permit, plain).await;
+            match space.spread_blob(sealed.clone(), Traffic::Move).await {
                 Ok(true) => return Ok((Layout::new(target, blob).name(), sealed)),
                 Ok(false) | Err(Error::Waiting(_) | Error::Obstacle(_))
                     if space.top().id() != target.id => {}

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Name, StoreId,
+    document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
+    limits::UNFINISHED_BLOBS_MAX,
     manifest::Job,
     pickup::read_quorum,
 };
@@ -21,19 +23,15 @@ use crate::{
 const REQUESTS_AT_ONCE: usize = 64;
 /// How many earlier revocations are looked at together on one store. `done` waits for all of them.
 const PAST_AT_ONCE: usize = 128;
-/// These are spread over every store, and `done` waits for them.
-const WITNESSES_AT_ONCE: usize = 1024;
-/// The most names of one emptied epoch that a thorough search asks one store for.
-const SAMPLE_MAX: usize = 1024;
 
 /// How hard to look for deleted objects that a store has brought back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Search {
     /// Only at markers and commits.
     Markers,
-    /// At a sample of every emptied epoch's names.
+    /// At every name that a move has deleted.
     Thorough,
-    /// At every one of those names.
+    /// At those that were archived or bundled too, on a store that is known to have gone back.
     Complete,
 }
 
@@ -106,7 +104,7 @@ impl Space {
         }
         if search == Search::Complete {
             let all = self.with(|state| state.epochs.strata.keys().copied().collect());
-            self.sweep_batches(&all, store).await?;
+            self.sweep_batches(&all, &[store]).await?;
         }
         if has_swept { self.call_for_words() } else { Ok(()) }
     }
@@ -128,21 +126,17 @@ impl Space {
         // A move cannot wait for the commit of a rotation whose signer fell silent.
         signs.extend(stratum.homes.contains(&store).then(|| stratum.key.commit().name));
         if search > Search::Markers {
-            let names = self.names_on(stratum, store)?;
-            let step =
-                if search == Search::Complete { 1 } else { names.len().div_ceil(SAMPLE_MAX) };
-            signs.extend(names.iter().step_by(step.max(1)));
+            signs.extend(self.names_on(stratum, store)?);
         }
         let looks = signs.into_iter().map(|name| self.reach.holds(store, name, Traffic::Move));
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
     }
 
-    /// Sweeps each store that was restored while a job ran, which no marker shows. The caller has
-    /// deleted the markers and waited out staleness, so they show any later restore.
+    /// Sweeps each store that still has something of a job's epochs. The caller has deleted the markers and
+    /// waited out staleness, so they show any later restore.
     ///
-    /// A restore undoes whole pieces, unless the backup is younger than one piece's work. So it is
-    /// enough to ask each store for one name of each piece. A backup from before an earlier job, restored
-    /// at any time, shows that job's markers instead, and the leavers have those keys too.
+    /// A backup from before an earlier job, restored at any time, shows that job's markers instead, and
+    /// the leavers have those keys too.
     #[boxed]
     pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
@@ -154,31 +148,16 @@ impl Space {
             }
         });
         let earlier = try_concurrently(REQUESTS_AT_ONCE, earlier);
-        let passed_over = self.confirm_batches(&job.from);
-        tokio::try_join!(biased; self.sweep_where_witnesses_show(job), earlier, passed_over)
-            .map(drop)
-    }
-
-    async fn sweep_where_witnesses_show(&self, job: &Job) -> Result<()> {
-        let looks = self.witnesses(job)?.into_iter().map(|(store, name)| async move {
-            Ok(self.reach.holds(store, name, Traffic::Move).await?.then_some(store))
-        });
-        let served = try_concurrently(WITNESSES_AT_ONCE, looks).await?;
-        let mut restored: BTreeSet<_> = served.into_iter().flatten().collect();
-        // An interrupted sweep may have deleted the very names that showed it.
-        self.with(|state| {
-            let begun = state.local.resurfaced.iter().filter(|(epoch, _)| job.from.contains(epoch));
-            restored.extend(begun.map(|(_, store)| *store));
-        });
-        let sweeps =
-            self.reach.existing(&Vec::from_iter(restored)).into_iter().map(|store| async move {
+        let own = async {
+            let (epochs, stores) = (job.from.iter().copied(), self.stores_of(job.from.clone()));
+            let swept = self.look_at_every_name(&epochs.collect(), &stores, &job.from).await?;
+            let sweeps = swept.into_iter().map(|store| {
                 self.reach.rare("a store was restored during a move");
-                for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-                    self.sweep_again(&stratum, store, &job.from).await?;
-                }
-                self.sweep_store(store, Search::Markers, &job.from).await
+                self.sweep_store(store, Search::Markers, &job.from)
             });
-        try_concurrently(REQUESTS_AT_ONCE, sweeps).await.map(drop)
+            try_concurrently(REQUESTS_AT_ONCE, sweeps).await
+        };
+        tokio::try_join!(biased; own, earlier).map(drop)
     }
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
@@ -201,7 +180,7 @@ impl Space {
             self.read_beyond_closing(stratum, &[store]).boxed().await?;
             self.update(State::release_waiting)?;
         }
-        self.sweep_batches(&[stratum.id].into(), store).await?;
+        self.sweep_batches(&[stratum.id].into(), &[store]).await?;
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
         loop {
@@ -244,15 +223,35 @@ impl Space {
         control.retain(|name| is_wanted(piece_of(name)));
         let mut names =
             BTreeMap::from_iter(stratum.homes.iter().map(|home| (*home, control.clone())));
-        for row in uploads::stored(&self.db) {
-            let row = row?;
-            if self.with(|state| state.may_have_tried(&row, stratum.id)) {
-                for blob in row.blobs().filter(|blob| is_wanted(piece_of(blob))) {
-                    let (name, stores) = self.blob_sites(stratum, blob);
-                    stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
-                }
+        for blob in self.blobs_tried_in(stratum.id)? {
+            if is_wanted(piece_of(&blob)) {
+                let (name, stores) = self.blob_sites(stratum, blob);
+                stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
             }
         }
         Ok(names)
+    }
+
+    /// Every blob that may have been put in an epoch, but for the members of bundles.
+    fn blobs_tried_in(&self, epoch: EpochId) -> Result<Vec<BlobId>> {
+        let (mut blobs, mut hollow) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            self.with(|state| match row.hollow() {
+                Some((owner, count, born)) if !state.epochs.follows(born, epoch) => {
+                    hollow.entry(owner).or_default().push((row.id, count))
+                }
+                _ if state.may_have_tried(&row, epoch) => blobs.extend(row.blobs()),
+                _ => {}
+            });
+        }
+        // A few bytes reserve any number, and a thief must not keep an admin asking.
+        for uploads in hollow.into_values() {
+            if uploads.iter().map(|(_, it)| u64::from(*it)).sum::<u64>() <= UNFINISHED_BLOBS_MAX {
+                let each = |(id, count): (UploadId, u32)| (0..count).map(move |at| id.blob(at));
+                blobs.extend(uploads.into_iter().flat_map(each));
+            }
+        }
+        Ok(blobs)
     }
 }

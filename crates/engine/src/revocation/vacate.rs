@@ -207,7 +207,7 @@ impl Space {
                 self.sweep_leftovers(&stratum, (&stores, &pieces), &[]).await?;
             }
         }
-        self.sweep_batches(&self.with(|state| state.standing.emptied.clone()), store).await?;
+        self.sweep_batches(&self.with(|state| state.standing.emptied.clone()), &[store]).await?;
         self.note_of_store(Note(store, Word::Vacated))?;
         self.save_notes().await
     }

@@ -181,7 +181,8 @@ impl State {
             && (row.id.shift == BUNDLE_SHIFT || later.any(|it| !self.may_have_tried(row, *it)))
     }
 
-    /// The epochs in which members with this span may have had names.
+    /// The epochs in which members with this span may have had names. Those go on after the bundling,
+    /// since a device that had not heard of it may have moved them.
     pub fn former_epochs(&self, span: &Span) -> Vec<EpochId> {
         let row = UploadRow {
             reserved: span.reserved.map(|epoch| (self.me, 1, epoch)),
@@ -189,12 +190,8 @@ impl State {
             epochs: span.put.clone(),
             ..UploadRow::new(UploadId { nonce: [0; 12], shift: 0 })
         };
-        let is_bounded = span.put.last() < Some(&span.bundled);
         let mut epochs = Vec::from_iter(self.epochs.strata.keys().copied());
-        epochs.retain(|it| {
-            !(is_bounded && self.epochs.follows(*it, span.bundled))
-                && self.may_have_tried(&row, *it)
-        });
+        epochs.retain(|it| self.may_have_tried(&row, *it));
         epochs
     }
 }

@@ -193,6 +193,8 @@ impl State {
         let is_moot = move |row: &UploadRow| {
             let long_freed = |epoch: &_| emptied.contains(epoch) && epoch.depth < recent;
             row.complete.is_some()
+                && (row.blob_count() == 0 || row.epochs.is_subset(&emptied))
+                && row.hollow().is_none_or(|(_, _, born)| long_freed(&born))
                 && row.blobs().all(|blob| row.freed.get(&blob.index).is_some_and(long_freed))
         };
         let mut remembered = BTreeSet::new();

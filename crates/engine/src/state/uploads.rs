@@ -10,6 +10,7 @@ use cranny_format::{
     bundle::Slot,
     document::{BlobId, Upload, UploadId},
     epoch::EpochId,
+    layout::SHARDED_SHIFT_MIN,
     limits::UNFINISHED_BLOBS_MAX,
     manifest::Fact,
 };
@@ -74,10 +75,20 @@ impl UploadRow {
 
     /// Every blob that may have been put.
     pub fn blobs(&self) -> impl Iterator<Item = BlobId> + use<> {
-        let complete = self.complete.as_ref().map(|(_, hashes)| hashes.len() as u32);
-        let count = complete.or(self.reserved.map(|(_, blobs, _)| blobs)).unwrap_or(0);
         let id = self.id;
-        (0..count).map(move |index| id.blob(index))
+        (0..self.blob_count()).map(move |index| id.blob(index))
+    }
+
+    pub(crate) fn blob_count(&self) -> u32 {
+        let complete = self.complete.as_ref().map(|(_, hashes)| hashes.len() as u32);
+        complete.or(self.reserved.map(|(_, blobs, _)| blobs)).unwrap_or(0)
+    }
+
+    /// The reservation of a large upload that an earlier release has finished with no blob and no epoch.
+    /// It did that even after an interrupted attempt had put some.
+    pub(crate) fn hollow(&self) -> Option<(DeviceId, u32, EpochId)> {
+        let is_hollow = self.complete.is_some() && self.blob_count() == 0 && self.epochs.is_empty();
+        self.reserved.filter(|_| is_hollow && self.id.shift >= SHARDED_SHIFT_MIN)
     }
 
     /// The hash of a blob of a complete upload.
@@ -201,7 +212,8 @@ impl State {
 
     /// Whether a blob was freed, and a move has since swept every name that it had.
     pub fn is_forgotten(&self, row: &UploadRow, index: u32) -> bool {
-        row.freed.get(&index).is_some_and(|epoch| self.standing.emptied.contains(epoch))
+        let is_emptied = |epoch| self.standing.emptied.contains(epoch);
+        row.freed.get(&index).is_some_and(is_emptied) && row.epochs.iter().all(is_emptied)
     }
 
     pub(super) fn apply_to_upload(

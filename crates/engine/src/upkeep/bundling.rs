@@ -1,20 +1,15 @@
-//! Keeping the number of objects small, so that `done` does not grow with a space's age.
+//! Keeping the number of objects small, so that a move has few to copy and delete.
 //!
 //! Each small save leaves a blob and a log entry. Once there are many, an admin changes the keys, which
-//! archives the logs and ends all puts beside those blobs. It then bundles them, and two admins attest
-//! that the old names are gone.
+//! archives the logs and ends all puts beside those blobs. It then bundles them, and each running admin
+//! sees that the old names are gone.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cranny_format::{
     Format, Hash,
     content_only::Size,
     document::Upload,
-    encode,
     epoch::EpochId,
     manifest::{Fact, Vector},
 };
@@ -23,7 +18,7 @@ use super::{Next, hung::LAST_AGE};
 use crate::{
     Error, Result, Space,
     content::offload,
-    revocation::{Batch, Subject, in_bundles},
+    revocation::{Subject, in_bundles},
     state::{
         State,
         uploads::{self, UploadRow},
@@ -35,8 +30,6 @@ use crate::{
 const COUNT_PAUSE: Duration = Duration::from_secs(5);
 /// How long each admin leaves a step to the one before it, beyond 4S.
 const TURN: Duration = Duration::from_secs(20);
-/// How often it reads the attestations although nothing has changed, since a store may have gone back.
-const REVIEW_PAUSE: Duration = Duration::from_secs(3600);
 /// A change of keys costs each device some requests, so with this many they come half as often.
 const DEVICES_THAT_DOUBLE: u64 = 2000;
 /// Fewer than this part of the limit are not worth a bundle.
@@ -53,12 +46,8 @@ struct Watch {
     bundled_in: Option<EpochId>,
     /// What the space looked like when some step was first found due, and when that was.
     due: Option<((EpochId, u64), Duration)>,
-    /// How far the admins' chains went when all was found attested, and when the stores last said so.
-    attested: Option<(Hash, Duration)>,
-    /// The batches and admins of that time.
-    names: Hash,
-    /// When each batch was first found with no admin's word.
-    unattested: BTreeMap<Subject, Duration>,
+    /// When each round's members were first found unswept.
+    unswept: BTreeMap<EpochId, Duration>,
 }
 
 impl State {
@@ -69,7 +58,7 @@ impl State {
 }
 
 impl Space {
-    /// Archives, bundles and attests for as long as this is a running admin.
+    /// Archives, bundles and sweeps for as long as this is a running admin.
     #[boxed]
     pub(crate) async fn bundle_while_running(&self) -> Result<Next> {
         let mut watch = Watch::default();
@@ -83,8 +72,8 @@ impl Space {
             if self.is_caught_up() && self.with(State::may_bundle) && self.have_all_answered() {
                 // What fails stays due, and a revocation does without it.
                 let bundled = self.bundle_in_turn(&mut watch).await;
-                let attested = self.attest_in_turn(&mut watch).await;
-                bundled.and(attested).or_else(Error::unless_transient)?;
+                let swept = self.sweep_in_turn(&mut watch).await;
+                bundled.and(swept).or_else(Error::unless_transient)?;
             }
         }
     }
@@ -97,8 +86,7 @@ impl Space {
         }
         let top = self.top().id();
         self.bundle(top, self.small_uploads().await?.0).await?;
-        self.clock().sleep(self.staleness()).await;
-        self.confirm_batches(&self.with(|state| Vec::from_iter(state.live_epochs()))).await
+        self.sweep_rounds(|_| true).await
     }
 
     /// A deletion needs every store.
@@ -225,85 +213,45 @@ impl Space {
         self.delete_members(members.collect::<Result<_>>()?).await
     }
 
-    /// Sees that two admins, or this one, have attested every batch that a revocation would need.
-    async fn attest_in_turn(&self, watch: &mut Watch) -> Result<()> {
-        self.look_at_batches_again().await?;
-        let stamp = self.with(|state| {
-            let heads = state.acting_admins().map(|it| (it, state.chains.get(it).head.sequence));
-            Hash::of(&encode(&Vec::from_iter(heads)))
-        });
-        let is_fresh = |(of, at)| of == stamp && self.now() < at + REVIEW_PAUSE;
-        if watch.attested.is_some_and(is_fresh) {
-            return Ok(());
-        }
-        let live = self.with(|state| BTreeSet::from_iter(state.live_epochs()));
-        let batches = self.batches(|epoch| live.contains(epoch)).await?;
-        let (now, rank) = (self.now(), self.with(State::admin_rank));
-        let digests = Vec::from_iter(batches.iter().map(|batch| batch.digest));
-        let names =
-            Hash::of(&encode(&(digests, self.with(|it| Vec::from_iter(it.acting_admins())))));
-        if let Some((_, at)) = watch.attested.filter(|(_, at)| now < *at + REVIEW_PAUSE)
-            && watch.names == names
-        {
-            watch.attested = Some((stamp, at));
-            return Ok(());
-        }
-        // Deletions that were just made must show.
-        self.clock().sleep(self.staleness()).await;
-        let mut due = self.unattested(batches, 2).await?;
-        if due.is_empty() {
-            (watch.attested, watch.names) = (Some((stamp, now)), names);
-            watch.unattested.clear();
-            return Ok(());
-        }
-        let first =
-            self.unattested(due.iter().map(|(batch, _)| batch.clone()).collect(), 1).await?;
-        for (Batch { subject, .. }, _) in first {
-            // The first admin may still be deleting these.
-            let since = *watch.unattested.entry(subject).or_insert(now);
-            if now < since + 2 * (TURN + 4 * self.staleness()) * rank {
-                due.retain(|(batch, _)| batch.subject != subject);
-            } else {
-                self.note_first_look(subject)?;
-            }
-        }
+    async fn sweep_in_turn(&self, watch: &mut Watch) -> Result<()> {
+        // The first admin may still be deleting them.
+        let turn = 2 * (TURN + 4 * self.staleness()) * self.with(State::admin_rank);
+        let now = self.now();
         tokio::select! {
             biased;
             () = self.until_a_move_is_owed() => Ok(()),
-            attested = self.attest(&due) => attested.map(drop),
+            swept = self.sweep_rounds(|it| now >= *watch.unswept.entry(it).or_insert(now) + turn) => swept,
         }
+    }
+
+    /// Frees the room of members that a bundler has left, or that a repair has put back. It asks for each
+    /// round's once it `is_ripe`, and again when no connection can still deliver a put. No `done` rests on this.
+    async fn sweep_rounds(&self, mut is_ripe: impl FnMut(EpochId) -> bool) -> Result<()> {
+        let shown = self.now() + self.staleness();
+        for batch in self.batches(&self.with(|state| state.live_epochs().collect())).await? {
+            let Subject::Members(round) = batch.subject else { continue };
+            let key = Table::SweptRound.key(round);
+            let swept = tables::get::<(Hash, Option<u64>)>(&*self.db, &key)?;
+            let first_at = match swept.filter(|(digest, _)| *digest == batch.digest) {
+                None if is_ripe(round) => Some(self.wall()),
+                Some((_, Some(at))) if self.wall().abs_diff(at) >= LAST_AGE.as_secs() => None,
+                _ => continue,
+            };
+            // Deletions that were just made must show.
+            self.clock().sleep_until(shown).await;
+            self.sweep_batch(&batch, &batch.stores).await?;
+            self.update(|_, update| {
+                update.tx.put(key, &(batch.digest, first_at));
+                Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     async fn until_a_move_is_owed(&self) {
         while !self.with(State::owes_move) {
             self.clock().sleep(COUNT_PAUSE).await;
         }
-    }
-
-    fn note_first_look(&self, subject: Subject) -> Result<()> {
-        self.update(|_, update| {
-            update.tx.put(first_look_key(subject), &(subject, update.wall));
-            Ok(())
-        })
-    }
-
-    /// Asks once more for each batch that this admin was the first to look at, when no connection can
-    /// still deliver a put that had failed.
-    async fn look_at_batches_again(&self) -> Result<()> {
-        let looks = tables::values::<(Subject, u64)>(&self.db, Table::FirstLook.key(()));
-        for (subject, at) in looks.collect::<Result<Vec<_>>>()? {
-            if self.wall().abs_diff(at) < LAST_AGE.as_secs() || !self.with(State::may_bundle) {
-                continue;
-            }
-            for batch in self.batches(|_| true).await?.iter().filter(|it| it.subject == subject) {
-                self.sweep_batch(batch, &batch.stores).await?;
-            }
-            self.update(|_, update| {
-                update.tx.remove(first_look_key(subject));
-                Ok(())
-            })?;
-        }
-        Ok(())
     }
 
     /// Ends the reservation for this device's next save once it has outlived an epoch that was archived.
@@ -327,8 +275,4 @@ impl Space {
             published => published,
         }
     }
-}
-
-fn first_look_key(subject: Subject) -> tables::Key {
-    Table::FirstLook.key(Hash::of(&encode(&subject)))
 }

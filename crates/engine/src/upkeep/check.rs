@@ -71,7 +71,7 @@ impl Space {
             let stores = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
             self.sweep_reachable(&stores, Search::Thorough).await?;
             if self.with(State::is_admin_at_rest) {
-                let live = self.with(|state| Vec::from_iter(state.live_epochs()));
+                let live = self.with(|state| BTreeSet::from_iter(state.live_epochs()));
                 self.confirm_batches(&live).await.or_else(Error::unless_transient)?;
             }
         }

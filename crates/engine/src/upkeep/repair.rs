@@ -53,6 +53,8 @@ impl Space {
         if !self.with(is_due) {
             return Ok(());
         }
+        self.watch_emptied_epochs()?;
+        self.look_at_sampled_epochs().await.or_else(Error::unless_transient)?;
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let sweeps = all.into_iter().map(|store| async move {
             if self.reach.is_content_only(store) {
@@ -152,6 +154,8 @@ impl Space {
             }
             // What fails stays due.
             let _ = self.release_left_deposits().await;
+            self.tell_of_restores().await?;
+            self.watch_emptied_epochs()?;
             let is_admin = self.with(State::is_acting_admin);
             let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
             let (drives, others): (Vec<_>, Vec<_>) =
@@ -201,6 +205,7 @@ impl Space {
                 self.vacate_stores().await?;
             }
             // A look that fails stays due.
+            let _ = self.look_at_sampled_epochs().await;
             let looks = self.stores_with_looks_due()?.into_iter();
             concurrently(STORES_AT_ONCE, looks.map(|store| self.look_for_latecomers(store))).await;
         }
@@ -308,10 +313,10 @@ impl Space {
         (check, good, bad)
     }
 
-    /// Puts copies back, unless their epoch is due to be cleared: a repair must never bring back
+    /// Puts copies of a record back, unless their epoch is due to be cleared: a repair must never bring back
     /// what a move has deleted.
     #[boxed]
-    pub(crate) async fn put_back(
+    async fn put_back(
         &self,
         epoch: EpochId,
         name: Name,

@@ -14,7 +14,7 @@ use cranny_format::{
     content_only::Size,
     document::{BlobId, UploadId},
     encode,
-    manifest::{Job, Vector},
+    manifest::Vector,
     vault::Statement,
 };
 
@@ -23,7 +23,7 @@ use super::{
     places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
 };
 use crate::{
-    Batch, Error, Event, Result, Safeguard, Space, Traffic,
+    Batch, Error, Event, Result, Space, Traffic,
     content::offload,
     state::{State, doubts::Evidence, uploads, uploads::UploadRow},
     tables::{self, Table},
@@ -123,18 +123,6 @@ impl Space {
             outcome => outcome?,
         }
         Ok(Next::Again)
-    }
-
-    /// Fails if a helper that is about to put a common copy has slept through the end of its job. The
-    /// upload may have been vaulted since, and no later move would look for that copy.
-    pub(crate) fn check_move_is_current(&self, job: &Job) -> Result<()> {
-        let is_over = |state: &State| {
-            state.has_vault() && job.from.iter().all(|it| state.standing.emptied.contains(it))
-        };
-        match self.with(is_over) && self.keeps(Safeguard::VaultedOnce) {
-            true => Err(Error::Waiting("another device has finished this move")),
-            false => Ok(()),
-        }
     }
 
     /// Makes a pass as of a wall time, and asks for any sweep at once. Returns whether another should follow.

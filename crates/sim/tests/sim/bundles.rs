@@ -43,7 +43,7 @@ pub async fn save_notes(cluster: &Cluster, writer: &Node, folder: &str) -> Vec<N
     puts.caught().iter().map(|put| put.name).collect()
 }
 
-/// Waits until these are deleted, and every running admin has had time to attest that.
+/// Waits until these are deleted, and every running admin has had time to see that.
 pub async fn bundled(cluster: &Cluster, names: &[Name]) {
     until(cluster, "a bundling", || names.iter().all(|name| !is_stored(cluster, *name))).await;
     cluster.world().sleep(secs(60)).await;
@@ -64,7 +64,7 @@ async fn revoke_and_count(cluster: &Cluster, by: &Node, lost: &Node, names: &[Na
 }
 
 #[test]
-fn a_move_asks_only_for_signs_of_what_is_bundled_or_archived_even_if_its_admin_slept() {
+fn a_move_asks_for_all_that_is_bundled_or_archived_even_if_its_admin_slept() {
     play(bundling(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         ben.crash();
@@ -77,15 +77,16 @@ fn a_move_asks_only_for_signs_of_what_is_bundled_or_archived_even_if_its_admin_s
         ana.go_away();
         ben.start();
         sees(cluster, &ben, "notes/0").await;
-        // The signs: two members and the log's first entry.
-        assert_eq!(revoke_and_count(cluster, &ben, &writer, &names).await, 3);
+        let deletions = on(cluster, Action::Watch, (&ben, Verb::Delete), named(names.clone()));
+        assert_eq!(revoke_and_count(cluster, &ben, &writer, &names).await, 2 * NOTES);
+        assert!(deletions.caught().is_empty());
         assert_eq!(haul(cluster, loot).await.documents, []);
         assert_reads(&cluster.join(&ben, ReadOnly).await, "notes").await;
     });
 }
 
 #[test]
-fn a_revoked_admins_attestation_counts_for_nothing() {
+fn a_revoked_admins_sweep_counts_for_nothing() {
     play(bundling(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         ben.crash();
@@ -103,7 +104,7 @@ fn a_revoked_admins_attestation_counts_for_nothing() {
 
 /// The backup has the newest epoch's marker, and the revoker's count.
 #[test]
-fn a_restored_store_takes_its_attestations_back() {
+fn a_store_that_is_restored_after_a_bundling_is_swept_by_done() {
     play(bundling(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         ben.crash();
@@ -128,7 +129,7 @@ fn a_restored_store_takes_its_attestations_back() {
 }
 
 #[test]
-fn a_backup_that_is_copied_onto_a_store_overrules_the_attestations_that_it_leaves() {
+fn a_backup_that_is_copied_onto_a_store_is_swept_by_done() {
     for has_logs in [true, false] {
         play(bundling(), async |cluster| {
             let (admin, [writer]) = team(cluster, [Writer]).await;
@@ -153,18 +154,17 @@ fn a_backup_that_is_copied_onto_a_store_overrules_the_attestations_that_it_leave
 }
 
 #[test]
-fn a_restore_just_before_an_attestation_is_put_undoes_it() {
+fn a_restore_just_after_the_members_are_deleted_is_swept_by_done() {
     play(bundling(), async |cluster| {
         let (admin, [writer]) = team(cluster, [Writer]).await;
-        let (own, store) = (keys(&admin), cluster.store(1));
-        let half = own.pair(&own.identity()).attestation(own.id(), own.id(), store.spec().id, true);
-        let put = on(cluster, Action::Hold, (&admin, Verb::Put), named([half.name]));
         let names = save_notes(cluster, &writer, "notes").await;
-        let backup = store.backup();
-        caught(cluster, &put, 1).await;
-        assert!(!is_stored(cluster, names[0]));
+        let (store, backup) = (cluster.store(1), cluster.store(1).backup());
+        until(cluster, "a bundling", || names.iter().all(|name| !is_stored(cluster, *name))).await;
+        let looks = on(cluster, Action::Watch, (&admin, Verb::Get), named(names.clone()));
+        caught(cluster, &looks, names.len()).await;
+        cluster.world().sleep(secs(1)).await;
+        assert!(backup.contains_key(&names[0]) && !is_stored(cluster, names[0]));
         store.restore(backup);
-        put.release();
         cluster.world().sleep(secs(30)).await;
         revoke_and_count(cluster, &admin, &writer, &names).await;
     });
@@ -214,7 +214,7 @@ fn stores_that_all_go_back_lose_no_member() {
 }
 
 #[test]
-fn a_put_that_lands_after_the_attestation_is_found() {
+fn a_put_that_lands_after_the_sweep_is_found() {
     play(bundling(), async |cluster| {
         let (_, [writer]) = team(cluster, [Writer]).await;
         let names = save_notes(cluster, &writer, "notes").await;
@@ -228,7 +228,7 @@ fn a_put_that_lands_after_the_attestation_is_found() {
 }
 
 #[test]
-fn an_entry_that_lands_between_the_attestation_and_a_revocation_is_gone_at_done() {
+fn an_entry_that_lands_between_the_archive_and_a_revocation_is_gone_at_done() {
     play(bundling(), async |cluster| {
         let (admin, [writer, sleeper]) = team(cluster, [Writer, Writer]).await;
         sleeper.write("early", "a note").await.unwrap();
@@ -245,7 +245,7 @@ fn an_entry_that_lands_between_the_attestation_and_a_revocation_is_gone_at_done(
 }
 
 #[test]
-fn the_last_look_after_a_move_covers_batches_whose_attester_is_gone() {
+fn the_last_look_after_a_move_covers_batches_whose_bundler_is_gone() {
     play(bundling(), async |cluster| {
         let (ana, [ben, writer]) = team(cluster, [Admin, Writer]).await;
         ben.crash();

@@ -1,0 +1,123 @@
+//! The one gate that a blob passes on its way to a store, unless a vault or a link names it.
+//!
+//! With no listing, a copy is deleted only if the records lead to its name. So a blob is put only while
+//! it is kept, only where a later move will look, and only under a lease on the newest epoch, which that
+//! move waits out (I5). All of it is asked again after each wait.
+
+use bytes::Bytes;
+use cranny_format::{StoreId, document::BlobId, epoch::EpochId, layout::Layout};
+
+use crate::{
+    Error, Result, Safeguard, Space, Traffic,
+    leases::EpochLease,
+    state::{
+        State,
+        uploads::{self, UploadRow},
+    },
+};
+
+pub(super) const NOT_KEPT: Error = Error::Waiting("some content was let go while it was being put");
+const UNRECORDED: Error = Error::Waiting("no record tells of a copy that was about to be put");
+
+/// What will tell a later move of a copy.
+#[derive(Clone)]
+pub(crate) enum Warrant {
+    /// The upload's reservation, or a `Copied`, which the caller has saved.
+    Record,
+    /// The job that empties these epochs, until it is over.
+    Move(Vec<EpochId>),
+    /// The blob lies in this epoch already, which need not be the newest, and lacks a piece there.
+    Refill(EpochId),
+}
+
+/// Leave to put one blob in one epoch. Only [`Space::permit`] makes one.
+#[derive(Clone)]
+pub(crate) struct Permit {
+    lease: EpochLease,
+    blob: BlobId,
+    warrant: Warrant,
+}
+
+impl Permit {
+    pub(super) fn lease(&self) -> &EpochLease {
+        &self.lease
+    }
+
+    pub(super) fn blob(&self) -> BlobId {
+        self.blob
+    }
+
+    fn epoch(&self) -> EpochId {
+        match self.warrant {
+            Warrant::Refill(epoch) => epoch,
+            Warrant::Record | Warrant::Move(_) => self.lease.epoch.id(),
+        }
+    }
+
+    /// The row may be stale. What the lease has shown is not: which epochs are open, and which emptied.
+    fn check(&self, state: &State, row: &UploadRow) -> Result<()> {
+        let (epoch, emptied) = (self.epoch(), &state.standing.emptied);
+        let is_at_rest =
+            || state.standing.is_settled() && !state.owes_move() && !emptied.contains(&epoch);
+        match &self.warrant {
+            _ if !row.is_kept(self.blob.index) => Err(NOT_KEPT),
+            _ if self.blob.index >= row.blob_count() || !state.may_have_tried(row, epoch) => {
+                Err(UNRECORDED)
+            }
+            Warrant::Move(from) if from.iter().all(|it| emptied.contains(it)) => {
+                Err(Error::Waiting("another device has finished this move"))
+            }
+            Warrant::Refill(_) if epoch != self.lease.epoch.id() && !is_at_rest() => {
+                Err(Error::Waiting("a move may be deleting that copy"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Space {
+    /// Allows a blob to be put under a lease, or says why not.
+    pub(crate) fn permit(
+        &self,
+        lease: &EpochLease,
+        blob: BlobId,
+        warrant: Warrant,
+    ) -> Result<Permit> {
+        let permit = Permit { lease: lease.clone(), blob, warrant };
+        self.check_permit(&permit).map(|()| permit)
+    }
+
+    fn check_permit(&self, permit: &Permit) -> Result<()> {
+        if matches!(permit.warrant, Warrant::Move(_)) && !self.keeps(Safeguard::VaultedOnce) {
+            return Ok(());
+        }
+        let row = uploads::row(&*self.db, permit.blob.upload)?.ok_or(UNRECORDED)?;
+        self.with(|state| permit.check(state, &row))
+    }
+
+    /// Puts one sealed piece. If it may have landed too late for a move, this device will delete it.
+    #[boxed]
+    pub(super) async fn put_permitted(
+        &self,
+        permit: &Permit,
+        store: StoreId,
+        piece: Bytes,
+        traffic: Traffic,
+    ) -> Result<()> {
+        let lease = &permit.lease;
+        if !self.leases.is_still_leased(lease).await? {
+            return Err(Error::Waiting("the keys changed during an upload"));
+        } else if self.now() >= lease.until {
+            self.check_permit(permit)?;
+        }
+        let (space, again) = (self.clone(), permit.clone());
+        let cover = self.leases.cover(lease).provided(move || space.check_permit(&again));
+        let name = Layout::new(&self.stratum(permit.epoch()), permit.blob).name();
+        // A put that failed may have landed all the same.
+        let put = self.reach.put(&cover, store, name, piece, traffic).await;
+        if put.is_err() {
+            self.note_failed_put(lease, name, vec![store]);
+        }
+        self.sweep_if_late(lease, name, vec![store]).await.and(put)
+    }
+}

@@ -1,0 +1,182 @@
+//! The look on which `done` rests: an admin asks every store for every name of the epochs that are
+//! called empty, whoever deleted it and however long ago (I8).
+//!
+//! Earlier releases ended a move after a sample. So the look is told in a remark of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, Format, StoreId,
+    enrolment::Role,
+    epoch::EpochId,
+    manifest::Fact,
+    remark::{Keep, Kind, Remark},
+};
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+
+use super::batches::Names;
+use crate::{
+    Result, Safeguard, Space,
+    state::State,
+    tasks::{concurrently, try_concurrently},
+};
+
+const EPOCHS_AT_ONCE: usize = 16;
+const STORES_AT_ONCE: usize = 64;
+
+/// An admin's word that no store served any name of these epochs, or of those that they follow.
+#[derive(Serialize, Deserialize)]
+struct SeenEmpty(BTreeSet<EpochId>);
+
+impl Remark for SeenEmpty {
+    const KIND: Kind = Kind::new(210, Role::Admin, Keep::Latest);
+    type Subject = ();
+
+    fn subject(&self) {}
+}
+
+impl State {
+    /// Whether a device held an epoch that is called empty, and that has had no full look.
+    pub fn awaits_a_full_look(&self, device: DeviceId) -> bool {
+        self.sampled_epochs().iter().any(|it| !self.epochs.strata[it].excluded.contains(&device))
+    }
+
+    /// When the latest was made, by its admin's wall clock.
+    pub(super) fn latest_full_look(&self) -> Option<u64> {
+        self.remarks.all::<SeenEmpty>().map(|it| it.time).max()
+    }
+
+    /// The emptied epochs of which no admin has told a full look. Before format 3, none can.
+    fn sampled_epochs(&self) -> BTreeSet<EpochId> {
+        let newest = BTreeSet::from_iter(self.remarks.all::<SeenEmpty>().flat_map(|it| it.value.0));
+        let seen = &self.epochs.ancestors_of_any(newest.iter().copied()) | &newest;
+        let mut rest = &self.standing.emptied - &seen;
+        rest.retain(|it| self.format() >= Format::Three && self.epochs.strata.contains_key(it));
+        rest
+    }
+
+    /// Tells of a full look at these epochs, unless that would speak for another that has had none.
+    pub(super) fn tell_of_full_look(&self, epochs: &BTreeSet<EpochId>) -> Option<Fact> {
+        let all = &self.standing.emptied | epochs;
+        let newest = &all - &self.epochs.ancestors_of_any(all.iter().copied());
+        (self.format() >= Format::Three && self.sampled_epochs().is_subset(epochs))
+            .then(|| Fact::remark(&SeenEmpty(newest)))
+    }
+}
+
+impl Space {
+    /// Has an admin make the full look that an earlier release's move has left out, and tell of it.
+    #[boxed]
+    pub(crate) async fn look_at_sampled_epochs(&self) -> Result<()> {
+        let epochs = self.with(State::sampled_epochs);
+        // A sweep must not count on a copy that a move is about to delete.
+        let is_ready = |it: &State| it.is_acting_admin() && !it.owes_move();
+        if epochs.is_empty() || !self.with(is_ready) || !self.is_caught_up() {
+            return Ok(());
+        }
+        let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
+        // One that was removed and emptied may be switched off.
+        let removed = Vec::from_iter(stores.extract_if(.., |it| !top.stratum.stores.contains(it)));
+        let asks =
+            removed.into_iter().map(async |it| Some((it, self.need_if_it_answers(it).await?)));
+        let answering = concurrently(STORES_AT_ONCE, asks).await;
+        stores.extend(answering.iter().flatten().map(|(store, _)| *store));
+        self.look_at_every_name(&epochs, &stores, &[]).await?;
+        match self.with(|state| state.tell_of_full_look(&epochs)) {
+            Some(word) => self.publish(vec![word]).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Asks `stores` for every name that these epochs may have had, and sweeps whatever shows. `leaving`
+    /// are the epochs that an unfinished job is emptying. Returns the stores that had a move's leftovers.
+    #[boxed]
+    pub(super) async fn look_at_every_name(
+        &self,
+        epochs: &BTreeSet<EpochId>,
+        stores: &[StoreId],
+        leaving: &[EpochId],
+    ) -> Result<Vec<StoreId>> {
+        // It would make up for the lack of either.
+        if !self.keeps(Safeguard::DeleteSpares) || !self.keeps(Safeguard::Hold) {
+            return Ok(Vec::new());
+        }
+        let stores = &self.reach.existing(stores);
+        let moved = async {
+            let shown = self.epochs_that_show(epochs, stores, leaving).await?;
+            self.sweep_shown(shown, leaving).await
+        };
+        let (longer, batches) =
+            (self.longer_logs(epochs, stores), self.sweep_batches(epochs, stores));
+        let (mut swept, longer, ()) = tokio::try_join!(biased; moved, longer, batches)?;
+        swept.extend(self.sweep_shown(longer, leaving).await?);
+        Ok(Vec::from_iter(BTreeSet::from_iter(swept)))
+    }
+
+    /// For each store, the epochs of which it serves a name that is in no batch.
+    async fn epochs_that_show(
+        &self,
+        epochs: &BTreeSet<EpochId>,
+        stores: &[StoreId],
+        leaving: &[EpochId],
+    ) -> Result<Shown> {
+        let names_of = |epoch: &EpochId| {
+            let stratum = self.stratum(*epoch);
+            let mut names = self.names_by_store(&stratum, |_| true)?;
+            // A job reads its own markers back.
+            for store in stratum.stores.iter().filter(|_| !leaving.contains(epoch)) {
+                names.entry(*store).or_default().push(stratum.key.marker().name);
+            }
+            names.retain(|store, _| stores.contains(store));
+            Ok::<_, crate::Error>(names)
+        };
+        let mut all = Names::new();
+        for epoch in epochs {
+            names_of(epoch)?.into_iter().for_each(|(at, it)| all.entry(at).or_default().extend(it));
+        }
+        let (served, mut shown) = (BTreeSet::from_iter(self.served_of(all).await?), Shown::new());
+        for epoch in epochs.iter().filter(|_| !served.is_empty()) {
+            for (store, names) in names_of(epoch)? {
+                if names.into_iter().any(|name| served.contains(&(store, name))) {
+                    shown.entry(store).or_default().insert(*epoch);
+                }
+            }
+        }
+        // An interrupted sweep may have deleted the very names that showed it.
+        for (epoch, store) in self.with(|state| state.local.resurfaced.clone()) {
+            if epochs.contains(&epoch) && stores.contains(&store) {
+                shown.entry(store).or_default().insert(epoch);
+            }
+        }
+        Ok(shown)
+    }
+
+    /// For each home store, the epochs with a log that goes on beyond the names that were known.
+    async fn longer_logs(&self, epochs: &BTreeSet<EpochId>, stores: &[StoreId]) -> Result<Shown> {
+        let measures = epochs.iter().map(|epoch| async move {
+            let stratum = self.stratum(*epoch);
+            let mut homes = stratum.homes.clone();
+            homes.retain(|home| stores.contains(home));
+            Ok(self.measure_logs_on(&stratum, &homes).await?.then_some((*epoch, homes)))
+        });
+        let (longer, mut shown) = (try_concurrently(EPOCHS_AT_ONCE, measures), Shown::new());
+        for (epoch, homes) in longer.boxed().await?.into_iter().flatten() {
+            homes.into_iter().for_each(|home| _ = shown.entry(home).or_default().insert(epoch));
+        }
+        Ok(shown)
+    }
+
+    async fn sweep_shown(&self, shown: Shown, leaving: &[EpochId]) -> Result<Vec<StoreId>> {
+        let sweeps = shown.into_iter().map(|(store, epochs)| async move {
+            for epoch in epochs {
+                self.sweep_again(&self.stratum(epoch), store, leaving).await?;
+            }
+            Ok(store)
+        });
+        try_concurrently(STORES_AT_ONCE, sweeps).boxed().await
+    }
+}
+
+/// The epochs to sweep off each store.
+type Shown = BTreeMap<StoreId, BTreeSet<EpochId>>;
