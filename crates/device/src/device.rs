@@ -371,6 +371,7 @@ impl Device {
         // These record how things stood before any news is read.
         let _ = session.note_roster(&session.space.devices());
         let _ = session.signpost_owed();
+        let _ = session.note_directory();
         let _ = session.note_errands();
         if let Some(on_open) = &self.options().on_open {
             on_open(&session);

@@ -31,7 +31,10 @@ impl Device {
             let destroyed = self.in_turn(id, destroying).await;
             disk.close();
             earlier = destroyed?;
-            if matches!(earlier, EarlierPickups::Destroyed | EarlierPickups::Unrecorded) {
+            if matches!(
+                earlier,
+                EarlierPickups::Destroyed | EarlierPickups::Unrecorded | EarlierPickups::Invited(_)
+            ) {
                 self.tell_card_of_leaving(anchor.space).await?;
             }
             self.decline_offers(id, anchor.space).await?;

@@ -15,7 +15,12 @@ use cranny_format::{DeviceId, Hash};
 use cranny_platform::directory::Directory;
 use serde::{Deserialize, Serialize};
 
-use crate::{Device, DeviceFile, Result, Session, Slot, SlotId, device_file::Leaving};
+use crate::{
+    Device, DeviceFile, Result, Session, Slot, SlotId, device_file::Leaving, session::Note,
+};
+
+/// A directory's inode and time of birth.
+type Identity = (u64, Option<Duration>);
 
 /// A folder that may still hold something of a space that this device is leaving, or has left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +31,8 @@ pub struct Leftover {
     pub was_synced: bool,
     /// When it was left, in nanoseconds from 1970. No journey has a claim on later files.
     since_ns: u128,
-    /// The inodes and times of birth of the directories that it held.
-    directories: BTreeSet<(u64, Option<Duration>)>,
+    /// The directories that it held.
+    directories: BTreeSet<Identity>,
     /// What its marker said.
     owner: Option<Hash>,
     /// Where its drive was mounted, and when that directory was made.
@@ -43,7 +48,7 @@ pub(crate) struct Absent {
     leftover: Leftover,
     /// The entry that its marker names.
     device: DeviceId,
-    /// The space, if its new folder seems to be this very one. It then counts only if it shows up.
+    /// The space, if its new folder is this very one. It then counts only if it shows up.
     moved_with: Option<SlotId>,
 }
 
@@ -162,7 +167,9 @@ impl Device {
     pub(crate) fn describe_former(&self, session: &Session, new: &Path) -> Option<Former> {
         let (old, device) = (session.root(), session.space.device());
         let leftover = (old != new).then(|| self.describe_leftover(old, false))?;
-        let moved_with = is_marked_by(new, device).then_some(session.slot);
+        let was = session.note::<Identity>(Note::Directory).ok().flatten();
+        let is_same = was.is_some() && was == marked_directory(new, device);
+        let moved_with = is_same.then_some(session.slot);
         Some(match leftover.owner {
             Some(_) => Former::Present(leftover),
             None => Former::Absent(Absent { leftover, device, moved_with }),
@@ -184,6 +191,22 @@ impl Device {
             is_absent: false,
         }
     }
+}
+
+impl Session {
+    /// Remembers which directory the folder is, if it is there. A copy has its marker too.
+    pub(crate) fn note_directory(&self) -> Result<()> {
+        match marked_directory(self.root(), self.space.device()) {
+            Some(now) if self.note(Note::Directory)? != Some(now) => {
+                self.set_note(Note::Directory, &now, false)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn marked_directory(folder: &Path, device: DeviceId) -> Option<Identity> {
+    folder.metadata().ok().filter(|_| is_marked_by(folder, device)).as_ref().map(identify)
 }
 
 /// Whether a folder's marker names an entry.
@@ -214,6 +237,6 @@ fn walk(dir: &Path, show: &mut impl FnMut(Option<&Metadata>)) {
 }
 
 /// What a move leaves of a directory, and no other has.
-fn identify(found: &Metadata) -> (u64, Option<Duration>) {
+fn identify(found: &Metadata) -> Identity {
     (found.ino(), found.created().ok().and_then(|born| born.duration_since(UNIX_EPOCH).ok()))
 }

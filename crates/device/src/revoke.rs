@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_engine::{DeviceInfo, Stage};
+use cranny_engine::{DeviceInfo, Entrant, Stage};
 use cranny_format::DeviceId;
 
 use crate::{
@@ -39,11 +39,14 @@ impl Session {
         self.are_last_admins(&[lost, &self.revoked_along(lost, since)].concat()).await
     }
 
-    /// Whether a device is cut off, with all that would go along, so that there is nothing to ask for.
+    /// Whether a device is cut off, with all that an admin would take along, so that there is nothing to ask for.
     fn is_out(&self, device: &DeviceInfo, since: Option<u64>) -> bool {
-        let along = || self.revoked_along(std::slice::from_ref(device), since);
+        let are_all_out = |since| {
+            let mut along = self.space.let_in_since(device.id, since, false).into_iter();
+            along.all(|id| self.space.revocation(id).is_some())
+        };
         self.space.revocation(device.id).is_some_and(|it| it.stage >= Stage::CutOff)
-            && along().iter().all(|it| it.revoked)
+            && since.is_none_or(are_all_out)
     }
 
     /// Sorts enrolments into those that this device may revoke or need only follow, and the others
@@ -92,19 +95,43 @@ impl Session {
         refused.pop().map_or(Ok(()), |(_, why)| Err(why.into()))
     }
 
-    /// Fails if the user may have meant a device that stays, which was unknown when they asked.
+    /// Closes other devices' invites to a request's target, and says whether any was still open to it.
+    async fn bar(&self, request: &Request) -> Result<bool> {
+        let tags = request.target.tags().into_iter().map(Entrant::Device);
+        let members = request.target.members(&self.everyone()).into_iter().map(Entrant::Member);
+        Ok(self.space.bar_invites(&Vec::from_iter(tags.chain(members)), &|_| true).await?)
+    }
+
+    /// Reads all the news that a cut-off needs.
+    async fn read_for_cut_off(&self) -> Result<()> {
+        // A full catch-up also waits for this device's saves, and so for the new keys.
+        match self.space.read_first_if_scarce().await? {
+            true => self.note_roster(&self.space.devices()),
+            false => self.catch_up().await,
+        }
+    }
+
+    /// Fails if the user may have meant a device that stays.
     fn check_nobody_is_passed_over(&self, request: &Request) -> Result<()> {
         let (roster, me) = (self.everyone(), self.me().map(|me| me.profile.tag));
         let along = self.revoked_along(&request.target.entries(&roster), request.since);
-        let mut others = request.target.passed_over(&request.label, &roster);
-        others.retain(|other| Some(other.profile.tag) != me && !along.contains(other));
-        if others.is_empty() {
-            return Ok(());
+        let staying = |mut others: Vec<DeviceInfo>| {
+            others.retain(|other| Some(other.profile.tag) != me && !along.contains(other));
+            let named = Vec::from_iter(others.iter().map(|it| describe(&[it]))).join(" and ");
+            (!others.is_empty()).then_some(named)
+        };
+        if let Some(others) = staying(request.target.passed_over(&request.label, &roster)) {
+            return Err(Error::Invalid(format!(
+                "that name fits {others} too, which stays in; if you meant it, revoke it by its id"
+            )));
         }
-        let others = Vec::from_iter(others.iter().map(|it| describe(&[it]))).join(" and ");
-        Err(Error::Invalid(format!(
-            "that name fits {others} too, which stays in; if you meant it, revoke it by its id"
-        )))
+        if let Some(others) = staying(request.target.under_other_names(&roster)) {
+            return Err(Error::Invalid(format!(
+                "a device that goes has the same owner as {others}, which stays in under that other \
+                 name; if you meant it, revoke its id with --member"
+            )));
+        }
+        Ok(())
     }
 }
 
@@ -149,12 +176,13 @@ impl Device {
             taken(&outcome.taken);
             // A refusal stands only if the roster is current.
             first.or_else(|error| if error.is_refusal() { Ok(()) } else { Err(error) })?;
-            // A full catch-up also waits for this device's saves, and so for the new keys.
-            match session.space.read_first_if_scarce().await? {
-                true => session.note_roster(&session.space.devices())?,
-                false => session.catch_up().await?,
+            session.read_for_cut_off().await?;
+            let mut second = session.take_over(&request, &mut outcome.taken).await;
+            if second.is_ok() && session.bar(&request).await? {
+                // A sponsor reads the news after an admission, so one of the two sees the other.
+                session.read_for_cut_off().await?;
+                second = session.take_over(&request, &mut outcome.taken).await;
             }
-            let second = session.take_over(&request, &mut outcome.taken).await;
             taken(&outcome.taken);
             second.and_then(|()| session.check_nobody_is_passed_over(&request))
         };

@@ -42,6 +42,8 @@ pub(crate) enum Note {
     Predecessors = 0xF7,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
+    /// What tells the folder's directory from any copy of it.
+    Directory = 0xFB,
     /// The bandwidth limits on files.
     FileLimits = 0xFC,
 }

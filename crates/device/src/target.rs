@@ -180,13 +180,33 @@ impl Target {
             Self::Device(tag) => those(&|device| device.profile.tag == *tag),
             Self::Enrolment(id) => those(&|device| device.id == *id),
             Self::Person(ids) => those(&|device| ids.contains(&device.member)),
-            Self::Owner { name, members, devices } => {
-                let is_theirs = |it: &DeviceInfo| devices.contains(&it.profile.tag);
-                let here = those(&|it| is_theirs(it) && same_name(name, &it.profile.member));
-                let members = members | &here.iter().map(|it| it.member).collect();
-                those(&|it| is_theirs(it) || members.contains(&it.member))
+            Self::Owner { devices, .. } => {
+                let members = self.members(roster);
+                those(&|it| devices.contains(&it.profile.tag) || members.contains(&it.member))
             }
         }
+    }
+
+    /// The members of one space that it stands for, if it is a person.
+    pub(crate) fn members(&self, roster: &[DeviceInfo]) -> BTreeSet<MemberId> {
+        let is_meant = |it: &&DeviceInfo| match self {
+            Self::Person(members) => members.contains(&it.member),
+            Self::Owner { name, members, devices } => {
+                members.contains(&it.member)
+                    || devices.contains(&it.profile.tag) && same_name(name, &it.profile.member)
+            }
+            _ => false,
+        };
+        roster.iter().filter(is_meant).map(|it| it.member).collect()
+    }
+
+    /// The enrolments that stay although they have the owner of one of a person's devices. Only the user can
+    /// say whether that is the same person: a device states its own tag, and may have changed hands.
+    pub(crate) fn under_other_names(&self, roster: &[DeviceInfo]) -> Vec<DeviceInfo> {
+        let Self::Owner { .. } = self else { return Vec::new() };
+        let meant = self.entries(roster);
+        let kin = roster.iter().filter(|other| meant.iter().any(|it| it.member == other.member));
+        kin.filter(|it| !it.revoked && !meant.contains(it)).cloned().collect()
     }
 
     /// The devices that it is known to stand for, even in a space that has no entry of them.

@@ -6,11 +6,15 @@ use cranny_format::DeviceId;
 use crate::{Result, Session, Target};
 
 impl Session {
-    /// Has these revocations finish without the device or the invite that `name` stands for, and says
-    /// whether this space has one. [`cranny_engine::Space::save_marks`] tells the other devices.
-    pub fn do_without(&self, lost: &[DeviceId], name: &str) -> Result<bool> {
-        let roster = self.space.devices();
-        let entries = Target::find(name, &roster)?.map(|it| it.entries(&roster));
+    /// Has these revocations finish without the `device` that `name` was found to mean, or else the invite of
+    /// that id, and says whether this space has one. [`cranny_engine::Space::save_marks`] tells the other devices.
+    pub fn do_without(
+        &self,
+        lost: &[DeviceId],
+        name: &str,
+        device: Option<&Target>,
+    ) -> Result<bool> {
+        let entries = device.map(|it| it.entries(&self.space.devices()));
         let devices = Vec::from_iter(entries.iter().flatten().map(|it| it.id));
         // A thief can make any number of invites, so the lost device's own name stands for them all.
         let mut invites = self.space.unused_invites()?;

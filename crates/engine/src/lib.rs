@@ -85,14 +85,17 @@ pub use cranny_protocol::{
 pub use credentials::Outstanding;
 pub use entry::{
     Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
-    UnusedInvite,
 };
 pub use env::*;
 pub use errands::Errand;
 pub use error::{Error, Result};
 pub use links::{Selection, SnapshotReader, open_link};
 pub use space::Space;
-pub use state::{remarks::Said, tree::without_conflict_mark};
+pub use state::{
+    invites::{Entrant, UnusedInvite},
+    remarks::Said,
+    tree::without_conflict_mark,
+};
 pub use superseded::Superseded;
 pub use vault::{Lent, VaultStatus, vault_keys};
 pub use warning::{Obstacle, Warning};

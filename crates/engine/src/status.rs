@@ -225,7 +225,12 @@ fn owner_name(state: &State, device: &Device) -> String {
     let devices = &state.roster.devices;
     let sponsor = |of: &&Device| devices.get(&of.sponsor?).filter(|it| it.member == of.member);
     let first = std::iter::successors(Some(device), sponsor).take(devices.len()).last();
-    first.unwrap_or(device).profile.member.clone()
+    let first = first.unwrap_or(device);
+    let is_founder = |it: &&Device| {
+        it.member == first.member && sponsor(it).is_none() && !state.is_rekeyed(it.identity.id())
+    };
+    let founder = state.is_rekeyed(first.identity.id()).then(|| devices.values().find(is_founder));
+    founder.flatten().unwrap_or(first).profile.member.clone()
 }
 
 impl State {

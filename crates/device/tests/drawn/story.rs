@@ -145,7 +145,7 @@ impl Story {
         for session in self.desk.sessions() {
             let invites = session.space.unused_invites().unwrap().into_iter();
             for invite in invites.filter(|it| it.only == Some(self.accomplice.tag)) {
-                assert!(session.do_without(&[invite.by], &invite.id.to_string()).unwrap());
+                assert!(session.do_without(&[invite.by], &invite.id.to_string(), None).unwrap());
             }
         }
     }

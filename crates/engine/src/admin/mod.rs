@@ -11,6 +11,7 @@ mod misgivings;
 mod publish;
 mod regrant;
 mod sponsors;
+mod stepping_down;
 mod turns;
 mod votes;
 

@@ -117,12 +117,14 @@ impl Gate {
             state.standing.revoked.contains(id) || state.local.intents.contains_key(id)
         };
         // It has come in by another invite since, and may have left on purpose.
-        let is_spent = |before: &BTreeSet<_>| entry.is_none() && !entries.is_subset(before);
+        let has_used_it = entry.is_some_and(|id| entries.contains(&id));
+        let is_spent = |before: &BTreeSet<_>| !has_used_it && !entries.is_subset(before);
         self.closed_to.contains(&tag)
             || entries.iter().filter(is_out).any(|id| !self.revoked.contains(id))
             || self.entries.as_ref().is_some_and(is_spent)
     }
 
+    /// What becomes of a request by a device that the invite is not closed to.
     pub fn judge(&self, state: &State, caller: &Caller, elsewhere: Option<&Elsewhere>) -> Passage {
         let (id, tag) = (caller.request.identity.id(), caller.request.profile.tag);
         let entries = BTreeSet::from_iter(state.roster.with_tag(tag));
@@ -137,8 +139,7 @@ impl Gate {
         let is_entitled = state.role(state.me) == Role::Admin
             || *caller.owner == state.local.member_key
             || state.authority.roster().is_in(id);
-        if self.is_closed(state, tag, entries.get(&id).copied()) || is_out_elsewhere || !is_entitled
-        {
+        if is_out_elsewhere || !is_entitled {
             return Passage::Refused;
         }
         let is_sure = elsewhere.is_some_and(|it| match caller.is_expected {

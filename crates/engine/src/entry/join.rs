@@ -28,10 +28,11 @@ use crate::{
     upgrade,
 };
 
-/// The sponsor's clock decides whether a request came in time. The joiner's may be this far ahead.
+/// A joiner whose clock is ahead keeps its request for this long, and sends it if that is set right.
 const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 
 const USED: &str = "another device has used this invite; ask for a new one";
+const EXPIRED: &str = "this invite has expired, by this device's clock; ask for a new one";
 
 impl Space {
     /// Makes this device's pickup, saves the anchor, and asks the invite's sponsor for entry.
@@ -49,6 +50,7 @@ impl Space {
         let mut rng = env.runtime.rng();
         let keys = DeviceKeys::new(Secret::random(&mut rng));
         read_answer(&reach, &invite, &keys).await?;
+        require_unexpired(env, &invite, CLOCK_SLACK)?;
         let lease = suitable_lease(&reach, &invite.homes, invite.lease).await?;
         let mut anchor =
             make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease).await?;
@@ -107,6 +109,8 @@ impl Space {
         reach.introduce(&invite.homes);
         let answer = read_answer(&reach, invite, &keys).await?;
         let Some(answer) = answer else {
+            let slack = if anchor.unsent.is_some() { CLOCK_SLACK } else { Duration::ZERO };
+            require_unexpired(&env, invite, slack)?;
             send_request(&env, &reach, &keys, anchor).await?;
             return Err(Error::Waiting(
                 "this device is not let in yet: that takes the inviter's device, and an admin's if the inviter is not one",
@@ -114,6 +118,9 @@ impl Space {
         };
         let db = env.disk.open(&keys.database_key())?;
         let fresh = db.get(&Table::Local.key(()).0)?.is_none();
+        if fresh {
+            require_unexpired(&env, invite, Duration::ZERO)?;
+        }
         let wall = env.runtime.wall().as_secs();
         if let Some(welcome) = open_former_welcome(invite, &keys, &answer).filter(|_| fresh) {
             let local = Local {
@@ -136,6 +143,21 @@ impl Space {
     }
 }
 
+/// A join ends with its invite. The inviter's revocation may be done from then on, and nothing tells its
+/// thief's answer from its own.
+fn require_unexpired(env: &Env, invite: &Invite, slack: Duration) -> Result<()> {
+    match env.runtime.wall().saturating_sub(slack).as_secs() > invite.expires {
+        true => Err(Error::Invalid(EXPIRED.into())),
+        false => Ok(()),
+    }
+}
+
+/// Whether a copy of this device's disk could still join by an invite that it has begun to use.
+pub(super) async fn is_still_usable(reach: &Reach, invite: &Invite) -> Result<bool> {
+    let is_current = reach.runtime().wall().as_secs() <= invite.expires;
+    Ok(is_current && answers(reach, invite).await?.is_empty())
+}
+
 /// Tells of this device's logins, and puts the request to join unless the anchor says that it has been put.
 async fn send_request(
     env: &Env,
@@ -144,8 +166,7 @@ async fn send_request(
     mut anchor: Anchor,
 ) -> Result<Anchor> {
     if let Some(invite) = &anchor.joining {
-        // The inviter's revocation is done from then on, so its thief must get no request to answer.
-        if anchor.unsent.is_some() && env.runtime.wall().as_secs() > invite.expires {
+        if require_unexpired(env, invite, Duration::ZERO).is_err() {
             return Ok(anchor);
         }
         Box::pin(logins::tell(reach, keys, invite, anchor.unsent.is_none())).await?;
@@ -161,15 +182,17 @@ async fn send_request(
     Ok(anchor)
 }
 
-/// The sponsor's answer to this device, if there is one and the invite is still good.
-async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Result<Option<Answer>> {
+async fn answers(reach: &Reach, invite: &Invite) -> Result<Vec<Answer>> {
     let (place, homes) = (invite.answer(), homes_of(invite));
     let open = |bytes| {
         place.open::<Answer>(bytes).ok().filter(|answer| answer.sponsor.id() == invite.sponsor)
     };
-    let answers =
-        reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?.values;
-    match answers.into_iter().max_by_key(|answer| answer.welcome.len()) {
+    Ok(reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open).await?.values)
+}
+
+/// The sponsor's answer to this device, if there is one. It fails if the invite is spent otherwise.
+async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Result<Option<Answer>> {
+    match answers(reach, invite).await?.into_iter().max_by_key(|answer| answer.welcome.len()) {
         Some(answer) if answer.admitted == keys.id() => Ok(Some(answer)),
         Some(answer) if answer.admitted == invite.sponsor => Err(Error::Invalid(
             "this invite has ended: since it was made, it was cancelled, this device was revoked or let in by another, \
@@ -178,9 +201,6 @@ async fn read_answer(reach: &Reach, invite: &Invite, keys: &DeviceKeys) -> Resul
         )),
         Some(_) => {
             Err(Error::Invalid(USED.into()))
-        }
-        None if reach.runtime().wall().saturating_sub(CLOCK_SLACK).as_secs() > invite.expires => {
-            Err(Error::Invalid("this invite has expired; ask for a new one".into()))
         }
         None => Ok(None),
     }

@@ -6,11 +6,15 @@ use cranny_format::{
     keys::DeviceKeys,
     pickup::{Anchor, Ticket, write_quorum},
 };
+use cranny_protocol::witness::InviteId;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::purge::{Keeping, known_keepers};
+use super::{
+    join::is_still_usable,
+    purge::{Keeping, known_keepers},
+};
 use crate::{
-    DeviceInfo, Env, Error, Result, Space, Stage, Traffic,
+    Env, Error, Result, Space, Stage, Traffic,
     reach::Reach,
     state::State,
     tasks::{concurrently, try_concurrently},
@@ -47,6 +51,8 @@ pub enum EarlierPickups {
     /// The last was gone already, and only it opens the database that lists them. Nothing but a
     /// revocation can destroy them.
     Unknown,
+    /// It had none, since it was still joining. But its backups hold this invite, which is not spent.
+    Invited(InviteId),
 }
 
 impl Space {
@@ -80,17 +86,28 @@ impl Space {
         Ok((!self.has_way_back().await?).then_some(Hindrance::NoWayBack))
     }
 
-    /// Whether a device that could let this one back in has keys, and is not leaving too.
+    /// Whether an admin stays, and is not leaving too. No other device can let this one back in.
     #[boxed]
     pub async fn has_way_back(&self) -> Result<bool> {
-        let devices = self.devices();
-        let me = devices.iter().find(|device| device.id == self.me);
-        for other in devices.iter().filter(|other| me.is_some_and(|me| may_readmit(other, me))) {
-            if !self.is_departing(other.id).await? && !self.has_left(other.id).await? {
+        let mut others = self.devices();
+        let Some(me) = others.iter().find(|it| it.id == self.me).cloned() else { return Ok(false) };
+        others
+            .retain(|it| it.role == Role::Admin && !it.revoked && it.profile.tag != me.profile.tag);
+        for other in others {
+            if self.is_staying(other.id).await? && !self.is_departing(other.id).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether another admin has keys, and nothing says that it is about to lose them or its role.
+    async fn is_staying(&self, admin: DeviceId) -> Result<bool> {
+        let is_going = |state: &State| {
+            state.unheeded_pleas().any(|id| id == admin)
+                || state.is_stepping_down(admin, self.wall())
+        };
+        Ok(!self.with(is_going) && !self.has_left(admin).await?)
     }
 
     /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only
@@ -141,11 +158,11 @@ impl Space {
         Ok(())
     }
 
-    /// Whether any of these devices still has keys. One that went travelling stays in the roster.
+    /// Whether any of these admins can be counted on. One that went travelling stays in the roster.
     #[boxed]
     pub async fn any_has_keys(&self, devices: Vec<DeviceId>) -> Result<bool> {
         for device in devices {
-            if device == self.me || !self.has_left(device).await? {
+            if device == self.me || self.is_staying(device).await? {
                 return Ok(true);
             }
         }
@@ -232,6 +249,12 @@ impl Space {
             }
         }
         env.runtime.sleep(staleness).await;
+        if let Some(invite) =
+            anchor.joining.as_ref().filter(|_| earlier == EarlierPickups::Destroyed)
+            && is_still_usable(&Reach::new(env.clone(), &invite.homes, None), invite).await?
+        {
+            earlier = EarlierPickups::Invited(InviteId::of(invite));
+        }
         Ok(earlier)
     }
 
@@ -342,11 +365,4 @@ impl Reach {
         outcomes.sort_by_key(Result::is_err);
         outcomes.into_iter().take(write_quorum(ticket.homes.len())).collect()
     }
-}
-
-fn may_readmit(sponsor: &DeviceInfo, device: &DeviceInfo) -> bool {
-    (sponsor.role == Role::Admin || sponsor.member == device.member)
-        && sponsor.role >= device.role
-        && !sponsor.revoked
-        && sponsor.profile.tag != device.profile.tag
 }

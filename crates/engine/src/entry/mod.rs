@@ -23,4 +23,3 @@ pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub use recover::Recovery;
 pub(crate) use sponsor::Sponsor;
-pub use sponsor::UnusedInvite;

@@ -17,7 +17,6 @@ use cranny_protocol::witness::InviteId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub use self::unused::UnusedInvite;
 use super::{
     create::enrolment,
     gate::{Caller, Elsewhere, Gate, Passage},
@@ -25,8 +24,9 @@ use super::{
 use crate::{
     DeviceInfo, Error, InviteTerms, Result, Space, Traffic,
     logs::Draft,
+    promise::PROMISE,
     reach::{Cover, Need},
-    state::{State, Update, authority::Authority, member_keys::named_member},
+    state::{State, Update, authority::Authority, invites::Entrant, member_keys::named_member},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
     upkeep::{
@@ -47,8 +47,10 @@ const JOINER_HEAD_START: Duration = Duration::from_secs(2);
 const ADMIN_PATIENCE: Duration = Duration::from_secs(6);
 /// The admin reads the enrolment and two rounds of ballots, and the sponsor reads the decision.
 const ADMISSION_READS: u32 = 4;
-/// A joiner whose clock is slow, or who was admitted at the last moment, can still collect.
+/// A joiner whose clock is slow can still collect.
 const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
+/// The least time that an invite's homes are given, if the space has others by now.
+const FORMER_HOMES_PATIENCE: Duration = Duration::from_secs(5);
 const INVITES_AT_ONCE: usize = 128;
 /// The most bytes in a device's or a member's name.
 const NAME_BYTES_MAX: usize = 256;
@@ -203,17 +205,30 @@ impl Space {
         })
     }
 
-    /// Whether an invite is cancelled, or closed to the one device that it was made for.
+    /// Whether an invite can let nobody in, whoever asks.
     fn is_withdrawn(&self, state: &State, offered: &Offered) -> Result<bool> {
-        if state.is_cancelled(self.me, InviteId::of(&offered.invite)) {
-            return Ok(true);
-        }
-        let Some(tag) = offered.only else { return Ok(false) };
         let entry = match &offered.stage {
             Stage::Enrolled(request) => Some(request.identity.id()),
             _ => None,
         };
-        Ok(Gate::load(&*self.db, &offered.invite)?.is_closed(state, tag, entry))
+        self.is_closed(state, offered, entry, offered.only)
+    }
+
+    /// Whether this space has closed an invite to a joiner, as far as that one is known.
+    fn is_closed(
+        &self,
+        state: &State,
+        offered: &Offered,
+        joiner: Option<DeviceId>,
+        tag: Option<DeviceTag>,
+    ) -> Result<bool> {
+        let member = Entrant::Member(state.member_given(&*self.db, &offered.owner)?);
+        let entrants = tag.map(Entrant::Device).into_iter().chain([member]);
+        if state.is_invite_closed((self.me, InviteId::of(&offered.invite)), joiner, entrants) {
+            return Ok(true);
+        }
+        let Some(tag) = tag else { return Ok(false) };
+        Ok(Gate::load(&*self.db, &offered.invite)?.is_closed(state, tag, joiner))
     }
 
     fn offer(
@@ -407,10 +422,9 @@ impl Space {
                 && wrap(&request.wrap_key, place.name, &(), &mut self.rng()).is_ok()
         };
         let open = |bytes| place.open(bytes).ok().filter(sound);
-        let found = self
-            .reach
-            .find(&offered.homes(), place.name, Need::Quorum, Traffic::Control, open)
-            .await?;
+        let homes = offered.homes();
+        let found = self.reach.find(&homes, place.name, Need::Quorum, Traffic::Control, open);
+        let Some(found) = self.on_homes_of(&offered, found).await? else { return Ok(None) };
         Ok(found.values.into_iter().next().map(|request| (offered, request)))
     }
 
@@ -420,6 +434,9 @@ impl Space {
         (offered, request): &(Offered, Request),
         elsewhere: Option<&Elsewhere>,
     ) -> Result<Passage> {
+        if self.is_closed(state, offered, Some(request.identity.id()), Some(request.profile.tag))? {
+            return Ok(Passage::Refused);
+        }
         let caller = Caller { request, owner: &offered.owner, is_expected: offered.only.is_some() };
         Ok(Gate::load(&*self.db, &offered.invite)?.judge(state, &caller, elsewhere))
     }
@@ -429,15 +446,63 @@ impl Space {
         if all.is_empty() {
             return Ok(all);
         }
-        self.catch_up_once().await?;
-        let elsewhere = match &self.reach.env.other_spaces {
-            Some(others) => others.consult().await,
-            None => Some(Elsewhere::default()),
+        let elsewhere = async {
+            Ok(match &self.reach.env.other_spaces {
+                Some(others) => others.consult().await,
+                None => Some(Elsewhere::default()),
+            })
         };
+        self.catch_up_once().await?;
+        let ((), elsewhere) = tokio::try_join!(biased; self.hear_objections(&all), elsewhere)?;
         let (asking, is_overdue) = (all.len(), elsewhere.as_ref().is_some_and(|it| it.is_overdue));
         let passed = self.sort_out(all, elsewhere.as_ref(), Passage::Open).await?;
         *self.sponsor.awaits_elsewhere.lock() = is_overdue && passed.len() < asking;
         Ok(passed)
+    }
+
+    /// Reads whatever had closed an invite before this call. A run may have been suspended since it last
+    /// read the news, and this disk may be a backup.
+    #[boxed]
+    async fn hear_objections(&self, joiners: &[(Offered, Request)]) -> Result<()> {
+        let visible = self.now() + self.staleness();
+        self.settle().await?;
+        // Nobody else can name an invite that the log does not tell of.
+        let may_object = |state: &State| {
+            let told = state.invites_told();
+            joiners.iter().any(|(it, _)| told.contains(&InviteId::of(&it.invite)))
+                && state.active().any(|id| id != self.me)
+        };
+        if !self.with(may_object) {
+            return Ok(());
+        }
+        self.clock().sleep_until(visible).await;
+        let follows_news = self.reader.covered().is_some_and(|it| self.now() < it + PROMISE);
+        if !(follows_news && self.with(State::is_large)) {
+            return self.catch_up().await;
+        }
+        // In a crowd, it is enough to read those who may cancel this device's invites.
+        let logs = |state: &State| {
+            let is_sibling = |id| state.roster.owner(id) == state.roster.owner(self.me);
+            state.logs_of(
+                state.active().filter(|id| state.role(*id) == Role::Admin || is_sibling(*id)),
+            )
+        };
+        self.leases.look_afresh().await?;
+        self.scan(self.with(logs), Need::Quorum).await.map(drop)
+    }
+
+    /// Takes a step on an invite's homes. Where those are not the space's, they may be out while it is well.
+    /// The step then gives `None`, and holds nothing else up.
+    async fn on_homes_of<T>(
+        &self,
+        offered: &Offered,
+        step: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        if offered.homes() == self.top().stratum.homes {
+            return step.await.map(Some);
+        }
+        let patience = FORMER_HOMES_PATIENCE.max(2 * self.reach.lease_length());
+        self.clock().timeout(patience, step).await.transpose().or_else(Error::unless_transient)
     }
 
     /// Refuses whom the gate refuses, and returns those of whom it says `wanted`.
@@ -475,7 +540,11 @@ impl Space {
         let (place, sponsor) = (offered.invite.answer(), self.keys.identity());
         let answer = Answer { sponsor, admitted: self.me, welcome: bytes::Bytes::new() };
         let sealed = place.seal(&answer, &mut self.rng());
-        self.reach.put_quorum(&Cover::READ_LEASE, &offered.homes(), place.name, sealed).await?;
+        let (cover, homes) = (Cover::READ_LEASE, offered.homes());
+        let put = self.reach.put_quorum(&cover, &homes, place.name, sealed);
+        if self.on_homes_of(&offered, put).await?.is_none() {
+            return Ok(());
+        }
         let spent = self.with(|state| state.spending([(&offered, None)]));
         if !spent.is_empty() {
             self.publish(spent).await?;
@@ -551,11 +620,14 @@ impl Space {
         self.flush().await?;
         self.hold_clean_epoch().await?;
         self.with(|state| enrolled.retain(|(it, _)| it.is_admitted(state)));
-        let notes =
-            enrolled.iter().map(|(it, by)| self.note_joiners_logins(&it.invite, by.identity.id()));
-        try_concurrently(INVITES_AT_ONCE, notes).await?;
-        self.save_notes().await?;
         let admitted = enrolled.len();
+        let notes = enrolled.into_iter().map(async |(offered, request)| {
+            let noted = self.note_joiners_logins(&offered.invite, request.identity.id());
+            Ok(self.on_homes_of(&offered, noted).await?.map(|()| (offered, request)))
+        });
+        let enrolled =
+            try_concurrently(INVITES_AT_ONCE, notes).await?.into_iter().flatten().collect();
+        self.save_notes().await?;
         let mut enrolled = self.pass_gate(enrolled).await?;
         let is_held = enrolled.len() < admitted;
         let preface = self.put_preface(&enrolled).await?;

@@ -2,8 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{DeviceId, enrolment::Role, epoch::Revocations};
+use cranny_format::{
+    DeviceId, Format,
+    enrolment::Role,
+    epoch::{EpochId, Revocations},
+    manifest::Fact,
+    remark::{Keep, Kind, Remark},
+};
 use cranny_protocol::lineage::{Lineage, accumulate};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Space,
@@ -12,6 +19,22 @@ use crate::{
 
 /// An enrolment this young may be a thief's, so the user is asked about it.
 const RECENT_SECONDS: u64 = 14 * 24 * 3600;
+
+/// The strangers that an admin's user was being asked about when they revoked a device.
+#[derive(Serialize, Deserialize)]
+struct Weighed {
+    lost: DeviceId,
+    strangers: BTreeSet<DeviceId>,
+}
+
+impl Remark for Weighed {
+    const KIND: Kind = Kind::new(221, Role::ReadOnly, Keep::Signed);
+    type Subject = DeviceId;
+
+    fn subject(&self) -> DeviceId {
+        self.lost
+    }
+}
 
 impl Space {
     /// The other devices that go, or went, with `lost` if it is revoked with this `since`.
@@ -56,6 +79,11 @@ impl Space {
     /// is `moment`, unless its clock has been set forward since.
     pub fn reckon(&self, moment: u64) -> u64 {
         self.with(|state| state.calendar.reckon(Reading::of(self.clock()), moment))
+    }
+
+    /// The newest epoch whose key a device was given.
+    pub fn last_epoch_of(&self, device: DeviceId) -> Option<EpochId> {
+        self.with(|state| state.authority.roster().epochs_held_by(device).max())
     }
 
     /// When a device went missing, if this device's user said so in revoking it.
@@ -138,13 +166,42 @@ impl State {
     pub fn strangers(&self, lost: DeviceId) -> Vec<DeviceId> {
         let met =
             self.standing.descendants.get(&lost).filter(|it| !it.self_vouched.contains(&self.me));
-        // That admin may only have heeded a card.
-        let met = met.filter(|met| {
-            let is_answered = || self.is_answered_by(lost, |by| !met.suspects.contains(&by));
-            !met.has_admins_word || self.first_card(lost).is_some() && !is_answered()
+        let Some(met) = met else { return Vec::new() };
+        // An admin may only have heeded a card.
+        let is_a_persons = self.first_card(lost).is_none()
+            || self.is_answered_by(lost, |by| !met.suspects.contains(&by));
+        let is_open = |(id, met_in): &(&DeviceId, &Option<EpochId>)| {
+            let has_weighed = |(admin, said_in): (&DeviceId, &Option<EpochId>)| {
+                let words = self.remarks.about::<Weighed>(&lost).filter(|it| it.author == *admin);
+                // Older programs do not say what they knew.
+                words.map(|it| it.value.strangers.contains(id)).max().unwrap_or(said_in >= *met_in)
+            };
+            !(self.standing.revoked.contains(id)
+                || is_a_persons && met.admins_words.iter().any(has_weighed))
+        };
+        met.strangers.iter().filter(is_open).map(|(id, _)| *id).collect()
+    }
+
+    /// What an admin says beside its request for these intents, so that it does not pass for the answer to an
+    /// owner's later one.
+    pub(super) fn weighing(&self, intents: &[(DeviceId, Intent)]) -> Vec<Fact> {
+        let may_say = self.role(self.me) == Role::Admin && self.format() >= Format::Three;
+        let sparing = intents.iter().filter(|(id, it)| may_say && !self.spared(*id, it).is_empty());
+        let weighed = sparing.map(|(lost, intent)| {
+            let strangers = self.strangers(*lost).into_iter().filter(|_| intent.since.is_some());
+            Fact::remark(&Weighed { lost: *lost, strangers: strangers.collect() })
         });
-        let met = met.into_iter().flat_map(|it| &it.strangers);
-        met.filter(|id| !self.standing.revoked.contains(id)).copied().collect()
+        weighed.collect()
+    }
+
+    /// Whether this device asked as an admin for more to go with another person's device than has gone, and
+    /// is no admin any more.
+    pub(super) fn has_lost_reach(&self, lost: DeviceId) -> bool {
+        let is_void = !self.roster.may_revoke(self.me, lost, &self.standing.top.stratum);
+        self.local.intents.get(&lost).filter(|_| is_void).is_some_and(|intent| {
+            let asked = self.roster.lineage().put_out(&[(lost, self.spared(lost, intent))].into());
+            !asked.is_subset(&self.standing.revoked)
+        })
     }
 
     /// Whether this device is an admin whose word on some strangers is wanted.
@@ -154,8 +211,10 @@ impl State {
 
     /// The devices that `lost` enrolled lately, and that the user has said nothing about.
     pub fn undecided(&self, lost: DeviceId) -> Vec<DeviceId> {
-        let is_unasked =
-            || !self.local.intents.contains_key(&lost) || self.first_card(lost).is_some();
+        let is_unasked = || {
+            let intent = self.local.intents.get(&lost);
+            intent.is_none_or(|it| it.stated) || self.first_card(lost).is_some()
+        };
         if self.must_decide(lost) && is_unasked() {
             return self.strangers(lost);
         }

@@ -69,12 +69,11 @@ impl State {
                 None => Part::Bystander,
             },
             word: self.word_of(lost, devices),
-            is_void: !self.standing.revoked.contains(&lost)
-                && !self.roster.may_revoke(self.me, lost, &self.standing.top.stratum),
+            is_void: self.has_lost_reach(lost),
             has_admin: self.acting_admins().next().is_some(),
             restored: self.restored_store(devices),
             has_undecided: !self.undecided(lost).is_empty(),
-            has_strangers: !self.strangers(lost).is_empty(),
+            has_strangers: !self.strangers(lost).is_empty() || self.has_lost_reach(lost),
             credential: self.outstanding_credentials(devices).first().map(Into::into),
             absent: self.absent_witnesses(devices, wall),
         }

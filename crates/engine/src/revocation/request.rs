@@ -41,7 +41,8 @@ impl Space {
                 // The request may wait for days, and "now" must not move on meanwhile.
                 let enrolled = state.children(*device).map(|(_, child)| child.seen_at);
                 let now = enrolled.fold(asked_at, u64::max).saturating_add(1);
-                let (since, decides) = (since.map(|it| it.min(now)), state.must_decide(*device));
+                let since = since.map(|it| it.min(now));
+                let decides = since.is_some() && state.must_decide(*device);
                 state.edit_local(update, |local| {
                     let new = Intent { since, asked_at, stated: false };
                     let intent = local.intents.entry(*device).or_insert(new);
@@ -133,7 +134,8 @@ impl Space {
             accumulate(&mut all, &revocations);
             let is_news =
                 all != settled || takes_more || revocations.keys().any(|id| state.must_decide(*id));
-            Ok(Draft::from(Vec::from_iter(is_news.then_some(Fact::Revoke(revocations)))))
+            let facts = || [vec![Fact::Revoke(revocations)], state.weighing(&intents)].concat();
+            Ok(Draft::from(if is_news { facts() } else { Vec::new() }))
         };
         let going = intents.iter().flat_map(|(id, _)| self.revoked_along(*id, None));
         let mut going = BTreeSet::from_iter(going.chain(intents.iter().map(|(id, _)| *id)));

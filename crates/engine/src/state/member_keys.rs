@@ -40,13 +40,23 @@ pub(crate) fn named_member(key: &MemberKey) -> Key {
 }
 
 impl State {
-    /// The facts that enrol a joiner whom this device gives `key`.
-    pub fn enrolling(&self, db: &dyn Db, entry: Enrolment, key: &MemberKey) -> Result<Vec<Fact>> {
+    /// The member that a joiner becomes if this device gives it `key`.
+    pub fn member_given(&self, db: &dyn Db, key: &MemberKey) -> Result<MemberId> {
         let member = match *key == self.local.member_key {
             true => self.roster.owner(self.me),
             false => tables::get(db, &named_member(key))?,
         };
-        let (member, device) = (member.unwrap_or(key.id()), entry.identity.id());
+        Ok(member.unwrap_or(key.id()))
+    }
+
+    /// Whether a device came to a member that was there before it, under another key.
+    pub fn is_rekeyed(&self, device: DeviceId) -> bool {
+        self.later_key(device).is_some()
+    }
+
+    /// The facts that enrol a joiner whom this device gives `key`.
+    pub fn enrolling(&self, db: &dyn Db, entry: Enrolment, key: &MemberKey) -> Result<Vec<Fact>> {
+        let (member, device) = (self.member_given(db, key)?, entry.identity.id());
         let rekeyed =
             (member != key.id()).then(|| Fact::remark(&Rekeyed { device, key: key.id() }));
         Ok([Fact::Enrol(Box::new(Enrolment { member, ..entry }))]
@@ -57,12 +67,15 @@ impl State {
 
     /// Whether this device's member key opens another's tickets.
     pub fn shares_member_key(&self, device: DeviceId) -> bool {
+        self.later_key(device).or(self.roster.owner(device)) == Some(self.local.member_key.id())
+    }
+
+    fn later_key(&self, device: DeviceId) -> Option<MemberId> {
         let sponsor = || match self.roster.devices.get(&device) {
             Some(enrolled) => enrolled.sponsor,
             None => self.roster.applicants_sponsor(device),
         };
         let said = self.remarks.about::<Rekeyed>(&device).find(|it| Some(it.author) == sponsor());
-        said.map(|it| it.value.key).or(self.roster.owner(device))
-            == Some(self.local.member_key.id())
+        said.map(|it| it.value.key)
     }
 }

@@ -16,6 +16,7 @@ pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod forks;
 pub(crate) mod histories;
+pub(crate) mod invites;
 pub(crate) mod jobs;
 pub mod lease_lengths;
 pub(crate) mod links;

@@ -246,10 +246,16 @@ impl State {
         if self.acting_admins().next().is_none() {
             return Err(Obstacle::NoAdmin.error());
         }
-        if !self.standing.is_clean() {
+        if !self.standing.is_clean() || self.has_unstated_leaver() {
             return Err(Obstacle::KeysUnchanged.error());
         }
         Ok(())
+    }
+
+    /// Whether this device's user has asked to revoke a holder of the newest key, and no log says so yet.
+    pub fn has_unstated_leaver(&self) -> bool {
+        let excluded = &self.standing.top.stratum.excluded;
+        self.local.intents.iter().any(|(id, intent)| !intent.stated && !excluded.contains(id))
     }
 
     /// The epochs that may still hold objects, lowest first.

@@ -270,6 +270,42 @@ impl Space {
     /// and rotations as far as this device can.
     #[boxed]
     pub async fn tend(&self) -> Result<()> {
+        let ((), tended) = tokio::join!(biased; self.see_cut_offs_through(), self.tend_in_turn());
+        if tended.is_err() {
+            // The news may have shown more.
+            self.see_cut_offs_through().await;
+        }
+        tended
+    }
+
+    /// Performs the duties until each cut-off holds and is stated, or has itself failed. No other trouble
+    /// ends this.
+    async fn see_cut_offs_through(&self) {
+        let is_owed = || {
+            let has_failed = self.revoker.cut_off_troubles();
+            let is_refused = self.duties.troubles().contains_key(&Duty::StateRevocations);
+            self.with(|state| {
+                state.uncut().any(|id| !has_failed.contains_key(&id))
+                    || state.has_unstated_leaver() && !is_refused
+            })
+        };
+        if !self.duties.are_running() {
+            self.duties.troubles.lock().remove(&Duty::StateRevocations);
+        }
+        let mut duties = None;
+        loop {
+            let changes = self.reach.changed.get();
+            if self.reach.check_running().is_err() || !is_owed() {
+                return;
+            }
+            duties.get_or_insert_with(|| Background::start(self, false));
+            let changed = self.reach.changed.wait_for(|now| *now != changes);
+            self.clock().timeout(RETRY_PAUSES[1], changed).await;
+        }
+    }
+
+    #[boxed]
+    async fn tend_in_turn(&self) -> Result<()> {
         self.catch_up_once().await?;
         let upgrades = self.with(State::awaits_upgrade);
         Box::pin(self.tell_of_forgotten_epoch()).await.or_else(Error::unless_transient)?;
@@ -277,7 +313,8 @@ impl Space {
         self.look_for_pleas().await.or_else(Error::unless_transient)?;
         // Joiners wait for new keys, so an admin sees to those first.
         self.change_keys().await?;
-        self.admit_joiners().await?;
+        // A joiner that must wait holds up nothing else.
+        let admitted = self.admit_joiners().await;
         if self.with(|state| !state.local.intents.is_empty()) {
             self.mend_revocation_trail().await?;
         }
@@ -303,12 +340,15 @@ impl Space {
         if archives {
             self.bundle_once().await.or_else(Error::unless_transient)?;
         }
-        self.vacate_stores().await
+        self.vacate_stores().await.and(admitted.map(drop))
     }
 
     /// Has an admin that is not running make the change of keys that saves are waiting for, if any.
     #[boxed]
     pub async fn unblock_saves(&self) -> Result<()> {
+        if !self.is_resident() && self.with(State::has_unstated_leaver) {
+            self.see_cut_offs_through().await;
+        }
         if self.is_resident() || !self.with(|state| state.lacks_keys() && state.is_acting_admin()) {
             return Ok(());
         }

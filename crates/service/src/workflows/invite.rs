@@ -42,7 +42,7 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// The member whom a name or a device's id stands for, and the highest role of their devices.
+/// The member whom a name or a device's id stands for, and the highest role of their devices that stayed longest.
 fn find_member(name: &str, session: &Session, cx: &Context) -> Result<(MemberId, Role)> {
     let (roster, me) = (session.space.devices(), cx.device().profile()?.tag);
     let theirs = Target::Member(name.into()).select(&roster, me)?;
@@ -53,8 +53,10 @@ fn find_member(name: &str, session: &Session, cx: &Context) -> Result<(MemberId,
         .find(is_meant)
         .or(theirs.iter().max_by_key(|it| (!it.revoked, it.enrolled_at)));
     let meant = meant.ok_or_else(|| Failure::nobody_called(name))?;
-    let roles = roster.iter().filter(|it| it.member == meant.member).map(|it| it.role);
-    Ok((meant.member, roles.fold(meant.role, Role::max)))
+    // A change of role passes over the devices that are revoked by then.
+    let theirs = roster.iter().filter(|it| it.member == meant.member);
+    let last = theirs.max_by_key(|it| (!it.revoked, session.space.last_epoch_of(it.id), it.role));
+    Ok((meant.member, last.unwrap_or(meant).role))
 }
 
 pub async fn list(args: ListInvites, cx: &Context) -> Result<()> {

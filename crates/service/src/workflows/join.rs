@@ -33,16 +33,14 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     let waiting = || Progress::AwaitingInviter;
     let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
         let failure = Failure::unfinished("this device has not been let in yet");
-        // The inviter's clock decides, and it may have taken the request in time.
         if cx.now() > invite.expires {
             return failure.hint(
-                "By this device's clock, the invite has expired. Unless the inviter's device has \
-                 taken the request already, ask for a new one.",
+                "By this device's clock, the invite has expired. Unless that clock is wrong, ask for a new one.",
             );
         }
         failure.hint(
             "The request stands. Run `cranny sync` on the inviter's device, which says if it needs \
-             an admin's too. Then run `cranny sync` here.",
+             an admin's too. Then run `cranny sync` here, before the invite expires.",
         )
     })??;
     if chosen.is_some_and(|chosen| chosen != session.folder.selection()) {

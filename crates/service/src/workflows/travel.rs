@@ -55,6 +55,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let question = Confirmation::Travel { folders: all, is_unchecked: args.offline };
     cx.confirm(question).await.map_err(|error| still_here(error.into(), &folders))?;
     let (mut unclear, mut can_return, mut is_in_doubt) = (Vec::new(), false, false);
+    let mut is_invited = false;
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
             let is_resumed = leftover_at(folder, cx)?.is_some();
@@ -67,6 +68,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
                     let (removed, earlier) = leave(slot, args.force, cx).await?;
                     can_return |= earlier == EarlierPickups::Restorable;
                     is_in_doubt |= earlier == EarlierPickups::Unknown;
+                    is_invited |= matches!(earlier, EarlierPickups::Invited(_));
                     removed
                 }
                 None => 0,
@@ -88,6 +90,11 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
         return match can_return {
             true if args.force => Ok(()),
             true => Err(keys_can_return().into()),
+            false if is_invited && !args.force => {
+                let failure =
+                    Failure::error("a backup of this device can still join by its invite");
+                Err(failure.hint("The rest is done. Have that invite cancelled.").into())
+            }
             false if minds_all || is_in_doubt => check_keys_gone(&args, cx),
             false => Ok(()),
         };
@@ -356,6 +363,11 @@ pub fn leftover_at(root: &Path, cx: &Context) -> Result<Option<Leftover>> {
 pub fn warn_of(earlier: EarlierPickups, cx: &Context) {
     cx.reply(Reply::KeysLeft(match earlier {
         EarlierPickups::Destroyed => return,
+        EarlierPickups::Invited(id) => {
+            let why = format!("backups of this device hold the invite {id}, which is not spent");
+            let cure = format!("Ask the inviter to run `cranny invite FOLDER --cancel {id}`.");
+            return cx.reply(Reply::Overridden(Failure::error(why).hint(cure).0));
+        }
         EarlierPickups::Unrecorded => KeysLeft::Unrecorded,
         EarlierPickups::Restorable => KeysLeft::Restorable,
         EarlierPickups::LeftToRevoker => KeysLeft::LeftToRevoker,

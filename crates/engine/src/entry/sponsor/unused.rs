@@ -3,64 +3,26 @@
 //! An inviter's thief knows all that the joiner knows, and can answer in its place. No store can
 //! prevent that, so `done` waits for each such invite (I8).
 
-use cranny_format::{
-    DeviceId, DeviceTag, Format,
-    code::Invite,
-    enrolment::Role,
-    manifest::Fact,
-    remark::{Keep, Kind, Remark},
-};
+use std::collections::BTreeSet;
+
+use cranny_format::{DeviceId, Format, code::Invite, manifest::Fact};
 use cranny_protocol::witness::{InviteId, WitnessId};
-use serde::{Deserialize, Serialize};
 
 use super::{Gate, Offered, Stage};
 use crate::{
     Error, Result, Space,
     state::{
         State, Update,
-        roll::{Mark, Word},
+        invites::{Barred, Entrant, Spent, UnusedInvite},
     },
     tables::{self, Key, Table},
     upkeep::litter::{Litter, When},
 };
 
-/// An invite that may still be used.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[non_exhaustive]
-pub struct UnusedInvite {
-    /// What people call it. It opens nothing.
-    pub id: InviteId,
-    /// The device that made it.
-    pub by: DeviceId,
-    /// The role that it gives.
-    pub role: Role,
-    /// When it ends, in seconds from 1970.
-    pub expires: u64,
-    /// The one device that may use it, if it is a pairing's offer.
-    pub only: Option<DeviceTag>,
-}
+/// Far fewer than a manifest can hold.
+const BARS_AT_ONCE: usize = 512;
 
-impl Remark for UnusedInvite {
-    const KIND: Kind = Kind::new(21, Role::ReadOnly, Keep::Signed);
-    type Subject = DeviceId;
-
-    fn subject(&self) -> DeviceId {
-        self.by
-    }
-}
-
-/// An inviter's word that it has spent an invite, on this device or on none.
-#[derive(Clone, Serialize, Deserialize)]
-struct Spent(InviteId, Option<DeviceId>);
-
-impl Remark for Spent {
-    const KIND: Kind = Kind::new(22, Role::ReadOnly, Keep::Signed);
-    type Subject = InviteId;
-
-    fn subject(&self) -> InviteId {
-        self.0
-    }
-}
+const TOO_LATE: &str = "a device has been let in by that invite; `cranny revoke` takes it out";
 
 /// The row with the ids of this device's invites from before format 3. Without it, all of them are.
 fn earlier_invites() -> Key {
@@ -76,37 +38,9 @@ impl Offered {
 }
 
 impl State {
-    /// The invites of a device's that its thief could answer at this wall time.
-    pub fn unused_invites(&self, by: DeviceId, wall: u64) -> Vec<UnusedInvite> {
-        // An answer can be replaced until its joiner has collected it.
-        let has_entered = |id: &DeviceId| self.chains.get(*id).head.sequence > 0;
-        let is_revoked = |id: &DeviceId| self.standing.revoked.contains(id);
-        let lost_since = self.local.intents.get(&by).and_then(|intent| intent.since);
-        let is_spent = |id: &InviteId| {
-            let mut words = self.remarks.about::<Spent>(id).filter(|said| said.author == by);
-            words.any(|said| match &said.value.1 {
-                Some(joiner) => has_entered(joiner) || is_revoked(joiner),
-                None => lost_since.is_none_or(|since| said.time < since),
-            })
-        };
-        let is_in =
-            |id: DeviceId| has_entered(&id) && !is_revoked(&id) && !self.has_retired_all(id);
-        let is_moot = |tag: DeviceTag| self.roster.with_tag(tag).any(is_in);
-        let made = self.remarks.about::<UnusedInvite>(&by).filter(|said| said.author == by);
-        let valid = made.map(|said| said.value).filter(|it| wall <= it.expires);
-        valid.filter(|it| !is_spent(&it.id) && !it.only.is_some_and(is_moot)).collect()
-    }
-
-    /// Whether this device's invite counts as unused until it writes something.
-    pub fn owes_first_word(&self) -> bool {
-        self.chains.get(self.me).head.sequence == 0
-            && self.remarks.all::<Spent>().any(|said| said.value.1 == Some(self.me))
-    }
-
-    /// Whether a person has cancelled an invite on another device than the one that made it.
-    pub(super) fn is_cancelled(&self, by: DeviceId, id: InviteId) -> bool {
-        let mark = Mark { lost: by, witness: WitnessId::Invite(id), word: Word::Waived };
-        self.marks_on(by).contains(&mark)
+    /// The invites of this device's that the logs tell of.
+    pub(super) fn invites_told(&self) -> BTreeSet<InviteId> {
+        self.remarks.about::<UnusedInvite>(&self.me).map(|it| it.value.id).collect()
     }
 
     /// Says on whom each of these invites is spent, of those that this device's log tells of.
@@ -114,8 +48,7 @@ impl State {
         &self,
         spent: impl IntoIterator<Item = (&'a Offered, Option<DeviceId>)>,
     ) -> Vec<Fact> {
-        let made =
-            Vec::from_iter(self.remarks.about::<UnusedInvite>(&self.me).map(|it| it.value.id));
+        let made = self.invites_told();
         let spent = spent.into_iter().map(|(offered, on)| Spent(InviteId::of(&offered.invite), on));
         spent.filter(|it| made.contains(&it.0)).map(|it| Fact::remark(&it)).collect()
     }
@@ -181,6 +114,7 @@ impl Space {
         let mut all =
             Vec::from_iter(own.iter().filter(|it| it.is_open(wall)).map(Offered::describe));
         self.with(|state| {
+            all.retain(|it| !state.is_invite_closed((it.by, it.id), None, []));
             all.extend(state.roster.devices.keys().flat_map(|by| state.unused_invites(*by, wall)));
             all.retain(|it| !state.is_cancelled(it.by, it.id));
         });
@@ -195,17 +129,31 @@ impl Space {
     pub async fn cancel_invite(&self, invite: &UnusedInvite) -> Result<()> {
         if invite.by != self.me {
             self.do_without(invite.by, WitnessId::Invite(invite.id))?;
-            return self.save_marks().await;
+            self.save_marks().await?;
+            if self.with(|state| state.standing.revoked.contains(&invite.by)) {
+                return Ok(());
+            }
+            // Its maker reads the news after an admission, so one of the two sees the other.
+            self.read_saved().await?;
+            return match self.with(|state| state.has_let_in(invite.by, invite.id)) {
+                true => Err(Error::Invalid(TOO_LATE.into())),
+                false => Ok(()),
+            };
         }
         let _alone = self.sponsor.admitting.lock().await;
-        let Some(offered) = self.offered_as(invite.id)? else {
+        let offered = self.offered_as(invite.id)?;
+        let is_too_late = match offered.as_ref().map(|it| &it.stage) {
+            Some(Stage::Answered) => true,
+            Some(Stage::Enrolled(_)) => false,
+            _ => self.with(|state| state.has_let_in(self.me, invite.id)),
+        };
+        if is_too_late {
+            return Err(Error::Invalid(TOO_LATE.into()));
+        }
+        let Some(offered) = offered else {
             // This disk is a backup from before the invite.
             return self.publish(vec![Fact::remark(&Spent(invite.id, None))]).await;
         };
-        if matches!(offered.stage, Stage::Answered) {
-            let why = "a device has been let in by that invite; `cranny revoke` takes it out";
-            return Err(Error::Invalid(why.into()));
-        }
         self.refuse(offered.clone()).await?;
         // Without its secret, a later thief of this device cannot replace the refusal.
         self.update(|_, update| {
@@ -217,6 +165,42 @@ impl Space {
             }
             Ok(())
         })
+    }
+
+    /// Closes `those` of all devices' unused invites to these entrants, and says whether any was still open
+    /// to one. The caller has read the news, and must then read them again for a joiner that came first.
+    #[boxed]
+    pub async fn bar_invites(
+        &self,
+        entrants: &[Entrant],
+        those: &(dyn Fn(&UnusedInvite) -> bool + Sync),
+    ) -> Result<bool> {
+        let invites = self.unused_invites()?;
+        let due = |state: &State| {
+            let counts =
+                |it: &&Entrant| matches!(it, Entrant::Device(_)) || state.is_acting_admin();
+            let is_lost =
+                |by| state.standing.revoked.contains(by) || state.local.intents.contains_key(by);
+            let open = invites.iter().filter(|it| !is_lost(&it.by));
+            let bars = open.filter(|it| those(it)).flat_map(|invite| {
+                entrants.iter().filter(counts).map(|entrant| Barred(invite.id, *entrant))
+            });
+            let new = bars.filter(|it| !state.is_barred(it.0, it.1));
+            Vec::from_iter(new.map(|it| Fact::remark(&it)))
+        };
+        let facts = self.with(due);
+        if facts.is_empty() || self.format() < Format::Three {
+            return Ok(false);
+        }
+        self.settle_to_write().await?;
+        for facts in facts.chunks(BARS_AT_ONCE) {
+            self.enqueue(|_| Ok(facts.to_vec().into()), |_, _| Ok(())).await?;
+        }
+        match self.flush().await {
+            // It stays queued, and such stores take no joiner's papers either.
+            Err(error) if error.is_full() => Ok(false),
+            saved => saved.map(|()| true),
+        }
     }
 
     fn offered_as(&self, id: InviteId) -> Result<Option<Offered>> {

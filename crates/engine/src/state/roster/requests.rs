@@ -32,6 +32,7 @@ pub(crate) struct Asked<'a> {
     pub revocations: &'a Revocations,
     /// Whether the author was an admin then.
     pub as_admin: bool,
+    epoch: Option<EpochId>,
 }
 
 /// What a member's request meets among the devices that its target enrolled and it does not spare.
@@ -39,10 +40,11 @@ pub(crate) struct Asked<'a> {
 pub(crate) struct Descendants {
     /// The member's own that have to be named, since they enrolled other people's.
     pub named: BTreeSet<DeviceId>,
-    /// Other people's. They stay, although a thief may have enrolled them.
-    pub strangers: BTreeSet<DeviceId>,
-    /// Whether an admin has named the same device, and so said who stays.
-    pub has_admins_word: bool,
+    /// Other people's, each with the epoch of the first request to meet it. They stay, although a thief may
+    /// have enrolled them.
+    pub strangers: BTreeMap<DeviceId, Option<EpochId>>,
+    /// The admins that have named the same device, each with the last epoch that it did so in.
+    pub admins_words: BTreeMap<DeviceId, Option<EpochId>>,
     /// The target and all that an admin's request would take along.
     pub suspects: BTreeSet<DeviceId>,
     /// Those of them that have said who stays. Only they believe it.
@@ -83,7 +85,7 @@ impl Roster {
                 Some(then) => self.role(author, then),
                 None => self.devices.get(&author).map(|device| device.first_role),
             };
-            Asked { author, revocations, as_admin: role == Some(Role::Admin) }
+            Asked { author, revocations, as_admin: role == Some(Role::Admin), epoch }
         });
         all.collect()
     }
@@ -98,7 +100,7 @@ impl Roster {
     ) -> (Revocations, BTreeMap<DeviceId, Descendants>) {
         let (mut met, asked) = (BTreeMap::<_, Descendants>::new(), self.asked(epochs, now));
         let mut counted = Revocations::new();
-        for Asked { author, revocations, as_admin } in &asked {
+        for Asked { author, revocations, as_admin, epoch } in &asked {
             let counts = !silenced.contains(author);
             if *as_admin && self.role(*author, now) == Some(Role::Admin) {
                 accumulate(&mut counted, revocations.iter().filter(|_| counts));
@@ -111,18 +113,21 @@ impl Roster {
                 accumulate(&mut counted, confined.revocations.iter().filter(|_| counts));
                 let met = met.entry(*target).or_default();
                 met.named.extend(confined.revocations.keys().filter(|id| *id != target));
-                met.strangers.extend(confined.strangers);
+                for stranger in confined.strangers {
+                    let first = met.strangers.entry(stranger).or_insert(*epoch);
+                    *first = (*first).min(*epoch);
+                }
                 met.suspects.extend(lineage.put_out(&[(*target, spared.clone())].into()));
             }
         }
-        // An admin that names the same device has said who stays, unless it is in question itself.
-        for Asked { author, revocations, .. } in asked.iter().filter(|it| it.as_admin) {
+        // An admin that names the same device may have said who stays, unless it is in question itself.
+        for Asked { author, revocations, epoch, .. } in asked.iter().filter(|it| it.as_admin) {
             for target in revocations.keys() {
                 match met.get_mut(target) {
                     Some(met) if met.suspects.contains(author) => {
                         _ = met.self_vouched.insert(*author)
                     }
-                    Some(met) => met.has_admins_word = true,
+                    Some(met) => _ = met.admins_words.insert(*author, *epoch),
                     None => {}
                 }
             }

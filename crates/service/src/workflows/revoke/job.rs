@@ -134,8 +134,8 @@ impl<'a> Job<'a> {
     /// Tells the space which witnesses its targets' revocations do without, and has it save that.
     async fn waive(&self, session: &Session, plan: &Plan, cx: &Context) -> Result<(), Error> {
         let lost = Vec::from_iter(self.known.lock().targets.iter().copied());
-        for name in plan.without.iter().filter(|_| !lost.is_empty()) {
-            match session.do_without(&lost, name) {
+        for (name, device) in plan.without.iter().filter(|_| !lost.is_empty()) {
+            match session.do_without(&lost, name, device.as_ref()) {
                 Ok(false) => continue,
                 Ok(true) => {}
                 // The revocation itself goes on.

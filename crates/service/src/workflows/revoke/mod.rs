@@ -2,6 +2,7 @@
 //! ([`job`]), and says how far it is ([`watch`]).
 
 mod job;
+mod moment;
 mod moved;
 mod plan;
 mod watch;

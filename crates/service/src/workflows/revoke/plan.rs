@@ -14,7 +14,7 @@ use cranny_format::enrolment::Role;
 use futures::future::join_all;
 use tokio::time::Instant;
 
-use super::as_since;
+use super::{as_since, moment::Moment};
 use crate::{
     context::Context,
     describe,
@@ -33,8 +33,8 @@ pub struct Plan {
     pub known: Vec<Leaver>,
     /// How long the first look at the spaces took.
     pub waited: Duration,
-    /// The witnesses that `done` is not to wait for, as they were typed.
-    pub without: Vec<String>,
+    /// The witnesses that `done` is not to wait for, as they were typed, each with the device that it means.
+    pub without: Vec<(String, Option<Target>)>,
 }
 
 /// An enrolment that is to go.
@@ -109,7 +109,7 @@ pub async fn make(
     typed: &[Request],
     cx: &Context,
 ) -> Result<Plan> {
-    let began = Instant::now();
+    let (began, mut moment) = (Instant::now(), Moment::new(args.since, cx.now()));
     let looks = join_all(slots.iter().map(|slot| look(slot, cx)));
     let mut opened = cx.showing(|| Progress::LookingForDevice, looks).await;
     let waited = began.elapsed();
@@ -124,6 +124,7 @@ pub async fn make(
     let sessions: Vec<_> = opened.into_iter().flatten().collect();
 
     let mut requests = find(typed, &sessions, cx)?;
+    moment.see(&sessions).date(&mut requests, &sessions);
     let mut all_known = unopened == 0;
     let mut checked = check(args, &requests, &sessions).await;
     let is_refused = !checked.as_ref().is_ok_and(|all| all.iter().all(|it| it.refusal.is_none()));
@@ -134,6 +135,7 @@ pub async fn make(
         let refreshed = cx.showing(|| Progress::CatchingUp, refreshed).await;
         all_known &= refreshed.iter().all(|outcome| *outcome == Some(true));
         requests = find(typed, &sessions, cx)?;
+        moment.see(&sessions).date(&mut requests, &sessions);
         checked = check(args, &requests, &sessions).await;
     }
     if let Some(label) = unknown(&requests).filter(|_| all_known) {
@@ -161,8 +163,25 @@ pub async fn make(
         warn_if_saves_stop(session, &known, cx);
         warn_of_other_entries(session, &known, cx);
     }
+    let without = find_witnesses(&args.without, &sessions, cx);
     confirm(args, &known, &requests, unopened, cx).await?;
-    Ok(Plan { requests, slots, known, waited, without: args.without.clone() })
+    moment.date(&mut requests, &sessions);
+    Ok(Plan { requests, slots, known, waited, without })
+}
+
+/// Whom the names after `--without` mean. One that could mean two waives neither, and the revocation goes on.
+fn find_witnesses(
+    names: &[String],
+    sessions: &[Session],
+    cx: &Context,
+) -> Vec<(String, Option<Target>)> {
+    let rosters = Vec::from_iter(sessions.iter().flat_map(|it| it.space.devices()));
+    let find = |name: &String| {
+        let refuse =
+            |why| cx.reply(Reply::StillAwaited { witness: Text::of(name), why: Text::of(why) });
+        Some((name.clone(), Target::find(name, &rosters).map_err(refuse).ok()?))
+    };
+    names.iter().filter_map(find).collect()
 }
 
 /// The requests, each for whom its name stands for. One that no open space knows stays as typed.
@@ -187,18 +206,18 @@ fn unknown(requests: &[Request]) -> Option<&str> {
 /// Finds who would go from each space, and stops short of locking everyone out.
 async fn check(args: &Revoke, requests: &[Request], sessions: &[Session]) -> Result<Vec<Verdict>> {
     let verdicts = join_all(sessions.iter().map(async |session| {
-        let roster = session.everyone();
+        let (roster, since) = (session.everyone(), requests.first().and_then(|it| it.since));
         let named = Vec::from_iter(requests.iter().flat_map(|it| it.target.entries(&roster)));
         if named.iter().any(|device| device.id == session.space.device()) {
             let hint =
                 "Revoke it from another device. `cranny travel` removes spaces from this one.";
             return Err(Failure::error("a device cannot revoke itself").hint(hint).into());
         }
-        let (allowed, refused) = session.revocable(named, args.since.map(as_since));
+        let (allowed, refused) = session.revocable(named, since);
         if !args.last_admin {
-            check_an_admin_stays(session, &allowed, args.since.map(as_since)).await?;
+            check_an_admin_stays(session, &allowed, since).await?;
         }
-        let allowed = Leaver::all(session, &allowed, args.since.map(as_since)).into_iter();
+        let allowed = Leaver::all(session, &allowed, since).into_iter();
         let refused = refused.into_iter().map(|(device, why)| {
             let leaver = Leaver { device, folder: session.root().into(), let_in_by: None };
             Verdict { leaver, refusal: Some(why) }

@@ -62,7 +62,9 @@ pub async fn until(goal: Stage, plan: &Plan, cx: &Context) -> Result<Vec<Lost>> 
         never = work => never,
         reached = cx.within(narrate(goal, &jobs, plan, &who, cx)) => reached.unwrap_or(Ok(false))?,
     };
-    for name in plan.without.iter().filter(|it| !jobs.iter().any(|job| job.does_without(it))) {
+    for (name, _) in
+        plan.without.iter().filter(|(it, _)| !jobs.iter().any(|job| job.does_without(it)))
+    {
         cx.reply(Reply::NoSuchWitness(Text::of(name)));
     }
     if reached {

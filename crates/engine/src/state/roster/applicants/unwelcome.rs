@@ -10,7 +10,7 @@ use cranny_format::{
 };
 
 use super::Applicant;
-use crate::state::{State, Update, local::Intent};
+use crate::state::{State, Update, invites::Entrant, local::Intent};
 
 impl State {
     /// Has a revocation of this device's user cover an entry that its target had begun meanwhile.
@@ -49,8 +49,8 @@ impl State {
         chain.is_in(device) || chain.epochs_held_by(device).any(|held| held == epoch)
     }
 
-    /// The applicants that are revoked before they are in: those that a request names, and those that
-    /// were enrolled before their own device's revocation took effect.
+    /// The applicants that are revoked before they are in: those that a request names, those that were
+    /// enrolled before their own device's revocation took effect, and those whose invite is closed.
     ///
     /// One record admits and revokes them, so they get no grant, and every program agrees on them.
     pub fn unwelcome(&self) -> BTreeMap<DeviceId, Admission> {
@@ -66,10 +66,17 @@ impl State {
             };
             revoked.contains(&it.device) || self.roster.requests.targets().any(by_owner)
         };
+        let invites = self.invites_used();
+        let is_uninvited = |it: &Applicant| {
+            let invite = it.sponsor.and_then(|by| Some((by, *invites.get(&(it.device, by))?)));
+            let entrants = [Entrant::Device(it.tag), Entrant::Member(it.member)];
+            invite.is_some_and(|invite| self.is_invite_closed(invite, Some(it.device), entrants))
+        };
         let is_outdated = |it: &Applicant| {
             let is_same =
                 |id| self.roster.devices.get(id).is_some_and(|old| old.profile.tag == it.tag);
-            revoked.iter().any(|id| is_same(id) && self.outlasts(*id, it.epoch))
+            (revoked.iter().any(|id| is_same(id) && self.outlasts(*id, it.epoch))
+                || is_uninvited(it))
                 && self.admission(Hash::default(), it).is_some()
         };
         let admit = |(papers, it): (&Hash, &Applicant)| {
