@@ -186,7 +186,8 @@ impl Shared {
         if texts.last().is_some_and(|last| last == ignores.text()) {
             return Ok(());
         }
-        if !texts.is_empty() {
+        if let Some(replaced) = texts.last() {
+            ignores::FormerRules::note(&self.index, replaced)?;
             // A backup with the earlier rules must not pass for this folder.
             self.grow_older(&self.open_tree()?, true)?;
             let going = self.index.adopting()?;

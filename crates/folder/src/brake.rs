@@ -1,75 +1,7 @@
-//! What the brakes on mass deletion and overwriting have in common: a count, and what they hold.
-//!
-//! The index keeps both, so that another process neither counts from nothing nor lets anything go.
+//! Keeping the brakes in the index, so that another process neither counts from nothing nor lets
+//! anything go.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
-
-use cranny_format::DocPath;
-use serde::{Deserialize, Serialize};
-
-use crate::{
-    Result,
-    folder::Shared,
-    limits::BRAKE_FILES_MAX,
-    old_copies::{Copied, Mark},
-    state::State,
-};
-
-/// One brake's memory. Its times are the wall clock's, which processes share.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Brake {
-    /// What stays held until the user decides, or the file is back.
-    pub held: BTreeSet<DocPath>,
-    /// When each file last passed.
-    passed: BTreeMap<DocPath, Duration>,
-    /// Those of the held that are in doubt each for itself, and stop no others.
-    #[serde(skip)]
-    pub alone: BTreeSet<DocPath>,
-    /// The old copies that have been held. The index keeps these two in a row of their own.
-    #[serde(skip)]
-    pub marks: BTreeSet<Mark>,
-    /// Where those lie that would undo a colleague's work, edited or not. This has its own row too.
-    #[serde(skip)]
-    pub copied: BTreeMap<DocPath, Copied>,
-}
-
-impl Brake {
-    /// Whether these files have to wait: some do already, or too many would pass in one `window`.
-    pub fn stops<'a>(
-        &mut self,
-        files: impl Iterator<Item = &'a DocPath>,
-        window: Duration,
-        now: Duration,
-    ) -> bool {
-        self.passed.retain(|_, at| at.abs_diff(now) < window);
-        let fresh = files.filter(|path| !self.passed.contains_key(*path)).count();
-        self.held.len() > self.alone.len() || fresh + self.passed.len() > BRAKE_FILES_MAX
-    }
-
-    pub fn pass<'a>(&mut self, files: impl Iterator<Item = &'a DocPath>, now: Duration) {
-        self.passed.extend(files.map(|path| (path.clone(), now)));
-    }
-
-    /// Holds one path, unless it is held with many.
-    pub fn hold_alone(&mut self, path: &DocPath) {
-        if self.held.insert(path.clone()) {
-            self.alone.insert(path.clone());
-        }
-    }
-
-    pub fn release(&mut self, path: &DocPath) {
-        self.held.remove(path);
-        self.alone.remove(path);
-    }
-
-    /// Counts from nothing, since the user has seen what happened.
-    pub fn reset(&mut self) {
-        self.passed.clear();
-    }
-}
+use crate::{Result, folder::Shared, policy::Brake, state::State};
 
 impl State {
     /// Takes up what earlier runs left. A survey must have queued all that differs.

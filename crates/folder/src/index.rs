@@ -14,10 +14,11 @@ use crate::{
     Item, Result, Selection, SkipReason,
     adoption::Grounds,
     backup::Sighted,
-    brake::Brake,
     copied::Restore,
     disk::{Age, FileId, Stamp, Witness},
     hindsight::Deletions,
+    ignores::FormerRules,
+    policy::Brake,
     rereading::Cursor,
 };
 
@@ -368,6 +369,28 @@ impl Index {
 
     pub fn set_rules(&self, rules: &[String]) -> Result<()> {
         Ok(self.0.write([(vec![RULES, 1], Some(encode(&rules)))].into(), false)?)
+    }
+
+    /// The rule files that were in force once, and are no longer.
+    pub fn former_rules(&self) -> Result<FormerRules> {
+        Ok(self.get(&[RULES, 2])?.unwrap_or_default())
+    }
+
+    pub fn set_former_rules(&self, rules: &FormerRules) -> Result<()> {
+        Ok(self.0.write([(vec![RULES, 2], Some(encode(rules)))].into(), true)?)
+    }
+
+    /// Whether the rules may be keeping back files that are in a mount, where no survey sees them.
+    pub fn do_rules_serve_mount(&self) -> Result<bool> {
+        Ok(self.0.get(&[RULES, 3])?.is_some())
+    }
+
+    pub fn note_rules_serve_mount(&self) -> Result<()> {
+        if !self.do_rules_serve_mount()? {
+            // On a full disk, the next call tries again.
+            let _ = self.0.write([(vec![RULES, 3], Some(encode(&true)))].into(), false);
+        }
+        Ok(())
     }
 
     /// Notes how far each device's chain had come when the user chose to follow a path.

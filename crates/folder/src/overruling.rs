@@ -5,11 +5,44 @@ use std::{pin::pin, sync::Arc};
 
 use cranny_format::DocPath;
 
-use crate::{examine::Case, folder::Shared, ignores::Ignores};
+use crate::{
+    Error, Folder, Result, examine::Case, folder::Shared, ignores::Ignores, policy::Rules,
+};
 
 /// Why such a job ends. Its paths are then examined under the new rules.
 pub const OVERRULED: cranny_engine::Error =
     cranny_engine::Error::Waiting("the ignore rules have changed");
+
+impl Folder {
+    /// The rules as they stand for these paths. It needs no survey, and does not call the space.
+    pub fn rules_for<'a>(&self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<Rules> {
+        self.0.index.note_rules_serve_mount()?;
+        self.0.rules_for(paths)
+    }
+}
+
+impl Shared {
+    pub fn rules_for<'a>(&self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<Rules> {
+        let surveyed = Some(self.state.lock()).filter(|it| it.loaded).map(|it| it.ignores.clone());
+        let accepted = match surveyed {
+            Some(rules) => rules,
+            None => {
+                Ignores::parse(self.index.rules()?.pop().unwrap_or_default(), &self.root).into()
+            }
+        };
+        let written = self.open_tree().and_then(|tree| {
+            let Some(changed) = accepted.changed_for(&self.root, paths)? else {
+                return Ok(accepted.clone());
+            };
+            changed.check_whole(&self.index, &tree, &self.root).map(|()| changed.into())
+        });
+        let written = written.map_err(|error| match error {
+            Error::Paused(why) => why,
+            error => error.to_string(),
+        });
+        Ok(Rules { accepted, written })
+    }
+}
 
 /// A job's paths, and the rules under which it was planned.
 pub struct Planned {

@@ -13,21 +13,17 @@ use cranny_format::DocPath;
 
 use crate::{
     Answer, Event, Folder, HeldChange, Result, WaitReason,
-    brake::Brake,
     disk::Stamp,
     examine::{Case, Examiner},
     limits::BRAKE_WINDOW,
-    noise::{self, SAMPLE_BYTES},
     plan::Step,
+    policy::{
+        self, Brake, OVERWRITE_WINDOW, Parent,
+        noise::{self, SAMPLE_BYTES},
+    },
     state::State,
     workers::offload,
 };
-
-/// How far back this brake counts. Encrypting a file takes longer than deleting it.
-const WINDOW: Duration = Duration::from_secs(60);
-
-/// Text shorter than this may not compress, so that says nothing about it.
-const COMPRESSIBLE_BYTES_MIN: u64 = 256;
 
 /// The files that were lately destroyed in place.
 #[derive(Default)]
@@ -79,7 +75,8 @@ impl State {
     fn brake(&mut self, suspects: &[(DocPath, Stamp)], acting: bool, wall: Duration) -> bool {
         let Overwrites { brake, judged, .. } = &mut self.overwrites;
         let paths = suspects.iter().map(|(path, _)| path);
-        let (was_on, stops) = (!judged.is_empty(), brake.stops(paths.clone(), WINDOW, wall));
+        let (was_on, stops) =
+            (!judged.is_empty(), brake.stops(paths.clone(), OVERWRITE_WINDOW, wall));
         if stops {
             brake.held.extend(paths.cloned());
             judged.extend(suspects.iter().cloned());
@@ -196,19 +193,9 @@ impl Examiner<'_> {
             Some(hash) => hash == copy.info.hash,
             None => (stamp.size, stamp.modified_ns) == (copy.stamp.size, copy.stamp.modified_ns),
         };
-        if copy.info.size == 0 || is_same || stamp.size == 0 {
-            return Ok(copy.info.size > 0 && !is_same);
-        }
-        let head = self.tree.head(&new.path, &stamp, SAMPLE_BYTES);
-        if noise::is_noise(&head) {
-            return Ok(copy.info.size < COMPRESSIBLE_BYTES_MIN
-                || noise::has_packed_format(&old.path)
-                || self.shared.space.starts_compressed(record.version)?);
-        }
-        let samples = self.tree.samples(&new.path, &stamp, noise::places(stamp.size));
-        let old_share =
-            self.shared.space.compressed_size(record.version)? as f64 / copy.info.size as f64;
-        Ok(old_share > 0.0 && noise::has_turned(&head, &samples, stamp.size, old_share))
+        let parent = Parent { path: &old.path, version: record.version, size: copy.info.size };
+        let read = self.tree.reader(&new.path, &stamp);
+        Ok(!is_same && policy::destroys(&self.shared.space, parent, stamp.size, read)?)
     }
 }
 

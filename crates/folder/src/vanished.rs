@@ -12,10 +12,10 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    brake::Brake,
     disk::{FileId, Stamp},
     examine::ancestors,
     limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, GRACE, POSTPONE_MAX},
+    policy::Brake,
 };
 
 /// The vanished paths whose fate is not published yet.

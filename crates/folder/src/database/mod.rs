@@ -28,17 +28,8 @@ use crate::{
     examine::{Case, Examiner, Finding},
     folder::Shared,
     plan::{Facts, Step},
+    policy::databases::{self, HEAD_BYTES},
 };
-
-/// What the name of SQLite's index of its log adds. It rebuilds that whenever it opens the database.
-const INDEX_ENDING: &str = "-shm";
-
-/// Enough of a file's start to tell its kind.
-const HEAD_BYTES: u64 = 16;
-
-/// How SQLite's two kinds of log begin once they hold something. An encrypted database has no mark
-/// of its own, so these give it away.
-const LOG_MARKS: [&[u8]; 2] = [b"\x37\x7f\x06", b"\xd9\xd5\x05\xf9\x20\xa1\x63\xd7"];
 
 /// A database that has a log on the disk, in the index or in the space.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -204,8 +195,7 @@ impl Examiner<'_> {
 
     /// Whether a path is SQLite's index of a log.
     pub fn is_index_of_log(&self, path: &DocPath) -> bool {
-        let main = path.as_str().strip_suffix(INDEX_ENDING).and_then(|it| DocPath::new(it).ok());
-        main.is_some_and(|main| {
+        databases::indexed_by(path).is_some_and(|main| {
             stamp_at(self.tree, &main).is_some_and(|stamp| has_mark(self.tree, &main, stamp))
                 || logs_of(&main).any(|log| has_log_mark(self.tree, &log))
         })
@@ -341,18 +331,14 @@ fn head(tree: &Tree, path: &DocPath) -> Vec<u8> {
 }
 
 fn has_mark(tree: &Tree, main: &DocPath, stamp: Stamp) -> bool {
-    let head = tree.head(main, &stamp, HEAD_BYTES);
-    head.starts_with(b"SQLite format 3\0") || head.get(8..12) == Some(b"DUCK")
+    databases::is_database(&tree.head(main, &stamp, HEAD_BYTES))
 }
 
 fn has_log_mark(tree: &Tree, log: &DocPath) -> bool {
-    let head = head(tree, log);
-    LOG_MARKS.iter().any(|mark| head.starts_with(mark))
+    databases::is_log(&head(tree, log))
 }
 
-/// One that cannot be read may hold anything.
 fn is_filled(tree: &Tree, log: &DocPath) -> bool {
     let head = head(tree, log);
-    stamp_at(tree, log).is_some_and(|stamp| stamp.size > 0)
-        && (head.is_empty() || head.iter().any(|byte| *byte != 0))
+    stamp_at(tree, log).is_some_and(|stamp| databases::is_filled(stamp.size, &head))
 }

@@ -1,6 +1,7 @@
 //! Finding a path in the folder.
 
 use std::{
+    cell::LazyCell,
     collections::BTreeSet,
     fs::File,
     io::{self, ErrorKind, Read},
@@ -132,19 +133,15 @@ impl Tree {
         head
     }
 
-    /// So many bytes from each of these offsets, as far as the file is still as stamped.
-    pub fn samples(
-        &self,
-        path: &DocPath,
-        stamp: &Stamp,
-        places: impl Iterator<Item = (u64, u64)>,
-    ) -> Vec<Vec<u8>> {
-        let Ok(file) = self.open_file(path, stamp) else { return Vec::new() };
-        let read = |(offset, bytes)| {
+    /// Reads so many bytes from an offset, or none if the file is no longer as stamped.
+    pub fn reader(&self, path: &DocPath, stamp: &Stamp) -> impl Fn(u64, u64) -> Vec<u8> {
+        let file = LazyCell::new(|| self.open_file(path, stamp));
+        move |offset, bytes| {
             let mut sample = vec![0; bytes as usize];
-            files::read_at(&file, offset, &mut sample).ok().map(|()| sample)
-        };
-        places.filter_map(read).collect()
+            let is_read =
+                file.as_ref().is_ok_and(|it| files::read_at(it, offset, &mut sample).is_ok());
+            if is_read { sample } else { Vec::new() }
+        }
     }
 
     /// Whether a program has the file at a path open for writing.

@@ -10,6 +10,7 @@ use super::{
 use crate::{
     Error, Result, SkipReason, Skipped,
     ignores::{Ignores, holds_rules},
+    policy::Ruling,
     workers::map_all,
 };
 
@@ -46,11 +47,10 @@ impl Listing {
         {
             self.oddities.ignored_logs.push((log, node.into()));
         }
-        if let Some(doubt) = ignores.doubt(path, node.kind == Kind::Directory) {
-            self.leave_out(path, doubt);
-        } else if node.kind == Kind::File && ignores.may_hide_document(path, node.size, has_sibling)
-        {
-            self.leave_out(path, SkipReason::LooksTemporary);
+        let size = if node.kind == Kind::File { node.size } else { 0 };
+        let size = (node.kind != Kind::Directory).then_some(size);
+        if let Ruling::Skip(reason) = ignores.ruling(path, size, has_sibling) {
+            self.leave_out(path, reason);
         }
     }
 

@@ -18,7 +18,7 @@ use cranny_platform::{
 use encoding_rs::UTF_8;
 
 use super::{
-    Foreign, IGNORE_FILE, Ignores,
+    Foreign, FormerRules, IGNORE_FILE, Ignores,
     naming::{folders_above, split},
 };
 use crate::{
@@ -127,6 +127,9 @@ impl Ignores {
             let path = locate(root, name);
             let found = fs::metadata(&path).ok();
             let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
+            let has_returned =
+                |it| FormerRules::have_returned(index, (name, text), modified_ns(it));
+            let has_returned = found.as_ref().map_or(Ok(false), has_returned)?;
             let is_copy = |it: fs::Metadata| {
                 let is_restored = copied::may_have_brought_rules(index, modified_ns(&it))?;
                 Ok::<_, Error>(is_restored || it.ctime() > it.mtime().saturating_add(SAVE_S_MAX))
@@ -137,6 +140,8 @@ impl Ignores {
                 "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
             } else if may_uncover(last, text) && found.map_or(Ok(false), is_copy)? {
                 "an older copy seems to have replaced it, and lacks some rules or allows more; check it, and save it again"
+            } else if has_returned && self.may_publish(last_text(index)?, index, tree, root)? {
+                "it is as it was before, perhaps from an older copy, and would send files that were kept back; check it, and save it again"
             } else {
                 continue;
             };

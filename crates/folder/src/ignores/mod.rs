@@ -5,6 +5,7 @@
 
 mod files;
 mod foreign;
+mod former;
 mod naming;
 
 use std::{
@@ -20,6 +21,7 @@ use self::naming::{Naming, folders_above, split};
 pub use self::{
     files::{keep_changing, last_paths, put_back},
     foreign::Foreign,
+    former::FormerRules,
     naming::{IGNORE_FILE, holds_rules},
 };
 use crate::{

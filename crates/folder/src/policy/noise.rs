@@ -1,5 +1,6 @@
-//! Telling a document from what ransomware or a failing disk makes of it. Nothing here does I/O.
+//! Telling a document from what ransomware or a failing disk makes of it.
 
+use cranny_engine::{Result, Space, VersionRef};
 use cranny_format::DocPath;
 
 /// How much of a file's start is judged, and the least that can be.
@@ -12,6 +13,15 @@ const PLACE_BYTES: u64 = 1024;
 
 /// Less than this may well be a key or a digest.
 const ENCODED_BYTES_MIN: usize = 256;
+
+/// Text shorter than this may not compress, so that says nothing about it.
+const COMPRESSIBLE_BYTES_MIN: u64 = 256;
+
+/// Encrypting a file in place adds at most this, for padding and a key.
+const GROWTH_BYTES_MAX: u64 = 4096;
+
+/// What the ends of ZIP, PDF and PNG files hold.
+const END_MARKS: [&[u8]; 3] = [b"PK\x05\x06", b"%%EOF", b"IEND"];
 
 /// Formats that look like noise but for their first bytes: their extensions, and marks with offsets.
 const PACKED_FORMATS: [(&str, usize, &[u8]); 10] = [
@@ -27,8 +37,78 @@ const PACKED_FORMATS: [(&str, usize, &[u8]); 10] = [
     ("gz tgz", 0, b"\x1f\x8b"),
 ];
 
+/// The saved version that a file would replace.
+#[derive(Clone, Copy)]
+pub struct Parent<'a> {
+    /// Its path, which the file may have left.
+    pub path: &'a DocPath,
+    /// The version.
+    pub version: VersionRef,
+    /// Its size.
+    pub size: u64,
+}
+
+/// Whether a changed file is noise or nothing, and its parent was not. `read` gives so many bytes
+/// from an offset. Of the space it asks only the catalogue.
+pub fn destroys(
+    space: &Space,
+    parent: Parent<'_>,
+    size: u64,
+    read: impl Fn(u64, u64) -> Vec<u8>,
+) -> Result<bool> {
+    if parent.size == 0 || size == 0 {
+        return Ok(parent.size > 0);
+    }
+    let head = read(0, size.min(SAMPLE_BYTES));
+    if is_noise(&head) {
+        return Ok(parent.size < COMPRESSIBLE_BYTES_MIN
+            || has_packed_format(parent.path)
+            || space.starts_compressed(parent.version)?);
+    }
+    let places = places(size).filter(|(_, bytes)| *bytes > 0);
+    let samples = Vec::from_iter(places.map(|(offset, bytes)| read(offset, bytes)));
+    let old_share = space.compressed_size(parent.version)? as f64 / parent.size as f64;
+    if old_share == 0.0 || has_turned(&head, &samples, size, old_share) {
+        return Ok(old_share > 0.0);
+    }
+    // A photograph looked like noise before. But no edit changes all of one and keeps its size.
+    let growth = size.checked_sub(parent.size).filter(|it| *it <= GROWTH_BYTES_MAX);
+    let noise = Vec::from_iter(samples.iter().filter(|it| is_noise(it)));
+    let Some(growth) = growth.filter(|_| noise.len() * 2 > samples.len()) else { return Ok(false) };
+    Ok(!has_structure(&noise, &read(size - PLACE_BYTES, PLACE_BYTES))
+        && is_all_new(space, parent, growth, read)?)
+}
+
+/// Whether bytes that look like noise are a JPEG's, or a file ends as its format demands.
+fn has_structure(noise: &[&Vec<u8>], end: &[u8]) -> bool {
+    let escaped = noise.iter().flat_map(|it| it.windows(2)).filter(|pair| pair[0] == 0xff);
+    let (stuffed, others): (Vec<_>, Vec<_>) = escaped.partition(|pair| pair[1] == 0);
+    stuffed.len() > 4 * others.len()
+        || END_MARKS.iter().any(|mark| end.windows(mark.len()).any(|it| it == *mark))
+}
+
+/// Whether a file lacks its parent's first, middle and last chunk, also where a longer tag would
+/// have pushed them. Of a single chunk that proves little, so it counts only for a packed format.
+fn is_all_new(
+    space: &Space,
+    parent: Parent<'_>,
+    growth: u64,
+    read: impl Fn(u64, u64) -> Vec<u8>,
+) -> Result<bool> {
+    let (chunks, key) = (space.chunks_of(parent.version)?, space.content_key());
+    let is_kept = |at: usize| {
+        let offset: u64 = chunks[..at].iter().map(|it| u64::from(it.size)).sum();
+        let is_at = |offset| key.hash(&read(offset, chunks[at].size.into())) == chunks[at].id;
+        is_at(offset) || growth > 0 && is_at(offset + growth)
+    };
+    Ok(match chunks.len() {
+        0 | 1 => has_packed_format(parent.path),
+        count => ![count / 2, count - 1, 0].into_iter().any(is_kept),
+    })
+}
+
 /// Where to take samples of what follows a file's start, and how many bytes at each place.
-pub fn places(size: u64) -> impl Iterator<Item = (u64, u64)> {
+fn places(size: u64) -> impl Iterator<Item = (u64, u64)> {
     let rest = size.saturating_sub(SAMPLE_BYTES);
     let count = (rest / PLACE_BYTES).clamp(1, PLACES);
     // Ransomware that skips every other block must not fall in step with these.
@@ -39,7 +119,7 @@ pub fn places(size: u64) -> impl Iterator<Item = (u64, u64)> {
 
 /// Whether a file that does not start with noise holds much more of it than its last version can
 /// have. That one shrank to `old_share` of its size when it was compressed.
-pub fn has_turned(head: &[u8], samples: &[Vec<u8>], size: u64, old_share: f64) -> bool {
+fn has_turned(head: &[u8], samples: &[Vec<u8>], size: u64, old_share: f64) -> bool {
     let samples = samples.iter().filter(|sample| sample.len() >= SAMPLE_BYTES_MIN);
     let in_rest =
         samples.clone().map(|it| density(it)).sum::<f64>() / samples.count().max(1) as f64;
@@ -66,7 +146,7 @@ fn density(bytes: &[u8]) -> f64 {
     }
 }
 
-pub fn has_packed_format(path: &DocPath) -> bool {
+fn has_packed_format(path: &DocPath) -> bool {
     let extension = path.file_name().rsplit_once('.').map(|(_, it)| it.to_lowercase());
     let mut known = PACKED_FORMATS.iter().flat_map(|(extensions, ..)| extensions.split(' '));
     extension.is_some_and(|extension| known.any(|it| it == extension))
@@ -97,6 +177,15 @@ fn is_varied(bytes: &[u8], alphabet: usize) -> bool {
 mod tests {
     use super::*;
     use crate::tests::noise;
+
+    #[test]
+    fn a_sound_photograph_or_archive_shows_its_structure() {
+        let chance = noise(1, 16_000);
+        let stuff = |byte: &u8| if *byte == 0xff { vec![0xff, 0] } else { vec![*byte] };
+        assert!(has_structure(&[&chance.iter().flat_map(stuff).collect()], &chance));
+        assert!(has_structure(&[&chance], b"..PK\x05\x06.."));
+        assert!(!has_structure(&[&chance], &chance));
+    }
 
     #[test]
     fn noise_is_told_from_text_in_any_encoding_and_from_packed_formats() {

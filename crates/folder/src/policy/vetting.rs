@@ -11,6 +11,14 @@ use cranny_format::{DocPath, document::Attributes};
 /// Settings larger than this are refused unread.
 pub const SETTINGS_BYTES_MAX: u64 = 1 << 20;
 
+/// What a rebase that was left half done has yet to do.
+const REBASE_LIST: &str = "git-rebase-todo";
+
+/// Its commands that run no program.
+const HARMLESS_STEPS: &str = "pick p reword r edit e squash s fixup f break b drop d label l reset t merge m update-ref u noop";
+
+const UNKNOWN_HEADING: &str = "?";
+
 /// The keys that name no program, by section.
 const HARMLESS_KEYS: [(&str, &str); 13] = [
     (
@@ -49,9 +57,25 @@ pub fn attributes(path: &DocPath, Attributes { modified_ns, mode, .. }: Attribut
     Attributes { modified_ns, mode: mode & !denied, bond: None }
 }
 
+/// The same for bytes that this device already has at `from`, with the permissions `own`. If only
+/// the folders above them change, they keep what right to run they have here.
+pub fn moved_attributes(from: &DocPath, own: u16, to: &DocPath, saved: Attributes) -> Attributes {
+    let role = |path: &DocPath| {
+        let parts = Vec::from_iter(path.as_str().split('/'));
+        let first = parts.iter().position(|it| it.eq_ignore_ascii_case("hooks"));
+        let is_gits = parts.iter().any(|it| it.eq_ignore_ascii_case(".git"));
+        (is_gits, parts[first.unwrap_or(parts.len() - 1)..].join("/"))
+    };
+    let vetted = attributes(to, saved);
+    let kept = if role(from) == role(to) { own & saved.mode & 0o111 } else { 0 };
+    Attributes { mode: vetted.mode | kept, ..vetted }
+}
+
 /// Whether a file at this path may hold commands for a version control program.
 pub fn may_be_settings(path: &DocPath) -> bool {
-    ["config", "config.worktree", "hgrc"].iter().any(|it| path.file_name().eq_ignore_ascii_case(it))
+    ["config", "config.worktree", "hgrc", "hgrc-not-shared", REBASE_LIST]
+        .iter()
+        .any(|it| path.file_name().eq_ignore_ascii_case(it))
 }
 
 /// Whether a file may be moved between these paths without being read.
@@ -62,16 +86,46 @@ pub fn may_move(from: &DocPath, to: &DocPath) -> bool {
 /// Whether new settings hold nothing that could run a program, beyond what the old ones held.
 pub fn are_harmless(path: &DocPath, new: &[u8], old: &[u8]) -> bool {
     let [new, old] = [new, old].map(String::from_utf8_lossy);
+    if path.file_name().eq_ignore_ascii_case(REBASE_LIST) {
+        return doubtful_steps(&new).is_subset(&doubtful_steps(&old));
+    }
     let lowercase = new.to_lowercase();
     let is_gits = GIT_SECTIONS.split(' ').any(|section| lowercase.contains(&format!("[{section}")));
-    let is_settings = is_gits || path.file_name().eq_ignore_ascii_case("hgrc");
+    let is_settings = is_gits || path.file_name().to_lowercase().starts_with("hgrc");
     !is_settings || doubtful_lines(&new).is_subset(&doubtful_lines(&old))
+}
+
+/// A file's lines as Git reads them. To Mercurial a carriage return ends one too.
+fn lines(text: &str) -> impl Iterator<Item = &str> {
+    text.lines().map(|line| line.trim_matches([' ', '\t']))
+}
+
+/// Whether programs may differ on where a line ends.
+fn has_control(line: &str) -> bool {
+    line.contains(|it: char| it.is_control() && it != '\t')
+}
+
+/// Each line of a rebase's list that is not plainly a harmless command.
+fn doubtful_steps(text: &str) -> BTreeSet<&str> {
+    let is_harmless = |line: &str| {
+        let command = line.split([' ', '\t']).next().unwrap_or_default();
+        line.is_empty()
+            || line.starts_with('#')
+            || HARMLESS_STEPS.split(' ').any(|it| it == command)
+    };
+    lines(text).filter(|line| has_control(line) || !is_harmless(line)).collect()
 }
 
 /// Each line that is not plainly a harmless setting, with the heading above it.
 fn doubtful_lines(text: &str) -> BTreeSet<(&str, &str)> {
-    let (mut heading, mut doubtful) = ("", BTreeSet::new());
-    for line in text.split(['\n', '\r']).map(str::trim) {
+    let (mut heading, mut doubtful, mut is_joined) = ("", BTreeSet::new(), false);
+    for line in lines(text) {
+        // Such a line may begin a section or only seem to, so nothing below it passes for harmless.
+        if std::mem::replace(&mut is_joined, line.ends_with('\\')) || has_control(line) {
+            doubtful.insert((heading, line));
+            heading = UNKNOWN_HEADING;
+            continue;
+        }
         let inside = line.strip_prefix('[').and_then(|rest| rest.strip_suffix(']'));
         let is_harmless = match (inside, line.split_once('=')) {
             // This joins lines, and hides quotes.
@@ -93,6 +147,9 @@ fn doubtful_lines(text: &str) -> BTreeSet<(&str, &str)> {
             (None, None) => false,
         };
         doubtful.extend((!is_harmless).then_some((heading, line)));
+        if !is_harmless && line.trim_start_matches('\u{feff}').starts_with('[') {
+            heading = line;
+        }
     }
     doubtful
 }
@@ -125,6 +182,17 @@ mod tests {
             );
             assert!(passes(".git/config", &format!("{text}[user]\nname = Ana"), &text), "{line}");
         }
+        assert!(passes(".git/config", &usual.replace('\n', "\r\n"), ""));
+        assert!(!passes(".git/config", "[pager]\n# \r[remote \"a\"]\nfetch = x", ""));
+        assert!(!passes(".hg/hgrc", "# \r[hooks]\rupdate = x", ""));
+        // What the user has accepted must not serve to hide a heading.
+        for own in ["[pager]\nlog = less \\\n", "[remote \"a\"]\n[pager] log = less\n"] {
+            let heading = if own.contains('\\') { "[remote \"a\"]\n" } else { "" };
+            assert!(!passes(".git/config", &format!("{own}{heading}fetch = x"), own), "{own}");
+        }
+        let list = ".git/rebase-merge/git-rebase-todo";
+        assert!(passes(list, "pick 1a2b exec\n\n# x, exec\n", ""));
+        assert!(["exec x", " x\ty"].iter().all(|it| !passes(list, it, "") && passes(list, it, it)));
         assert!(!passes(".hg/hgrc", "[extensions]\nx = x.py", ""));
     }
 }
