@@ -61,7 +61,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
             let is_resumed = leftover_at(folder, cx)?.is_some();
             let mut unread = None;
             let removed = match slots.get(index) {
-                Some(slot) if args.offline => abandon(slot, cx).await.map(|()| 0)?,
+                Some(slot) if args.offline => abandon(slot, args.force, cx).await.map(|()| 0)?,
                 Some(slot) => {
                     let session = cx.device().open_session(slot.id);
                     unread = session.map(|it| it.space.unread_changes()).transpose()?;
@@ -266,13 +266,10 @@ fn suggest_offline(failure: Failure) -> Failure {
 /// what has become of the keys.
 async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<(u64, EarlierPickups), Failure> {
     let (mut removed, shut) = (0, || cx.device().begin_journey(slot));
-    let mut _departure = None;
+    let (mut _withdrawal, mut _departure) = (None, None);
     if slot.is_in_use() {
         let session = cx.open(slot).await?;
-        if session.mount.dir().is_some() {
-            cx.retry(|| session.mount.detach(true)).await?;
-            cx.retry(|| session.mount.sync()).await?;
-        }
+        _withdrawal = super::mount::withdraw(slot, false, cx).await?;
         _departure = Some(depart(&session, force, cx).await?);
         let clearing = cx.retry(|| session.folder.clear_for_travel(shut));
         removed = cx.showing(|| Progress::CheckingFilesAreStored, clearing).await?;
@@ -287,7 +284,11 @@ async fn leave(slot: &Slot, force: bool, cx: &Context) -> Result<(u64, EarlierPi
 }
 
 /// Drops a space with no store. It goes before its files, or it would take them for deleted.
-async fn abandon(slot: &Slot, cx: &Context) -> Result<(), Failure> {
+async fn abandon(slot: &Slot, force: bool, cx: &Context) -> Result<(), Failure> {
+    let _withdrawal = match slot.is_in_use() && !force {
+        true => super::mount::withdraw(slot, true, cx).await?,
+        false => None,
+    };
     if slot.anchor().is_some() {
         cx.reply(Reply::Abandoned(slot.folder().into()));
     }
