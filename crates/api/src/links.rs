@@ -79,6 +79,8 @@ pub enum Reply {
     },
     /// Another link to the file stays as it is.
     OthersStay,
+    /// These files and folders are hidden, so the link to their folder lacks them.
+    HiddenLeftOut(Vec<Text>),
     /// Links to what lies in the folder stay as they are.
     InnerLinksStay,
     /// Until the space is upgraded, an earlier release shows its edits through the links that it made.

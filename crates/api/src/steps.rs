@@ -82,7 +82,7 @@ impl fmt::Display for StrongCredential {
             Remedy::Cancel => write!(
                 f,
                 "Now {cancellation}. Cranny will notice, unless `cranny store check` says that anyone \
-                 can list the store."
+                 can list the store, or read its deleted objects."
             ),
             Remedy::CancelAndConfirm => {
                 let device = quoted(&device.to_string());

@@ -428,6 +428,19 @@ pub enum Showing {
     Unknown,
 }
 
+/// Why a link may show a file, from the surest reason down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Grounds {
+    /// The file is what became of the shared version.
+    AsShared,
+    /// It is or was in the shared folder.
+    InFolder,
+    /// The link should no longer show it, and does until a keeper has seen to that.
+    UntilRenewed,
+    /// The link shows the same bytes, from another document.
+    AsCopy,
+}
+
 /// Whether a link can be opened. One that is ending never opens again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LinkStage {

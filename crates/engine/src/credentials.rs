@@ -7,6 +7,8 @@
 //! A credential that could do neither when it was replaced is carried too, as a dormant one, since
 //! its server can widen it later. Each revocation tries those.
 
+pub(crate) mod holders;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -48,6 +50,8 @@ pub(crate) struct CredentialTests {
     due: Mutex<Duration>,
     /// When this device's own logins may be checked again.
     logins_due: Mutex<Duration>,
+    /// For each store, in which epoch this disk's unused credentials were tried, and when they are due again.
+    pub unused_due: Mutex<BTreeMap<StoreId, (EpochId, Duration)>>,
     /// Credentials that are out of use and were seen to lack a power on a store, and in which epoch.
     pub harmless: Mutex<BTreeSet<(EpochId, StoreId, Power, String)>>,
 }
@@ -410,8 +414,13 @@ impl Space {
     #[boxed]
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
         self.note_spares_now_shared()?;
+        self.try_logins_again().await?;
         if !self.owes_login_checks()? {
-            return self.test_replaced().await;
+            let has_logins = !self.reach.env.own_credentials.is_empty();
+            return Ok(match self.test_replaced().await? {
+                Next::Idle if has_logins => Next::After(holders::RETRIAL_PERIOD),
+                next => next,
+            });
         }
         let own = async {
             if self.now() >= *self.credential_tests.logins_due.lock() {

@@ -17,8 +17,9 @@ use parking_lot::Mutex;
 
 use crate::{
     Batch, Db, Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
+    credentials::holders::{RETRIAL_PATIENCE, RETRIAL_PERIOD},
     state::store_notes::{Note, Word},
-    tables::{Key, Table},
+    tables::{self, Key, Table},
 };
 
 /// How long the outcome of a failed check stands.
@@ -38,6 +39,8 @@ pub(crate) enum Finding {
     ShowsSpace = 1,
     PowersTold,
     SpareTold,
+    /// Of a store: this disk has a credential beside the one in use, which can undelete there.
+    UnusedUndeletes,
 }
 
 /// For each store, the turn at checking its login, and until when it counts as another place.
@@ -85,6 +88,29 @@ impl Space {
                 join_all(logins.iter().map(|it| self.tell_of(it.id))).await.into_iter().collect();
         }
         checked.and(self.tell_of_spare_logins().await)
+    }
+
+    /// Notes the powers that this device's logins have gained since their last trial. Nobody else can try them.
+    #[boxed]
+    pub(crate) async fn try_logins_again(&self) -> Result<()> {
+        let in_use = self.stores().into_iter().filter(|it| it.state == StoreState::Active);
+        let logins = Vec::from_iter(in_use.filter_map(|store| self.accepted_login(store.id)));
+        let trials = logins.iter().map(async |own| {
+            if self.reach.trouble(own.id).is_some()
+                || !self.is_outdated_finding(Finding::PowersTold, own)?
+            {
+                return Ok(());
+            }
+            let has = |power| self.clock().timeout(RETRIAL_PATIENCE, self.allows(own, power));
+            let (lists, undeletes) = tokio::join!(biased; has(Power::List), has(Power::Undelete));
+            let [can_list, can_undelete] = [&lists, &undeletes].map(|it| *it == Some(Ok(true)));
+            self.note_login(&StoreSpec { can_list, can_undelete, ..own.clone() })?;
+            match (lists, undeletes) {
+                (Some(Ok(_)), Some(Ok(_))) => self.record_finding(Finding::PowersTold, own),
+                _ => Ok(()),
+            }
+        });
+        join_all(trials).await.into_iter().collect()
     }
 
     /// Notes what a probe has just found of this device's own login, or what its user has declared.
@@ -215,7 +241,22 @@ impl Space {
     }
 
     pub(crate) fn record_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<()> {
-        let row = (key(finding, &spec.url, &spec.credential).0, Some(encode(&())));
+        let row = (key(finding, &spec.url, &spec.credential).0, Some(encode(&self.wall())));
         Ok(self.db.write(Batch::from([row]), true)?)
+    }
+
+    pub(crate) fn forget_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<()> {
+        let row = (key(finding, &spec.url, &spec.credential).0, None);
+        if self.has_found(finding, spec)? {
+            self.db.write(Batch::from([row]), false)?;
+        }
+        Ok(())
+    }
+
+    /// Whether a finding was made too long ago. Earlier releases did not date theirs.
+    pub(crate) fn is_outdated_finding(&self, finding: Finding, spec: &StoreSpec) -> Result<bool> {
+        let row = self.db.get(&key(finding, &spec.url, &spec.credential).0)?;
+        let made = row.map(|row| tables::parse::<u64>(&row).unwrap_or_default());
+        Ok(made.is_some_and(|made| made.abs_diff(self.wall()) >= RETRIAL_PERIOD.as_secs()))
     }
 }

@@ -147,6 +147,10 @@ pub enum Table {
     LinkHearsay,
     /// Document, version: both, for one whose drop was read before what its compactor had seen.
     EarlyDrop,
+    /// Link: the number of the last edition beside which its stores were known to have no other's parts.
+    SoleEdition = 0x4e,
+    /// Link, store: that store with the last credential that the link may hold, while it can undelete.
+    LentCredential = 0x4f,
     /// Upload: its `Slot` in a bundle, and its [`UploadRow`].
     Member = 0x56,
     /// Epoch, its hash: a `Bundle`.

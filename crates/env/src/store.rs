@@ -104,6 +104,8 @@ pub enum Power {
     ListOpenly,
     /// The credential can read or bring back a deleted object.
     Undelete,
+    /// Anyone can, with no credential.
+    UndeleteOpenly,
 }
 
 /// What a request is for, most urgent first.

@@ -50,7 +50,10 @@ impl Folder {
         self.0.space.refresh().await?;
         let _driver = self.0.driver();
         self.0.state.lock().surveys.insert(scope.cloned());
-        self.settle().await
+        self.settle().await?;
+        // An upload that began while the file was being written has failed since, and would now wait.
+        let is_put_off = !self.0.state.lock().restless.paths.is_empty();
+        if is_put_off { self.settle().await } else { Ok(()) }
     }
 
     /// [`Self::sync_within`] for one file. If that is surely as it was synced, it surveys nothing.

@@ -91,6 +91,13 @@ impl LinkKey {
         Place::derive(&self.0, "link part", &(edition % BANKS, index))
     }
 
+    /// Every part but the first `count` of this edition, from the last to the first.
+    pub fn other_parts(&self, edition: u64, count: usize) -> impl Iterator<Item = Place> {
+        let all = (0..LINK_PARTS_MAX).rev().flat_map(|index| (0..BANKS).map(move |it| (it, index)));
+        all.filter(move |(bank, index)| *bank != edition % BANKS || *index >= count)
+            .map(|(bank, index)| self.part(bank, index))
+    }
+
     /// Every place that the link can ever use, so that ending it needs no record of what was put.
     pub fn places(&self) -> impl Iterator<Item = Place> {
         let parts = move |bank| (0..LINK_PARTS_MAX).map(move |index| self.part(bank, index));

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    DocPath, Hash, Name, Signable,
+    DocId, DocPath, Hash, Name, Signable, VersionId,
     enrolment::Role,
     envelope::Place,
     link::{Link, LinkId, LinkKey},
@@ -82,6 +82,24 @@ pub struct Snapshot {
     pub expires: u64,
 }
 
+/// A sharer's word on what went into a snapshot, so that any device can tell that it shows a file which
+/// has since moved. A large folder takes several.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The link.
+    pub link: LinkId,
+    /// The version that was shared, unless a folder was.
+    pub version: Option<VersionId>,
+    /// If so, the link holds no credential.
+    pub is_presigned: bool,
+    /// Of documents and contents.
+    pub marks: Vec<Mark>,
+}
+
+/// The start of a document's id, or of a content's hash.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Mark([u8; 5]);
+
 /// An admin's word on where the page is that opens links and uses cards.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PageAddress {
@@ -97,6 +115,32 @@ impl LinkKey {
     /// Where the signed [`Pass`] is.
     pub fn pass(&self) -> Place {
         self.part(EDITION + 1, 0)
+    }
+}
+
+impl Inventory {
+    /// As many as fit in a remark.
+    pub const MARKS_MAX: usize = 12_000;
+}
+
+impl Mark {
+    /// That of a document.
+    pub fn of_doc(doc: DocId) -> Self {
+        Self(std::array::from_fn(|at| doc.0[at]))
+    }
+
+    /// That of a file's bytes.
+    pub fn of_content(hash: Hash) -> Self {
+        Self(std::array::from_fn(|at| hash.0[at]))
+    }
+}
+
+impl Remark for Inventory {
+    const KIND: Kind = Kind::new(132, Role::Writer, Keep::All);
+    type Subject = LinkId;
+
+    fn subject(&self) -> LinkId {
+        self.link
     }
 }
 

@@ -63,5 +63,5 @@ pub use connector::Connector;
 #[cfg(not(target_family = "wasm"))]
 pub use http::proxy_settings;
 pub use presigned::Presigned;
-pub use spec::{spec, spec_from_env, spec_from_vars};
+pub use spec::{spec, spec_from_env, spec_from_vars, spec_without_credential};
 pub use usage::{Counts, Usage};

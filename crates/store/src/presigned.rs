@@ -18,6 +18,7 @@ use crate::{
     backend::{Presigning, Verb, Web},
     client::Client,
     http,
+    trouble::unreachable,
     usage::wall,
 };
 
@@ -61,6 +62,25 @@ impl Presigned {
     /// The same, as a store that holds these objects.
     pub fn holding(self, permits: BTreeMap<Name, Permit>) -> Self {
         Self { permits, ..self }
+    }
+
+    /// Whether the store answers a get that has no signature at all, as a public bucket does.
+    pub(crate) async fn is_needless(&self) -> Result<bool, StoreError> {
+        // A bucket that hides its names refuses everyone the get of an object that it lacks.
+        let name = Name(rand::random());
+        match self.client.put(name, Bytes::from_static(b"\x01trial"), Traffic::Control).await {
+            Err(error) if error.kind == StoreErrorKind::Full => {}
+            stored => stored?,
+        }
+        let (target, _) = self.target(name, 0);
+        let path = target.split('?').next().unwrap_or_default();
+        let request = http::request(Method::GET, path, Bytes::new())?;
+        let reply = self.backend().0.client().send(request, http::Terms::GLANCE).await;
+        self.client.delete(name, Traffic::Control).await?;
+        match reply?.status.as_u16() {
+            429 | 500.. => Err(unreachable("it fails a request")),
+            status => Ok(matches!(status, 200 | 404)),
+        }
     }
 
     fn backend(&self) -> (&dyn Web, &dyn Presigning) {

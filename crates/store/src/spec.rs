@@ -22,6 +22,11 @@ pub fn spec_from_vars(
     }
 }
 
+/// Describes the store at `url`, leaving out any credential that the URL has.
+pub fn spec_without_credential(url: &str) -> Result<StoreSpec, AddressError> {
+    spec(&split_secret(url)?.0, "")
+}
+
 /// Describes the store at `url`, assuming cautious settings until a probe finds better.
 ///
 /// The credential is a token for a plain store, `KEY:SECRET[:SESSION]` for S3, `USER:PASSWORD` for

@@ -66,6 +66,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
              cancelled. Share these again: {}.",
             super::shown(&paths).join(", ")
         )),
+        Reply::HiddenLeftOut(paths) => out.warn(format!(
+            "The link leaves out what is hidden: {}. To send one of those, share it by itself.",
+            super::shown(&paths).join(", ")
+        )),
         Reply::InnerLinksStay => {
             out.warn("Other links, to what lies in it, stay. `cranny status` lists them.")
         }

@@ -78,6 +78,9 @@ impl Space {
         let ended = self.end_cards(wallet).await;
         if let Some(stub) = wallet.stubs()?.live {
             self.announce_card(&stub).await?;
+            let homes = self.top().stratum.homes.clone().into_iter();
+            let homes = Vec::from_iter(homes.filter_map(|home| self.reach.spec(home)));
+            self.try_unused_credentials(&homes).await?;
             let sheet = self.sheet(&stub.card)?;
             let recorded = stub.recorded.get(&self.space);
             if recorded.is_none_or(|it| it.hash != hash_of(&sheet) || !it.withheld.is_empty()) {

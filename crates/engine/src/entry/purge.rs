@@ -73,7 +73,10 @@ impl Space {
             if is_out(&store.id) && !(must_ask && homes.contains(&store.id)) {
                 return Ok(None);
             }
-            let trial = self.grants(store, Power::Undelete, Traffic::Control);
+            let trial = async {
+                Ok(self.grants(store, Power::Undelete, Traffic::Control).await?
+                    || self.can_former_undelete(store).await?)
+            };
             Ok(match self.reach.patiently(store.id, trial).await {
                 Ok(keeps) => keeps.then_some((store.id, Keeping::Tried)),
                 Err(_) => Some((store.id, Keeping::Untried)),

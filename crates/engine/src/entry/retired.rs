@@ -14,6 +14,7 @@ use cranny_format::{
 
 use crate::{
     Error, Result, Space, Traffic,
+    own_logins::Finding,
     state::State,
     tables::{self, Table},
     tasks::try_concurrently,
@@ -123,11 +124,17 @@ impl Space {
 
     /// Whether enough shares of a pickup that this device has had were on stores that can undelete.
     pub fn can_pickups_return(&self) -> Result<bool> {
+        let held = self.with(|state| state.outstanding_credentials(&[self.me]));
         let undeletes = |home: &&StoreId| {
             self.reach.spec(**home).is_some_and(|spec| {
                 let login = self.with(|state| state.strong_login(self.me, &spec));
                 spec.state != StoreState::Destroyed
-                    && (spec.can_undelete || login.is_some_and(|it| it.can_undelete))
+                    && (spec.can_undelete
+                        || login.is_some_and(|it| it.can_undelete)
+                        || held
+                            .iter()
+                            .any(|it| it.store.id == spec.id && it.credential.can_undelete)
+                        || self.has_found(Finding::UnusedUndeletes, &spec) != Ok(false))
             })
         };
         Ok(self.tickets(self.me)?.1.iter().any(|ticket| {

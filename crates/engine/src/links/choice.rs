@@ -10,7 +10,7 @@ use cranny_format::{
     pin::{Pin, Rank},
 };
 
-use super::Kept;
+use super::{Kept, shown::Heirs};
 use crate::{
     LinkInfo, LinkStage, Result, Revision, Showing, Space, VersionRef,
     databases::{bond_in, is_paged},
@@ -34,11 +34,7 @@ impl Linked {
 impl Space {
     /// Every link ever made in the space.
     pub fn links(&self) -> Vec<LinkInfo> {
-        let all = self.with(|state| {
-            let rows = state.links.all.values();
-            Vec::from_iter(rows.filter_map(|row| Kept::of(state, row)))
-        });
-        all.into_iter().map(|kept| self.describe_link(kept)).collect()
+        self.all_links().into_iter().map(|kept| self.describe_link(kept)).collect()
     }
 
     pub(crate) fn linked_versions(&self) -> Linked {
@@ -74,7 +70,7 @@ impl Space {
         let row = chosen.map(|version| self.version_row(version)).transpose()?;
         let chosen = chosen.filter(|_| row.is_some_and(|row| row.body.is_some() || row.dropped));
         let Some(path) = pin.as_ref().and_then(Pin::followed) else {
-            return Ok(deletion(&self.history(doc)?).or(chosen));
+            return Ok(self.deletion_of(kept)?.or(chosen));
         };
         Ok(match self.file_at(path)? {
             None => Some(VersionRef { doc, id: VersionId::default() }),
@@ -85,6 +81,18 @@ impl Space {
             }
             Some(file) => Some(file.version),
         })
+    }
+
+    /// The version that deleted a link's file. The other side of a conflict does not keep the link open.
+    fn deletion_of(&self, kept: &Kept) -> Result<Option<VersionRef>> {
+        let history = self.history(kept.doc)?;
+        let (files, ends): (Vec<_>, Vec<_>) =
+            history.iter().filter(|one| one.live).partition(|one| one.file.is_some());
+        if files.is_empty() || ends.is_empty() {
+            return Ok(ends.iter().map(|one| one.version).min());
+        }
+        let Heirs { files, deletions } = self.heirs_of_shared(kept)?;
+        Ok(deletions.into_iter().min().filter(|_| files.is_empty()))
     }
 
     /// Whether a version is a database that was saved with a log, and is not whole without that.
@@ -105,9 +113,7 @@ impl Space {
     /// A snapshot is never put again, so any deletion ends it, as its expiry does.
     pub(super) fn is_gone_for_good(&self, kept: &Kept) -> Result<bool> {
         if let Some(snapshot) = &kept.snapshot {
-            return Ok(
-                self.life_left(snapshot).is_zero() || deletion(&self.history(kept.doc)?).is_some()
-            );
+            return Ok(self.life_left(snapshot).is_zero() || self.deletion_of(kept)?.is_some());
         }
         if kept.followed().is_some() {
             return Ok(false);
@@ -169,8 +175,14 @@ impl Space {
             return Ok((shared_as, showing));
         }
         let (history, mut files) = (self.history(kept.doc)?, Vec::new());
-        for one in history.iter().filter(|one| one.live && one.file.is_some()) {
-            files.push(((one.path != shared_as, self.rank(one.version)?), one));
+        let heirs = self.heirs_of_shared(kept)?.files;
+        let is_deleted = self.deletion_of(kept)?.is_some();
+        let candidates = if heirs.is_empty() { &history } else { &heirs };
+        for one in candidates.iter().filter(|one| one.live && one.file.is_some() && !is_deleted) {
+            files.push((
+                (one.version.doc != kept.doc, one.path != shared_as, self.rank(one.version)?),
+                one,
+            ));
         }
         let Some((_, file)) = files.into_iter().min_by_key(|(rank, _)| *rank) else {
             let last = history.iter().find_map(|one| one.path.clone());
@@ -184,10 +196,4 @@ impl Space {
         let is_same = row.content().map(|it| it.hash) == file.file.map(|it| it.hash);
         Ok((file.path.clone(), if is_same { Showing::Present } else { Showing::Earlier }))
     }
-}
-
-/// The version that deleted a document, if no file is left of it.
-fn deletion(history: &[Revision]) -> Option<VersionRef> {
-    let live = || history.iter().filter(|one| one.live);
-    live().map(|one| one.version).min().filter(|_| live().all(|one| one.file.is_none()))
 }

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use cranny_format::{
-    Hash, Name,
+    DocId, Hash, Name,
     document::{Chunk, Content},
     limits::LINK_PART_BYTES,
     link::{Edition, LinkId},
     pickup::{Notice, Ticket, write_quorum},
+    pin::Rank,
 };
 
 use super::{Kept, open::parse_head};
@@ -63,7 +64,7 @@ impl Space {
         self.put_edition(&ticket, version).await
     }
 
-    /// Has a link show a version: puts its parts, and then the head that lists them.
+    /// Has a link show a version: puts its parts, deletes all others, and then puts the head that lists them.
     #[boxed]
     pub(super) async fn put_edition(&self, ticket: &Ticket, version: VersionRef) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
@@ -80,16 +81,18 @@ impl Space {
         let content = content.filter(|content| content.size() <= Edition::FILE_BYTES_MAX);
         // If the link ends meanwhile, a put may land after the deletions, and this device must
         // remember to delete it.
-        if self.with(|state| state.links.all.get(&id).is_some_and(|row| row.unswept)) {
+        let was_begun = self.with(|state| state.links.all.get(&id).is_some_and(|row| row.unswept));
+        if was_begun {
             self.doubt_link(id)?;
         }
+        let is_first = previous.is_none()
+            && !was_begun
+            && self
+                .pin_of(id)
+                .is_none_or(|it| it.rank == Rank::after(None) && it.version == version.id);
         self.edit_link(id, |row| row.unswept = true)?;
 
         self.clear_removed_stores(ticket).await?;
-        if content.is_none() && previous.is_some() {
-            // Before the head, since a keeper that has seen that may put the file again.
-            self.delete_parts(ticket).await?;
-        }
         let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
         let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
@@ -104,9 +107,33 @@ impl Space {
                     .await?;
             }
         }
+        // Before the head, since a keeper that has seen that may begin the next edition.
+        let is_sole = is_first || self.delete_other_parts(ticket, number, hashes.len()).await?;
         let edition =
             Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
-        self.put_head(ticket, &edition).await
+        self.put_head(ticket, &edition).await?;
+        if is_sole { self.note_sole_edition(id, number) } else { Ok(()) }
+    }
+
+    /// Puts a link again that should not show a document, and may. Returns whether no store can now serve
+    /// any of that under the link, which takes a keeper.
+    #[boxed]
+    pub async fn clear_link_of(&self, id: LinkId, doc: DocId) -> Result<bool> {
+        let alone = self.keeper.putting.lock().await;
+        let Some(kept) = self.kept_links().into_iter().find(|it| it.id == id) else {
+            return Ok(false);
+        };
+        let has_editions = kept.stage == LinkStage::Open && kept.snapshot.is_none();
+        let ticket = self.link_ticket(&kept).filter(|it| !self.link_stores(it).is_empty());
+        let next = ticket.zip(self.version_to_show(&kept, kept.last_shown())?);
+        let Some((ticket, version)) = next.filter(|_| has_editions) else { return Ok(false) };
+        if self.should_show(&kept, doc)? {
+            return Ok(false);
+        }
+        self.put_edition(&ticket, version).await?;
+        drop(alone);
+        self.clock().sleep(self.staleness()).await;
+        self.has_sole_edition(id)
     }
 
     /// Finishes an edition whose parts are stored.

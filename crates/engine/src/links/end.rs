@@ -81,24 +81,28 @@ impl Space {
         let _restored = self.need_vacated_that_serve(sites).await;
         let removals = links.iter().map(|kept| async move {
             // Nothing was ever put under a ticket that does not open.
-            if let Some(ticket) = self.link_ticket(kept)
-                && (!kept.is_reported || kept.row.unswept || self.is_still_there(&ticket).await?)
-            {
-                self.remove_link(&ticket).await?;
+            if let Some(ticket) = self.link_ticket(kept) {
+                let was_removed = kept.is_reported || self.awaits_cancellation(kept)?;
+                if !was_removed || kept.row.unswept || self.is_still_there(&ticket).await? {
+                    self.remove_link(&ticket).await?;
+                }
+                if !self.is_end_final(kept, &ticket).await? {
+                    return Ok(None);
+                }
             }
             self.update(|state, update| {
                 state.links.edit(update, kept.id, |row| row.unswept = false);
                 if kept.is_reported {
                     state.links.confirm_end(update, kept.id);
                 }
-                Ok(kept)
+                Ok(Some(kept))
             })
         });
         let removed = concurrently(LINKS_AT_ONCE, removals).await;
-        let newly = removed.iter().flatten().filter(|kept| !kept.is_reported);
+        let newly = removed.iter().flatten().flatten().filter(|kept| !kept.is_reported);
         let facts: Vec<_> =
             newly.map(|kept| Fact::Unshare { link: kept.id, finished: true }).collect();
-        if removed.iter().any(Result::is_ok) {
+        if removed.iter().flatten().any(Option::is_some) {
             self.reach.announce_change();
         }
         if !facts.is_empty() && self.with(|state| state.require_writer().is_ok()) {
@@ -242,21 +246,6 @@ impl Space {
         for_each_copy(stores, &rest, delete).await?;
         for_each_copy(stores, &signs, delete).await
     }
-
-    /// Deletes the content of a link that has no file to show. A store that is out keeps its copy
-    /// until the link ends.
-    #[boxed]
-    pub(super) async fn delete_parts(&self, ticket: &Ticket) -> Result<()> {
-        let key = ticket.link_key();
-        let stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
-        let head = key.head().name;
-        let parts = Vec::from_iter(key.places().map(|it| it.name).filter(|it| *it != head));
-        let delete = |store, name| self.reach.delete(store, name, Traffic::Move);
-        match for_each_copy(&stores, &parts, delete).await {
-            Err(Error::Unavailable { .. }) => Ok(()),
-            deleted => deleted,
-        }
-    }
 }
 
 /// The names of which a store holds at least one if it holds any of a link.
@@ -265,7 +254,7 @@ fn signs(key: &LinkKey) -> [Name; 3] {
 }
 
 /// Makes a request for each name on each store. A store that is out does not stop the others.
-async fn for_each_copy<F: Future<Output = Result<()>>>(
+pub(super) async fn for_each_copy<F: Future<Output = Result<()>>>(
     stores: &[StoreId],
     names: &[Name],
     request: impl Fn(StoreId, Name) -> F,

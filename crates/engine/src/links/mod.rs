@@ -8,10 +8,13 @@ mod audit;
 mod choice;
 mod edition;
 mod end;
+mod for_good;
+mod leftovers;
 mod open;
 mod packing;
 mod page;
 mod share;
+mod shown;
 mod snapshot;
 mod snapshot_reader;
 mod stale;
@@ -58,6 +61,10 @@ pub(crate) struct Keeper {
     /// When the latest head that this device put must have become visible.
     visible_at: Mutex<Duration>,
     audits: Mutex<BTreeMap<LinkId, Audit>>,
+    /// When each link may next be searched for leftovers.
+    looks_due: Mutex<BTreeMap<LinkId, Duration>>,
+    /// The links whose holders can undelete them: when each is tried again, and what it waits for.
+    held_up: Mutex<BTreeMap<LinkId, (Duration, String)>>,
 }
 
 /// A link, as this device knew it at one moment.
@@ -115,6 +122,12 @@ impl Space {
     /// store can serve any link to it that was to end.
     pub fn unsharing(&self, doc: DocId) -> Option<String> {
         let is_ending = |link: &LinkInfo| link.doc == doc && link.stage == LinkStage::Ending;
+        let mut ending = self.kept_links().into_iter().filter(|kept| kept.doc == doc);
+        if let Some((_, step)) =
+            ending.find_map(|it| self.keeper.held_up.lock().get(&it.id).cloned())
+        {
+            return Some(step);
+        }
         let step = if self.with(|state| state.local.unshares.contains(&doc)) {
             "the request to be saved"
         } else if self
@@ -143,6 +156,8 @@ impl Space {
         self.state_unshares().await?;
         let (now, mut due, mut waits) =
             (self.now(), Vec::new(), Vec::from_iter(self.next_expiry()));
+        let retrials = Vec::from_iter(self.keeper.held_up.lock().values().map(|(due, _)| *due));
+        waits.extend(retrials.into_iter().filter(|due| *due > now).map(|due| due - now));
         let mut noticed = std::mem::take(&mut *self.keeper.noticed.lock());
         for kept in self.links_owed()? {
             let since = noticed.remove(&kept.id).unwrap_or(now);
@@ -153,6 +168,15 @@ impl Space {
             }
         }
         if due.is_empty() {
+            for (kept, wait) in self.untidy_links()? {
+                match wait {
+                    Duration::ZERO => due.push(kept),
+                    wait => waits.push(wait),
+                }
+            }
+            if !due.is_empty() {
+                return self.look_for_leftovers(&due).await.map(|()| Next::Again);
+            }
             return Ok(waits.into_iter().min().map_or(Next::Idle, Next::After));
         }
         let (open, ending): (Vec<_>, Vec<_>) =
@@ -167,7 +191,9 @@ impl Space {
     pub(crate) fn owes_links(&self) -> Result<bool> {
         let asked =
             |state: &State| !state.local.unshares.is_empty() && state.require_writer().is_ok();
-        Ok(self.with(asked) || !self.links_owed()?.is_empty())
+        Ok(self.with(asked)
+            || !self.links_owed()?.is_empty()
+            || self.untidy_links()?.iter().any(|(_, wait)| wait.is_zero()))
     }
 
     fn links_owed(&self) -> Result<Vec<Kept>> {
@@ -191,7 +217,9 @@ impl Space {
                 LinkStage::Ending => may_report || kept.is_reported,
                 LinkStage::Ended => false,
             };
-            if owes || kept.row.unswept {
+            let is_held_up =
+                self.keeper.held_up.lock().get(&kept.id).is_some_and(|(due, _)| *due > self.now());
+            if (owes || kept.row.unswept) && !is_held_up {
                 owed.push(kept);
             }
         }
@@ -219,6 +247,10 @@ impl Space {
         // Nothing is gained by waiting to end a link, and two that do so at once do no harm.
         let behind_sharer = u32::from(kept.stage == LinkStage::Open);
         (2 * self.staleness() + TAKEOVER_STEP) * (behind_sharer + self.with(State::admin_rank))
+    }
+
+    fn all_links(&self) -> Vec<Kept> {
+        self.with(|state| state.links.all.values().filter_map(|row| Kept::of(state, row)).collect())
     }
 
     /// The links that this device keeps and that may still be stored.

@@ -1,6 +1,6 @@
 //! Reading a link, with no device and no space.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -18,8 +18,10 @@ use crate::{
     promise::wait_for_promise,
 };
 
-/// An edition can be overwritten while it is read, if two more follow it meanwhile.
-const ATTEMPTS: usize = 3;
+/// How often one edition is tried. Its parts are deleted a moment before the next head is put.
+const ATTEMPTS: usize = 6;
+/// How many editions are tried, if each is replaced while it is read.
+const EDITIONS: usize = 16;
 /// The least pause between attempts.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long the other stores' heads are awaited, once enough have answered.
@@ -52,13 +54,17 @@ pub async fn open_link(
             result => return result,
         }
     }
-    for _ in 1..ATTEMPTS {
-        match reader.read(sink).await {
-            Err(Error::Missing) => runtime.sleep(staleness.max(RETRY_PAUSE)).await,
+    let mut attempts = BTreeMap::new();
+    loop {
+        let (edition, holder) = reader.head().await?;
+        let tried = *attempts.entry(edition.number).and_modify(|it| *it += 1).or_insert(1);
+        match reader.read_edition(edition, holder, sink).await {
+            Err(Error::Missing) if tried < ATTEMPTS && attempts.len() < EDITIONS => {
+                runtime.sleep((staleness / 2).max(RETRY_PAUSE)).await
+            }
             result => return result,
         }
     }
-    reader.read(sink).await
 }
 
 pub(super) fn ended() -> Error {
@@ -88,6 +94,10 @@ impl<'a> Reader<'a> {
     #[boxed]
     pub async fn read(&self, sink: &dyn Sink) -> Result<u64> {
         let (edition, holder) = self.head().await?;
+        self.read_edition(edition, holder, sink).await
+    }
+
+    async fn read_edition(&self, edition: Edition, holder: usize, sink: &dyn Sink) -> Result<u64> {
         let gone = || {
             Error::Invalid("the linked document has been deleted, or has outgrown its link".into())
         };

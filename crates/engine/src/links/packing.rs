@@ -4,7 +4,12 @@ use std::io::Write;
 
 use bytes::Bytes;
 use cranny_format::{
-    DocId, DocPath, document::Chunk, limits::LINK_PART_BYTES, link::Edition, snapshot::Packed,
+    DocId, DocPath,
+    document::Chunk,
+    limits::LINK_PART_BYTES,
+    link::{Edition, LinkId},
+    manifest::Fact,
+    snapshot::{Inventory, Mark, Packed},
 };
 use rawzip::{ZipArchiveWriter, time::UtcDateTime};
 
@@ -23,12 +28,26 @@ pub struct Selection {
     /// `None` for a folder.
     pub(super) doc: Option<DocId>,
     files: Vec<(DocPath, VersionRef, FileInfo)>,
+    /// The documents that its conflict copies become if they are moved.
+    offshoots: Vec<DocId>,
 }
 
 impl Selection {
     /// How many files it has.
     pub fn count(&self) -> usize {
         self.files.len()
+    }
+
+    /// The facts that tell other devices what it has.
+    pub(super) fn inventories(&self, link: LinkId, is_presigned: bool) -> Vec<Fact> {
+        let docs = self.files.iter().map(|(_, version, _)| &version.doc).chain(&self.offshoots);
+        let contents = self.files.iter().map(|(.., file)| Mark::of_content(file.hash));
+        let marks = Vec::from_iter(docs.copied().map(Mark::of_doc).chain(contents));
+        let version = self.doc.and(self.files.first()).map(|(_, version, _)| version.id);
+        let pieces = marks.chunks(Inventory::MARKS_MAX);
+        pieces
+            .map(|it| Fact::remark(&Inventory { link, version, is_presigned, marks: it.to_vec() }))
+            .collect()
     }
 }
 
@@ -75,12 +94,15 @@ impl Space {
     pub fn select_file(&self, version: VersionRef) -> Result<Selection> {
         let one = self.shareable(version, LinkTerms::default())?;
         let (path, file) = one.path.zip(one.file).ok_or(Error::Missing)?;
-        Ok(Selection { doc: Some(version.doc), files: vec![(path.clone(), version, file)], path })
+        let files = vec![(path.clone(), version, file)];
+        Ok(Selection { doc: Some(version.doc), files, path, offshoots: Vec::new() })
     }
 
     /// Selects those of these entries that are files below a folder.
     pub fn select_folder(&self, folder: &DocPath, entries: Vec<Entry>) -> Result<Selection> {
         self.with(|state| state.require_writer())?;
+        let copies = entries.iter().filter(|it| it.conflict_of.is_some());
+        let offshoots = copies.map(|it| it.version.offshoot().doc).collect();
         let below =
             entries.into_iter().filter(|it| it.path.is_within(folder) && it.path != *folder);
         let files = Vec::from_iter(below.filter_map(|it| Some((it.path, it.version, it.file?))));
@@ -95,7 +117,7 @@ impl Space {
         } else if size > Edition::FILE_BYTES_MAX {
             refuse("is larger than the 1 GiB that a link can hold; share it in parts")
         } else {
-            Ok(Selection { path: folder.clone(), doc: None, files })
+            Ok(Selection { path: folder.clone(), doc: None, files, offshoots })
         }
     }
 

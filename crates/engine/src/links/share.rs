@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    DocId, Format, Name, StoreId,
+    DocId, Format, StoreId,
     epoch::{Epoch, StoreSpec},
     keys::Secret,
     limits::HOMES_MAX,
@@ -15,12 +15,20 @@ use cranny_format::{
 use futures::TryFutureExt;
 
 use super::{Kept, suits_links, unpinned::hold_still};
-use crate::{
-    Error, LinkStage, LinkTerms, Result, Revision, Space, Traffic, VersionRef, state::State,
-};
+use crate::{Error, LinkStage, LinkTerms, Result, Revision, Space, VersionRef, state::State};
 
 /// How long a store may take to show that it can have a new link.
 const ANSWER_TIME: Duration = Duration::from_secs(8);
+
+const NO_STORE: Error = Error::Forbidden(
+    "a link carries a store's shared credential, and every store of this space lets that list or \
+     undelete, or has none; add one whose credential only puts, gets and deletes",
+);
+
+const OUTGROWN: Error = Error::Forbidden(
+    "the link is updated, but is not printed again: its store's credential can now list or undelete, \
+     or is refused; replace that with `cranny store credential FOLDER URL`, and cancel it",
+);
 
 impl Space {
     /// Returns a link to a file, once the link shows this version of it.
@@ -32,13 +40,14 @@ impl Space {
         let _reuse = self.claims.begin_reuse();
         self.catch_up_once().await?;
         let file = self.shareable(version, terms)?;
-        let _alone = self.keeper.putting.lock().await;
+        let alone = self.keeper.putting.lock().await;
         self.state_unshares().await?;
         if self.link_to_update(&file, terms).is_some() {
             // The pin must rank above that of every share which has finished.
             self.read_saved().await?;
         }
         let (mut ticket, mut full) = (self.link_to_update(&file, terms), BTreeSet::new());
+        let is_update = ticket.is_some();
         let ticket = loop {
             let format = self.format();
             let chosen = match ticket.take() {
@@ -54,8 +63,16 @@ impl Space {
         };
         // A later pin or save may have arrived meanwhile.
         self.reach.wake_duties();
+        drop(alone);
+        let mut stores = self.link_stores(&ticket);
+        if is_update {
+            let visible = self.now() + self.staleness();
+            stores = self.fit_stores(&stores, HOMES_MAX, OUTGROWN).await?;
+            // Whoever is sent the link now must not be served what it showed before.
+            self.clock().sleep_until(visible).await;
+        }
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
-        Ok(Link { key, signer, stores: self.link_stores(&ticket) })
+        Ok(Link { key, signer, stores })
     }
 
     pub(super) fn shareable(&self, version: VersionRef, terms: LinkTerms) -> Result<Revision> {
@@ -81,9 +98,19 @@ impl Space {
 
     /// The ticket of an open link to a file on these terms. One that this person made comes first.
     fn link_to_update(&self, file: &Revision, terms: LinkTerms) -> Option<Ticket> {
+        // The shared side of a conflict may have left the document, to go on under another name.
+        let has_left = |kept: &Kept| {
+            let heirs = self.heirs_of_shared(kept).unwrap_or_default().files;
+            !heirs.is_empty() && heirs.iter().all(|one| one.version.doc != kept.doc)
+        };
         let is_to_file = |kept: &Kept| match kept.followed() {
             Some(path) => terms.follows && Some(path) == file.path.as_ref(),
-            None => !terms.follows && kept.snapshot.is_none() && kept.doc == file.version.doc,
+            None => {
+                !terms.follows
+                    && kept.snapshot.is_none()
+                    && kept.doc == file.version.doc
+                    && !has_left(kept)
+            }
         };
         let has_choice = self.top().stores.iter().filter(|store| suits_links(store)).count() > 1;
         let is_as_wide = |ticket: &Ticket| match ticket.homes.len() {
@@ -160,17 +187,15 @@ impl Space {
         stores.retain(|store| !full.contains(&store.id));
         let count = if terms.is_redundant { HOMES_MAX } else { 1 };
         if stores.is_empty() {
-            return Err(Error::Forbidden(
-                "a link carries a store's credential, and every store of this space lets that list or \
-                 undelete; add one that does not",
-            ));
+            return Err(NO_STORE);
         }
-        let homes = self.answering_stores(&stores, count).await?;
-        let pin = |id| pin(id, Rank::after(None), file, terms);
+        let homes =
+            Vec::from_iter(self.fit_stores(&stores, count, NO_STORE).await?.iter().map(|it| it.id));
+        let pin = |id| vec![pin(id, Rank::after(None), file, terms)];
         self.record_link(&top, file.version.doc, homes, &pin).await
     }
 
-    /// Saves the record of a new link, with the fact that says what it shows. It comes before any put, so
+    /// Saves the record of a new link, with the facts that say what it shows. It comes before any put, so
     /// that others can end the link.
     #[boxed]
     pub(super) async fn record_link(
@@ -178,7 +203,7 @@ impl Space {
         top: &Epoch,
         doc: DocId,
         homes: Vec<StoreId>,
-        shows: &(dyn Fn(LinkId) -> Fact + Sync),
+        shows: &(dyn Fn(LinkId) -> Vec<Fact> + Sync),
     ) -> Result<Ticket> {
         let mut rng = self.rng();
         let ticket =
@@ -192,7 +217,7 @@ impl Space {
             let mut facts = Vec::new();
             match state.format() < Format::Three {
                 true => hold_still(&mut shared),
-                false => facts.push(shows(id)),
+                false => facts.extend(shows(id)),
             }
             facts.push(Fact::Share(Box::new(shared)));
             Ok(facts.into())
@@ -201,20 +226,23 @@ impl Space {
         Ok(ticket)
     }
 
-    /// The first of these stores that answer. A link cannot leave its stores, and every keeper would
-    /// wait for one that is out.
-    async fn answering_stores(&self, stores: &[StoreSpec], count: usize) -> Result<Vec<StoreId>> {
-        let (mut found, mut failure) = (Vec::new(), Error::Waiting("no store answers in time"));
+    /// The first of these stores that answer, and whose credential may be handed out. A link cannot leave
+    /// its stores, and every keeper would wait for one that is out.
+    async fn fit_stores(
+        &self,
+        stores: &[StoreSpec],
+        count: usize,
+        mut failure: Error,
+    ) -> Result<Vec<StoreSpec>> {
+        let mut found = Vec::new();
         for store in stores {
-            let ask =
-                || self.reach.holds(store.id, Name::random(&mut self.rng()), Traffic::Control);
             // One failed request should not cost a link a store for good.
-            let look = ask().or_else(|_| ask());
-            match self.clock().timeout(ANSWER_TIME, look).await {
-                Some(Ok(_)) => found.push(store.id),
+            let trial = self.may_hand_out(store).or_else(|_| self.may_hand_out(store));
+            match self.clock().timeout(ANSWER_TIME, trial).await {
+                Some(Ok(is_fit)) => found.extend(is_fit.then(|| store.clone())),
                 Some(Err(error @ Error::Unavailable { .. })) => failure = error,
                 Some(Err(error)) => return Err(error),
-                None => {}
+                None => failure = Error::Waiting("no store answers in time"),
             }
             if found.len() == count {
                 break;

@@ -50,7 +50,11 @@ impl Space {
         self.settle().await?;
         let top = self.hold_clean_epoch().await?.epoch;
         let (path, is_folder) = (&selection.path, selection.doc.is_none());
-        let shows = |link| Fact::remark(&Snapshot { link, path: path.clone(), is_folder, expires });
+        let is_presigned = !permit(Name::random(&mut self.rng())).is_empty();
+        let shows = |link| {
+            let snapshot = Snapshot { link, path: path.clone(), is_folder, expires };
+            [vec![Fact::remark(&snapshot)], selection.inventories(link, is_presigned)].concat()
+        };
         let doc = selection.doc.unwrap_or_else(|| DocId::random(&mut self.rng()));
         let ticket = self.record_link(&top, doc, vec![store], &shows).await?;
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());

@@ -5,9 +5,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    StoreId,
     epoch::{StoreSpec, StoreState},
 };
 
@@ -17,10 +16,6 @@ const TRAFFIC: Traffic = Traffic::Control;
 
 /// The least time between the two refusals that show a credential to be cancelled.
 const CANCELLATION_SPREAD: Duration = Duration::from_secs(2);
-
-fn is_refusal<T>(answer: &Result<T, StoreError>) -> bool {
-    answer.as_ref().is_err_and(|error| error.kind == StoreErrorKind::Refused)
-}
 
 /// A store that allows too much, until its owner acts.
 fn too_open(store: &StoreSpec, message: String) -> Error {
@@ -47,12 +42,17 @@ impl Space {
         Ok(is_cancelled)
     }
 
-    /// Fails while anyone can list a store, as a thief then can with no credential.
+    /// Fails while anyone can list a store or undelete on it, as a thief then can with no credential.
     #[boxed]
     pub(crate) async fn require_closed(&self, store: &StoreSpec) -> Result<()> {
-        if self.grants(store, Power::ListOpenly, TRAFFIC).await? {
-            let message = "anyone can list it with no credential; turn that off, and try again";
-            return Err(too_open(store, message.into()));
+        let deeds =
+            [(Power::ListOpenly, "list it"), (Power::UndeleteOpenly, "read its deleted objects")];
+        for (power, deed) in deeds {
+            if self.grants(store, power, TRAFFIC).await? {
+                let message =
+                    format!("anyone can {deed} with no credential; turn that off, and try again");
+                return Err(too_open(store, message));
+            }
         }
         Ok(())
     }
@@ -159,46 +159,5 @@ impl Space {
             harmless.lock().insert(trial(power));
         }
         Ok(None)
-    }
-
-    /// A proxy or a broken store may refuse everyone, so it must accept the credential that is in use.
-    #[boxed]
-    pub(crate) async fn require_working(&self, store: &StoreSpec) -> Result<()> {
-        let name = Name::random(&mut self.rng());
-        self.reach.holds(store.id, name, TRAFFIC).await.map(drop)
-    }
-
-    /// Whether the store refuses this credential a get, or a put where it serves gets to anyone.
-    #[boxed]
-    pub(crate) async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
-        let (name, connector) = (Name::random(&mut self.rng()), &self.reach.env.connector);
-        let client = connector.connect_afresh(old);
-        let trial = async {
-            let got = client.get(name, 0, TRAFFIC).await;
-            if got.is_err() {
-                return Ok(is_refusal(&got));
-            }
-            let nobody =
-                connector.connect_afresh(&StoreSpec { credential: String::new(), ..old.clone() });
-            if nobody.get(name, 0, TRAFFIC).await.is_err() {
-                return Ok(false);
-            }
-            let put = client.put(name, Bytes::from_static(b"\x01trial"), TRAFFIC).await;
-            if !is_refusal(&put) {
-                let _ = client.delete(name, TRAFFIC).await;
-            }
-            Ok(is_refusal(&put))
-        };
-        self.reach.under_lease(trial).await
-    }
-
-    /// Whether the store grants this credential a power. A refused one has none.
-    #[boxed]
-    pub(crate) async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
-        let client = self.reach.env.connector.connect_afresh(spec);
-        match self.reach.under_lease(async { Ok(client.grants(power, TRAFFIC).await) }).await? {
-            answer if is_refusal(&answer) => Ok(false),
-            answer => answer.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause }),
-        }
     }
 }

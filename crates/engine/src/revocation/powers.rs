@@ -16,7 +16,7 @@ const STORES_AT_ONCE: usize = 32;
 fn is_known(store: &StoreSpec, power: Power) -> bool {
     match power {
         Power::List | Power::ListOpenly => store.can_list,
-        Power::Undelete => store.can_undelete,
+        Power::Undelete | Power::UndeleteOpenly => store.can_undelete,
     }
 }
 

@@ -79,6 +79,7 @@ export const links = {
     ),
   Ended: (path) => `No link opens ${path} now.`,
   Ending: () => "The link may still open until this has finished.",
+  HiddenLeftOut: (paths) => warning(`The link leaves out what is hidden: ${paths.join(", ")}.`),
   InnerLinksStay: () => warning("Other links, to what lies in it, stay."),
   NoLink: ({ path }) => `${path} has no link.`,
   Opened: ({ outfile }) => `Fetched ${outfile}.`,

@@ -91,7 +91,7 @@ const credentialWords = ({ device, place, can_undelete, delays, remedy, cancella
   /** @type {string} */
   const cure = match(remedy, {
     Replace: (it) => `Make ${it.with}, have an admin replace the shared key under Stores, and then ${cancel}.`,
-    Cancel: () => `Now ${cancel}. Cranny will notice, unless anyone can list the store.`,
+    Cancel: () => `Now ${cancel}. Cranny will notice, unless anyone can list the store, or read its deleted objects.`,
     CancelAndConfirm: () => `First ${cancel}. Then say so under Stores.`,
   });
   const power = can_undelete ? "bring back deleted objects" : "list objects";

@@ -135,9 +135,7 @@ impl Context {
         let session = self.session(typed).await?;
         let path = session.doc_path(&self.path(typed))?;
         // Whoever names a file in a mount means what it shows there, and not an earlier version.
-        if !resolve(&self.path(typed))?.starts_with(session.root())
-            && session.mount.has_unsaved(&path)?
-        {
+        if self.is_in_mount(&session, typed)? && session.mount.has_unsaved(&path)? {
             self.retry(|| session.mount.sync()).await?;
             if session.mount.has_unsaved(&path)? {
                 let failure =
@@ -146,6 +144,11 @@ impl Context {
             }
         }
         Ok((session, path))
+    }
+
+    /// Whether a typed path of a space leads into its mount, and not its folder.
+    pub fn is_in_mount(&self, session: &Session, typed: &Path) -> Result<bool> {
+        Ok(!resolve(&self.path(typed))?.starts_with(session.root()))
     }
 
     /// [`Self::locate`], for a command that cannot take a whole space.

@@ -1,11 +1,13 @@
+use std::path::Path;
+
 use anyhow::Result;
 use cranny_api::{
     Progress, Text,
     links::{Reply, Share},
 };
 use cranny_device::Session;
-use cranny_engine::{LinkInfo, LinkStage, LinkTerms, VersionRef};
-use cranny_format::{DocPath, Format};
+use cranny_engine::{LinkInfo, LinkStage, LinkTerms, Showing, VersionRef};
+use cranny_format::{DocPath, Format, Hash};
 
 use crate::{context::Context, describe, failure::Failure};
 
@@ -18,8 +20,20 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
             .into());
     }
     let terms = LinkTerms { follows: args.follow, is_redundant: args.redundant };
-    let version = saved_version(&session, &path, terms, cx).await?;
+    let Chosen { version, is_seen } = saved_version(&session, &args.file, &path, terms, cx).await?;
     let before = session.space.links();
+    let would_change = |it: &LinkInfo| {
+        (it.doc, it.stage, it.follows) == (version.doc, LinkStage::Open, false)
+            && it.showing != Showing::Present
+    };
+    if !is_seen && !terms.follows && before.iter().any(would_change) {
+        let why = format!(
+            "{path} has changed since it was shared, and this device has not had the new version"
+        );
+        return Err(Failure::error(why)
+            .hint("Nothing was shared. Fetch it with `cranny get`, look at it, and share it again.")
+            .into());
+    }
     let shared = cx.retry(|| session.space.share(version, terms));
     let link = cx.showing(|| Progress::CopyingForLink, shared).await?;
     let lent = link.stores.iter().filter(|store| !store.credential.is_empty());
@@ -48,26 +62,26 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// The version that a user means.
+pub struct Chosen {
+    pub version: VersionRef,
+    /// Whether this device has had its bytes, and not only its name.
+    is_seen: bool,
+}
+
 /// Saves the file at `path`, and returns the version that the user means.
 pub async fn saved_version(
     session: &Session,
+    typed: &Path,
     path: &DocPath,
     terms: LinkTerms,
     cx: &Context,
-) -> Result<VersionRef> {
-    let meant = session.folder.hash_on_disk(path).await?;
+) -> Result<Chosen> {
+    let in_hand = hash_in_hand(session, typed, path, cx).await?;
+    let meant = in_hand.or(session.space.entry(path)?.and_then(|it| it.file).map(|it| it.hash));
     // The link should show the file as the user sees it, with edits that are not saved yet.
     cx.showing(|| Progress::SavingChanges, cx.retry(|| session.folder.sync_file(path))).await?;
     cx.retry(|| session.folder.set_apart(path)).await?;
-    let entry = session.space.entry(path)?.ok_or_else(|| {
-        Failure::error(format!("the space has no file {path}"))
-            .hint("`cranny status` says if it is skipped or ignored.")
-    })?;
-    // Its document is another file's, whose link it would update.
-    if let Some(original) = &entry.conflict_of {
-        let failure = Failure::error(format!("{path} is a conflict copy of {original}"));
-        return Err(failure.hint("Give it a name of its own, and share that.").into());
-    }
     // The stored version may hold the very words that the user has just taken out.
     if session.folder.has_unsaved_file(path)? {
         let failure = Failure::error(format!(
@@ -77,15 +91,40 @@ pub async fn saved_version(
             .hint("It is held, skipped, ignored or still being written. Nothing was shared.")
             .into());
     }
+    let entry = session.space.entry(path)?.ok_or_else(|| {
+        Failure::error(format!("the space has no file {path}"))
+            .hint("`cranny status` says if it is skipped or ignored.")
+    })?;
+    // Its document is another file's, whose link it would update.
+    if let Some(original) = &entry.conflict_of {
+        let failure = Failure::error(format!("{path} is a conflict copy of {original}"));
+        return Err(failure.hint("Give it a name of its own, and share that.").into());
+    }
     // The news may have brought words that the user has not seen, or given the name to another file.
-    if let Some(meant) = meant
-        && entry.file.map(|file| file.hash) != Some(meant)
-        && !(terms.follows && session.folder.has_grown_from(entry.version, meant)?)
+    let has_grown = |meant| session.folder.has_grown_from(entry.version, meant);
+    if entry.file.map(|file| file.hash) != meant
+        && !(terms.follows && meant.map_or(Ok(true), has_grown)?)
     {
         let failure = Failure::error(format!("the space has another {path} than this device had"));
         return Err(failure
             .hint("Nothing was shared. Run `cranny sync`, look at the file, and share it again.")
             .into());
     }
-    Ok(entry.version)
+    Ok(Chosen {
+        version: entry.version,
+        is_seen: in_hand.is_some() || entry.author == session.space.device(),
+    })
+}
+
+/// The hash of the file that the user has had at `path`, in the folder or the mount that `typed` is in.
+pub async fn hash_in_hand(
+    session: &Session,
+    typed: &Path,
+    path: &DocPath,
+    cx: &Context,
+) -> Result<Option<Hash>> {
+    Ok(match cx.is_in_mount(session, typed)? {
+        true => session.mount.seen_hash(path)?,
+        false => session.folder.hash_on_disk(path).await?,
+    })
 }

@@ -6,7 +6,7 @@ use cranny_api::{
     links::{Reply, Unshare},
 };
 use cranny_device::Session;
-use cranny_engine::{LinkStage, Space};
+use cranny_engine::{Grounds, LinkInfo, LinkStage, Space};
 use cranny_folder::Folder;
 use cranny_format::{DocId, DocPath};
 
@@ -66,7 +66,7 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
         docs.extend(more);
     }
     if docs.is_empty() {
-        refuse_if_in_shared_folder(space, &path)?;
+        require_unshown(space, &path, Grounds::AsCopy, cx).await?;
         if is_unshared_folder(space, &path) {
             cx.reply(Reply::NoLink { path: Text::of(path), was_shared: true });
             return Ok(());
@@ -103,7 +103,7 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
         }
         .into());
     }
-    refuse_if_in_shared_folder(space, &path)?;
+    require_unshown(space, &path, Grounds::UntilRenewed, cx).await?;
     cx.reply(Reply::Ended(Text::of(&path)));
     let mut others = space.links().into_iter().filter(|link| link.stage == LinkStage::Open);
     if others.any(|link| link.path.is_some_and(|it| it != path && it.is_within(&path))) {
@@ -121,28 +121,54 @@ fn is_unshared_folder(space: &Space, path: &DocPath) -> bool {
         && !shared.any(|it| it.is_within(path))
 }
 
-/// Fails if a link to a folder may show what is at or below `path`, since that is or once was in the folder.
-fn refuse_if_in_shared_folder(space: &Space, path: &DocPath) -> Result<()> {
-    let links = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
-    let folders =
-        links.filter_map(|link| link.snapshot).filter(|it| it.is_folder).map(|it| it.path);
-    // A link to an inner folder is listed under a path that the user can see.
-    let folders = Vec::from_iter(folders.filter(|it| it == path || !it.is_within(path)));
-    if folders.is_empty() {
-        return Ok(());
-    }
-    let mut paths = vec![path.clone()];
-    for entry in space.entry(path)?.map(Ok).into_iter().chain(space.entries(Some(path))) {
-        paths.extend(space.history(entry?.version.doc)?.into_iter().filter_map(|one| one.path));
-    }
-    let Some(folder) = folders.iter().find(|folder| paths.iter().any(|it| it.is_within(folder)))
-    else {
-        return Ok(());
+/// Fails if a link to something else may show what is at or below `path`, on these grounds or surer ones.
+/// Where that link is only out of date, it is put again instead, if this device can.
+async fn require_unshown(
+    space: &Space,
+    path: &DocPath,
+    weakest: Grounds,
+    cx: &Context,
+) -> Result<()> {
+    let mut links = space.links();
+    // A link to what lies inside is listed under a path that the user can see.
+    let is_inner = |it: &DocPath| it != path && it.is_within(path);
+    links.retain(|it| it.stage != LinkStage::Ended && !it.path.as_ref().is_some_and(is_inner));
+    let refusal = |link: &LinkInfo| {
+        let kind = if folder_of(link).is_some() { "folder" } else { "file" };
+        let other = link.path.as_ref().unwrap_or(path);
+        Failure::error(format!(
+            "{path} has no link of its own now, but the link to the {kind} {other} may show it"
+        ))
+        .hint(format!("Run `cranny unshare` on that {kind} to end it."))
     };
-    let failure = Failure::error(format!(
-        "{path} has no link of its own now, but the link to the folder {folder} may show it"
-    ));
-    Err(failure.hint("Run `cranny unshare` on that folder to end it.").into())
+    if let Some(link) = links.iter().find(|it| folder_of(it).is_some_and(|it| path.is_within(it))) {
+        return Err(refusal(link).into());
+    }
+    if links.is_empty() {
+        return Ok(());
+    }
+    let entries = space.entry(path)?.map(Ok).into_iter().chain(space.entries(Some(path)));
+    for entry in entries.collect::<Result<Vec<_>, _>>()? {
+        let doc = entry.version.doc;
+        // Folders often have a file in common.
+        let weakest = if entry.path == *path { weakest } else { Grounds::UntilRenewed };
+        for (id, grounds) in space.links_showing(doc)? {
+            let Some(link) = links.iter().find(|it| it.id == id && grounds <= weakest) else {
+                continue;
+            };
+            let clear = cx.retry(|| space.clear_link_of(id, doc));
+            if grounds != Grounds::UntilRenewed
+                || !cx.showing(|| Progress::CopyingForLink, clear).await?
+            {
+                return Err(refusal(link).into());
+            }
+        }
+    }
+    Ok(())
+}
+
+fn folder_of(link: &LinkInfo) -> Option<&DocPath> {
+    link.snapshot.as_ref().filter(|it| it.is_folder).map(|it| &it.path)
 }
 
 /// A symbolic link stands for its target. If it has taken the place of a file of the space, it stands
@@ -175,10 +201,12 @@ async fn locate(args: &Unshare, cx: &Context) -> Result<(Session, DocPath, Optio
 fn linked(folder: &Folder, path: &DocPath) -> Result<BTreeSet<DocId>> {
     let space = folder.space();
     let shown = space.entry(path)?.map(|entry| entry.version.doc);
+    let showing = shown.map_or(Ok(Vec::new()), |doc| space.links_showing(doc))?;
     let mut docs = BTreeSet::new();
     for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
         let paths = [link.path, link.shared_as];
         if shown == Some(link.doc)
+            || showing.contains(&(link.id, Grounds::AsShared))
             || paths.iter().flatten().any(|it| it == path)
             || folder.holds_at(path, link.doc)?
         {

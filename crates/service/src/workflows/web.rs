@@ -1,6 +1,6 @@
 //! Making a link that opens in a browser.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::Result;
 use cranny_api::{
@@ -16,7 +16,10 @@ use cranny_format::{
 };
 use cranny_store::{Connector, Presigned, probe};
 
-use super::{page, share::saved_version};
+use super::{
+    page,
+    share::{hash_in_hand, saved_version},
+};
 use crate::{
     context::Context,
     failure::{Failure, Kind},
@@ -34,9 +37,10 @@ pub async fn run(args: ShareOnWeb, cx: &Context) -> Result<()> {
     })?;
     let is_folder = cx.path(&args.path).is_dir() || has_entries_below(&session, &path)?;
     let selection = match is_folder {
-        true => saved_folder(&session, &path, cx).await?,
+        true => saved_folder(&session, &args.path, &path, cx).await?,
         false => {
-            let version = saved_version(&session, &path, LinkTerms::default(), cx).await?;
+            let version =
+                saved_version(&session, &args.path, &path, LinkTerms::default(), cx).await?.version;
             refuse_if_ignored(&session, &path)?;
             session.space.select_file(version)?
         }
@@ -104,13 +108,18 @@ fn refuse_if_ignored(session: &Session, path: &DocPath) -> Result<()> {
 }
 
 /// Saves a folder, and selects its files if they are what the user last saw.
-async fn saved_folder(session: &Session, path: &DocPath, cx: &Context) -> Result<Selection> {
+async fn saved_folder(
+    session: &Session,
+    typed: &Path,
+    path: &DocPath,
+    cx: &Context,
+) -> Result<Selection> {
     let (space, folder) = (&session.space, &session.folder);
     let entries = || space.entries(Some(path)).collect::<Result<Vec<Entry>, _>>();
     let mut seen = BTreeSet::new();
     for entry in entries()? {
-        let on_disk = folder.hash_on_disk(&entry.path).await?;
-        seen.insert((on_disk.or(entry.file.map(|file| file.hash)), entry.path));
+        let in_hand = hash_in_hand(session, typed, &entry.path, cx).await?;
+        seen.insert((in_hand.or(entry.file.map(|file| file.hash)), entry.path));
     }
     cx.showing(|| Progress::SavingChanges, cx.retry(|| folder.sync_within(Some(path)))).await?;
     if folder.status().held_deletions > 0 {
@@ -118,7 +127,11 @@ async fn saved_folder(session: &Session, path: &DocPath, cx: &Context) -> Result
             Failure::error("some deletions are held, and the link could show those files");
         return Err(failure.hint("Nothing was shared. `cranny deletions` settles them.").into());
     }
-    let entries = entries()?;
+    let (mut entries, mut hidden) = (entries()?, BTreeSet::new());
+    entries.retain(|it| hidden_part(path, &it.path).map(|part| hidden.insert(part)).is_none());
+    if !hidden.is_empty() {
+        cx.reply(Reply::HiddenLeftOut(hidden.iter().map(Text::of).collect()));
+    }
     for Entry { path, file, author, conflict_of, .. } in
         entries.iter().filter(|it| it.file.is_some())
     {
@@ -143,6 +156,12 @@ async fn saved_folder(session: &Session, path: &DocPath, cx: &Context) -> Result
     Ok(space.select_folder(path, entries)?)
 }
 
+/// The outermost hidden file or folder on the way from `folder` to `path`. No file manager shows it.
+fn hidden_part(folder: &DocPath, path: &DocPath) -> Option<DocPath> {
+    let way = std::iter::successors(Some(path.clone()), DocPath::parent);
+    way.take_while(|it| it != folder).filter(|it| it.file_name().starts_with('.')).last()
+}
+
 /// The best store that a page from `origin` can read, and whether it presigns.
 async fn choose_store(
     session: &Session,
@@ -152,15 +171,22 @@ async fn choose_store(
 ) -> Result<(StoreSpec, bool), Failure> {
     let (mut keyed, mut outage) = (None, None);
     for store in session.space.stores_for_links() {
+        match session.space.may_hand_out(&store).await {
+            Ok(true) => {}
+            unfit => {
+                outage = unfit.err().map(|it| Failure::from(anyhow::Error::from(it))).or(outage);
+                continue;
+            }
+        }
         match probe::try_browsers(connector, &store, origin).await {
             Ok(found) if found.reads && found.presigns => return Ok((store, true)),
             Ok(found) if found.reads => keyed = keyed.or(Some(store)),
             Ok(_) => {}
-            Err(error) => outage = Some(error),
+            Err(error) => outage = Some(error.into()),
         }
     }
     match (keyed, outage) {
-        (_, Some(error)) => Err(error.into()),
+        (_, Some(error)) => Err(error),
         (Some(store), _) if with_key => Ok((store, false)),
         (Some(store), _) => Err(Failure::error(format!(
             "{} cannot presign, so the link would hold its credential",

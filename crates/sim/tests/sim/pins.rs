@@ -45,7 +45,7 @@ fn a_link_shows_no_edit_rename_or_conflict_that_was_not_shared() {
 }
 
 #[test]
-fn a_link_stops_only_once_no_side_of_a_conflict_is_left() {
+fn an_edit_of_an_earlier_version_does_not_reopen_a_link_whose_file_is_deleted() {
     play(setup(), async |cluster| {
         let (admin, [sharer]) = team(cluster, [Writer]).await;
         sharer.write(PATH, "with a name").await.unwrap();
@@ -55,7 +55,7 @@ fn a_link_stops_only_once_no_side_of_a_conflict_is_left() {
         sharer.delete(PATH).await.unwrap();
         assert_eq!(shown(cluster, &link).await, None);
         edit(&admin, &before, "with a name, edited").await;
-        assert_eq!(shown(cluster, &link).await.unwrap(), b"redacted");
+        assert_eq!(shown(cluster, &link).await, None);
         admin.delete(PATH).await.unwrap();
         assert_eq!(shown(cluster, &link).await, None);
     });

@@ -121,7 +121,7 @@ impl Backend for Files {
         };
         match power {
             Power::List => vec![trial(move || async move { Ok(self.run(0, lists).await?) })],
-            Power::ListOpenly | Power::Undelete => foregone(false),
+            Power::ListOpenly | Power::Undelete | Power::UndeleteOpenly => foregone(false),
         }
     }
 }

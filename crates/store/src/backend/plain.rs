@@ -1,15 +1,19 @@
 //! The plain store protocol.
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use cranny_env::{StoreError, Traffic};
 use cranny_format::snapshot::WEEK;
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::{
+    Method,
+    header::{AUTHORIZATION, HeaderName, HeaderValue},
+};
 
 use super::{
     Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web, random_key, trial,
     web::{self, Endpoint},
 };
-use crate::http::{Client, Reply, Request};
+use crate::http::{Client, Reply, Request, Terms};
 
 /// Carries a test's label for the device, then a space and the kind of traffic.
 pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab");
@@ -31,17 +35,24 @@ impl Plain {
         Self { endpoint, token: token.to_owned(), labels }
     }
 
-    async fn undeletes(&self) -> Result<bool, Failure> {
+    async fn undeletes(&self, power: Power) -> Result<bool, Failure> {
         let key = random_key();
         let path = format!("{}{key}?undelete", self.endpoint.path);
-        let reply = self.endpoint.ask("POST", &path).await?;
+        let ask = async || {
+            let mut request = self.endpoint.request(Method::POST, &path, Bytes::new())?;
+            if power == Power::UndeleteOpenly {
+                request.headers_mut().remove(AUTHORIZATION);
+            }
+            self.endpoint.client.send(request, Terms::GLANCE).await
+        };
+        let reply = ask().await?;
         if reply.status.as_u16() != 404 {
             return web::is_granted(&reply);
         }
         // It knows the request, and has nothing of that name, or says this to all that it does not know.
         self.send(&key, &Verb::probe(), Traffic::Control).await?;
         self.send(&key, &Verb::Delete, Traffic::Control).await?;
-        let reply = self.endpoint.ask("POST", &path).await?;
+        let reply = ask().await?;
         self.send(&key, &Verb::Delete, Traffic::Control).await?;
         web::is_granted(&reply)
     }
@@ -80,11 +91,17 @@ impl Backend for Plain {
 
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
         match power {
-            Power::ListOpenly if !self.endpoint.has_credential() => Vec::new(),
+            Power::ListOpenly | Power::UndeleteOpenly if !self.endpoint.has_credential() => {
+                Vec::new()
+            }
             Power::List | Power::ListOpenly => {
                 vec![trial(move || self.endpoint.lists("GET", power))]
             }
-            Power::Undelete => vec![trial(|| self.undeletes())],
+            Power::Undelete => vec![trial(move || self.undeletes(power))],
+            // Servers punish failed logins, and give a stranger nothing that they refuse a token.
+            Power::UndeleteOpenly => vec![trial(move || async move {
+                Ok(self.undeletes(Power::Undelete).await? && self.undeletes(power).await?)
+            })],
         }
     }
 }

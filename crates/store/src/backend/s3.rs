@@ -154,9 +154,17 @@ impl S3 {
         if power == Power::List {
             return is_granted(self.request("", &get, &parameters, Terms::GLANCE).await?);
         }
-        let url = self.url(None, "", &get, &parameters, Timestamp::now());
+        self.serves_anyone("", &parameters).await
+    }
+
+    /// Whether a get with no signature is answered.
+    async fn serves_anyone(&self, key: &str, parameters: Parameters<'_>) -> Result<bool, Failure> {
+        let url = self.url(None, key, &Verb::Get { limit: 0 }, parameters, Timestamp::now());
         let request = http::request(Method::GET, &url[Position::BeforePath..], Bytes::new())?;
         let reply = self.client.send(request, Terms::GLANCE).await?;
+        if is_marker(&reply) {
+            return Ok(true);
+        }
         // A stranger's browser may be sent to a console.
         Ok(web::is_granted(&reply)? && reply.status.is_success() && !is_page(&reply.headers))
     }
@@ -181,7 +189,7 @@ impl S3 {
     }
 
     /// Whether a deleted object can be read by its version, which any reader was told, or brought back.
-    async fn serves_old_versions(&self) -> Result<bool, Failure> {
+    async fn serves_old_versions(&self, power: Power) -> Result<bool, Failure> {
         let key = [self.prefix.clone(), random_key()].concat();
         let (put, get) = (Verb::probe(), Verb::Get { limit: 0 });
         let ask = async |verb, version: Option<&str>| {
@@ -219,16 +227,24 @@ impl S3 {
         };
         // Where versioning is only suspended, this finds a marker, and older objects keep their versions.
         let read = ask(&get, Some(&version)).await?;
-        let finds_marker = read.status.as_u16() == 405 && read.headers.contains_key(DELETE_MARKER);
+        let finds_marker = is_marker(&read);
         let is_served = is_granted(read)? || finds_marker;
+        // Whoever has a key can also leave it out.
+        let is_open = self.keeps_versions.load(Relaxed)
+            && self.serves_anyone(&key, &[("versionId", &version)]).await?;
         // Whoever may remove the marker brings the object back.
         let is_unmarked = self.keeps_versions.load(Relaxed)
             && is_granted(ask(&Verb::Delete, Some(&marker)).await?)?;
         if is_served || is_unmarked {
             ask(&Verb::Delete, Some(&version)).await?;
         }
-        Ok(is_served || is_unmarked)
+        Ok(is_open || power == Power::Undelete && (is_served || is_unmarked))
     }
+}
+
+/// Whether a get has reached a delete marker.
+fn is_marker(reply: &Reply) -> bool {
+    reply.status.as_u16() == 405 && reply.headers.contains_key(DELETE_MARKER)
 }
 
 #[async_trait]
@@ -259,8 +275,8 @@ impl Backend for S3 {
     }
 
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
-        if power == Power::Undelete {
-            return vec![trial(|| self.serves_old_versions())];
+        if matches!(power, Power::Undelete | Power::UndeleteOpenly) {
+            return vec![trial(move || self.serves_old_versions(power))];
         }
         // A policy can hang on any of these. A delimiter hides our names under any shorter prefix.
         let mut scopes = vec![
@@ -269,6 +285,10 @@ impl Backend for S3 {
             vec![("prefix", self.prefix.trim_end_matches('/'))],
         ];
         scopes.dedup();
+        let above = self.prefix.trim_end_matches('/').match_indices('/');
+        let ends =
+            above.flat_map(|(at, _)| [at + 1, at]).chain((!self.prefix.is_empty()).then_some(0));
+        scopes.extend(ends.map(|end| vec![("prefix", &self.prefix[..end])]));
         scopes.push(Vec::new());
         let forms = [Some(("list-type", "2")), Some(("versions", "")), None];
         let listings = forms.into_iter().flat_map(|form| {

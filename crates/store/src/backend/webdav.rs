@@ -83,6 +83,7 @@ impl Backend for WebDav {
             Power::List | Power::ListOpenly => ["PROPFIND", "GET"].map(lists).into(),
             // Their trash and earlier versions are open to the same login.
             Power::Undelete => foregone(self.endpoint.path.contains(NEXTCLOUD_PATH)),
+            Power::UndeleteOpenly => Vec::new(),
         }
     }
 

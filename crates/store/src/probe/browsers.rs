@@ -1,4 +1,4 @@
-//! Finds out what a web page can do with a store. It changes nothing there.
+//! Finds out what a web page can do with a store. It leaves nothing there.
 
 use cranny_env::{Lease, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::{
@@ -29,7 +29,7 @@ pub const ANY_ORIGIN: &str = "https://page.example";
 /// What a page can do with a store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Browsers {
-    /// The store serves a presigned get while that is valid, and refuses it afterwards.
+    /// The store serves a presigned get while that is valid, and refuses it afterwards or unsigned.
     pub presigns: bool,
     /// Its CORS rule lets a page open links.
     pub reads: bool,
@@ -69,9 +69,10 @@ async fn presigns(connector: &Connector, store: &StoreSpec) -> Result<bool, Stor
     for (expires, is_valid) in [(now + LIFE_MAX, true), (now.saturating_sub(WEEK / 2), false)] {
         let Some(signer) = Presigned::new(connector, store, expires) else { return Ok(false) };
         let permits = [(name, signer.permit(name))].into();
-        match signer.holding(permits).get(name, 0, Traffic::Control).await {
+        match signer.clone().holding(permits).get(name, 0, Traffic::Control).await {
             Err(error) if error.kind == StoreErrorKind::Throttled => return Err(error),
             outcome if outcome.is_ok() != is_valid => return Ok(false),
+            _ if !is_valid && signer.is_needless().await? => return Ok(false),
             _ => {}
         }
     }

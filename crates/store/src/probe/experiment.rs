@@ -183,7 +183,12 @@ async fn observe(
         let granted = persist(|| client.grants(power, TRAFFIC)).await;
         granted.unwrap_or(true).then_some(power)
     });
-    let powers = join_all(trials).await.into_iter().flatten().collect();
+    let mut powers = Vec::from_iter(join_all(trials).await.into_iter().flatten());
+    if powers.contains(&Power::Undelete)
+        && persist(|| client.grants(Power::UndeleteOpenly, TRAFFIC)).await == Ok(true)
+    {
+        powers.push(Power::UndeleteOpenly);
+    }
     // No such doubt arises from a store that has just gone down.
     persist(|| client.get(gone, SECOND.len(), TRAFFIC)).await?;
     Ok(Findings {

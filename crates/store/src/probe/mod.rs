@@ -210,6 +210,7 @@ pub async fn examine(
     Ok(Report {
         is_temporary: has_temporary_credential(&spec),
         lists_openly,
+        undeletes_openly: seen.powers.contains(&Power::UndeleteOpenly),
         browsers: None,
         flaws,
         cached,

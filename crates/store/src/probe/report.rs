@@ -23,6 +23,8 @@ pub struct Report {
     pub ignores_early_deletes: bool,
     /// Whether it can be listed with no credential at all.
     pub lists_openly: bool,
+    /// Whether its deleted objects can be read so.
+    pub undeletes_openly: bool,
     /// Whether the credential is of a kind that expires.
     pub is_temporary: bool,
     /// What is wrong with it that only whoever runs it can mend.
@@ -111,6 +113,7 @@ impl fmt::Display for Report {
             Some(self.staleness()),
             Some(self.revocation().to_owned()),
             self.lists_openly.then(|| OPEN_LISTING.to_owned()),
+            self.undeletes_openly.then(|| OPEN_VERSIONS.to_owned()),
             is_too_strong.then(|| policy(url)).flatten(),
             self.is_temporary.then(|| TEMPORARY.to_owned()),
             self.throttled.then(|| "It limits requests, so a busy space will be slow.".to_owned()),
@@ -128,6 +131,9 @@ impl fmt::Display for Report {
 
 const OPEN_LISTING: &str = "Anyone can list it, with no credential. Turn that off at the provider: \
     until then, cancelling a credential does not finish a revocation.";
+
+const OPEN_VERSIONS: &str = "Anyone can read its deleted objects, with no credential. Turn public \
+    access off at the provider: until then, no device can be cut off there.";
 
 const TEMPORARY: &str = "Its credential has a session token, so it will expire, and every device \
     that has it will then lose this store. Before that, put a lasting key in the environment and run \

@@ -22,7 +22,9 @@ use crate::{
 
 pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
     let (session, old) = locate(&args.folder, &args.url, cx).await?;
-    let new = if args.per_device {
+    let typed = cranny_store::spec_without_credential(&args.url)?;
+    super::membership::refuse_changed_options(&old, &typed)?;
+    let mut new = if args.per_device {
         if !cx.device().own_credentials()?.contains_key(&old.url) {
             let failure = Failure::error("this device has no credential of its own for that store");
             return Err(failure.hint("Run `cranny store login URL` on each device first.").into());
@@ -33,10 +35,13 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
         let new = StoreSpec { credential, ..old.clone() };
         let new = try_store(new, Some(old.staleness), Age::InUse, cx).await?;
         super::place::require_same(&session, &new, cx).await?;
-        // A trash that was declared on this server is open to the new login too.
-        let has_trash = session.space.is_declared_to_undelete(old.id)?;
-        StoreSpec { can_undelete: new.can_undelete || has_trash, ..new }
+        new
     };
+    if typed.can_undelete {
+        session.space.declare_undelete(old.id)?;
+    }
+    // A trash that was declared on this server is open to every login.
+    new.can_undelete |= typed.can_undelete || session.space.is_declared_to_undelete(old.id)?;
     if new == old {
         take_back(&session, &old)?;
         carry_out(&session, cx).await?;

@@ -78,7 +78,7 @@ pub async fn add(args: AddStore, cx: &Context) -> Result<()> {
 }
 
 /// Of a store's options, only `undelete` can be given later.
-fn refuse_changed_options(known: &StoreSpec, typed: &StoreSpec) -> Result<(), Failure> {
+pub(super) fn refuse_changed_options(known: &StoreSpec, typed: &StoreSpec) -> Result<(), Failure> {
     if let Some(option) = cranny_store::changed_option(&known.url, &typed.url) {
         let url = words::safe(&known.url);
         let why =

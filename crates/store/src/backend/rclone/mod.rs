@@ -258,7 +258,7 @@ impl Backend for Rclone {
 
     /// rclone cannot show that a drive keeps no trash or versions, and the common ones all do.
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
-        foregone(power != Power::ListOpenly)
+        foregone(matches!(power, Power::List | Power::Undelete))
     }
 
     fn flaws(&self) -> Vec<Flaw> {

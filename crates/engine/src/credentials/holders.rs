@@ -1,0 +1,180 @@
+//! What the holder of a credential can do now. A server can widen one at any time, so no probe's
+//! finding is taken on trust.
+//!
+//! There are two questions: whether a credential may be handed out, and whether a deletion is final
+//! for someone who has had it. A trial that is left open fails.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cranny_format::{Name, epoch::StoreSpec};
+use futures::future::join_all;
+
+use crate::{
+    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, own_logins::Finding,
+};
+
+/// How long a trial of this device's credentials stands.
+pub(crate) const RETRIAL_PERIOD: Duration = Duration::from_secs(3600);
+/// A silent store holds other work up no longer.
+pub(crate) const RETRIAL_PATIENCE: Duration = Duration::from_secs(4);
+
+impl Space {
+    /// Whether a store's shared credential gets objects, and can neither list nor undelete.
+    #[boxed]
+    pub async fn may_hand_out(&self, store: &StoreSpec) -> Result<bool> {
+        self.require_working(store).await?;
+        if store.with_own(&self.reach.env.own_credentials) != *store {
+            let (client, name) =
+                (self.reach.env.connector.connect_afresh(store), Name::random(&mut self.rng()));
+            let get = async { Ok(client.get(name, 0, Traffic::Control).await) };
+            match self.reach.under_lease(get).await? {
+                Ok(_) => {}
+                Err(cause) if cause.kind == StoreErrorKind::Refused => return Ok(false),
+                Err(_) if store.credential.is_empty() => return Ok(false),
+                Err(cause) => return Err(Error::Unavailable { url: store.url.clone(), cause }),
+            }
+        }
+        // A directory has no credential: naming it gives no access that anyone lacked.
+        if store.url.starts_with("file:") {
+            return Ok(true);
+        }
+        let (lists, undeletes) =
+            (self.allows(store, Power::List), self.allows(store, Power::Undelete));
+        Ok(tokio::try_join!(biased; lists, undeletes)? == (false, false))
+    }
+
+    /// Whether a credential that the space no longer uses can still undelete on a store.
+    #[boxed]
+    pub(crate) async fn can_former_undelete(&self, store: &StoreSpec) -> Result<bool> {
+        for old in self.former_credentials(store) {
+            if self.can_still_undelete(&old, store).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether `old`'s credential can undelete on its store, which is described as `store` now.
+    #[boxed]
+    pub(crate) async fn can_still_undelete(
+        &self,
+        old: &StoreSpec,
+        store: &StoreSpec,
+    ) -> Result<bool> {
+        self.require_working(store).await?;
+        // No trial shows a trash, so it is open to whoever is let in.
+        let can = !self.is_turned_away(old).await?
+            && (old.can_undelete || self.allows(old, Power::Undelete).await?);
+        self.require_working(store).await.map(|()| can)
+    }
+
+    /// A store under each credential that was shared for it or a neighbour, and may not be cancelled.
+    fn former_credentials(&self, store: &StoreSpec) -> Vec<StoreSpec> {
+        let all = self.with(|state| {
+            let strong = state.strong_credentials().into_iter().filter_map(|old| {
+                let store = state.standing.stores.get(&old.store)?.clone();
+                let (credential, can_undelete) = (old.secret, old.can_undelete);
+                (credential != store.credential).then_some(StoreSpec {
+                    credential,
+                    can_undelete,
+                    ..store
+                })
+            });
+            let others = [state.dormant_credentials(), state.leftover_credentials()].concat();
+            Vec::from_iter(strong.chain(others))
+        });
+        let opens = |old: &StoreSpec| {
+            ![&*store.credential, ""].contains(&&*old.credential)
+                && (old.id == store.id || self.reach.env.connector.share_logins(old, store))
+        };
+        let there = |old: StoreSpec| StoreSpec {
+            can_undelete: old.id == store.id && old.can_undelete,
+            credential: old.credential,
+            ..store.clone()
+        };
+        all.into_iter().filter(opens).map(there).collect()
+    }
+
+    /// Tries the credentials that this disk has for these stores beside the one that it uses, unless this
+    /// run has lately. A card is not given those, so it cannot try them itself.
+    #[boxed]
+    pub(crate) async fn try_unused_credentials(&self, stores: &[StoreSpec]) -> Result<()> {
+        let trials = stores.iter().map(async |store| {
+            let due = &self.credential_tests.unused_due;
+            let (epoch, now) = (self.top().id(), self.now());
+            if self.reach.trouble(store.id).is_some()
+                || due.lock().get(&store.id).is_some_and(|it| it.0 == epoch && now < it.1)
+            {
+                return Ok(());
+            }
+            let is_unused = store.with_own(&self.reach.env.own_credentials) != *store
+                && !store.credential.is_empty();
+            let trial = async {
+                Result::Ok(
+                    is_unused && self.can_still_undelete(store, store).await?
+                        || self.can_former_undelete(store).await?,
+                )
+            };
+            let Some(Ok::<_, Error>(can)) = self.clock().timeout(RETRIAL_PATIENCE, trial).await
+            else {
+                return Ok(());
+            };
+            due.lock().insert(store.id, (epoch, now + RETRIAL_PERIOD));
+            match can {
+                true => self.record_finding(Finding::UnusedUndeletes, store),
+                false => self.forget_finding(Finding::UnusedUndeletes, store),
+            }
+        });
+        join_all(trials).await.into_iter().collect()
+    }
+
+    /// A proxy or a broken store may refuse everyone, so it must accept the credential that is in use.
+    #[boxed]
+    pub(crate) async fn require_working(&self, store: &StoreSpec) -> Result<()> {
+        let name = Name::random(&mut self.rng());
+        self.reach.holds(store.id, name, Traffic::Control).await.map(drop)
+    }
+
+    /// Whether the store refuses this credential a get, or a put where it serves gets to anyone.
+    #[boxed]
+    pub(crate) async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
+        let (name, connector) = (Name::random(&mut self.rng()), &self.reach.env.connector);
+        let client = connector.connect_afresh(old);
+        let trial = async {
+            let got = client.get(name, 0, Traffic::Control).await;
+            if got.is_err() {
+                return Ok(is_refusal(&got));
+            }
+            let nobody =
+                connector.connect_afresh(&StoreSpec { credential: String::new(), ..old.clone() });
+            if nobody.get(name, 0, Traffic::Control).await.is_err() {
+                return Ok(false);
+            }
+            let put = client.put(name, Bytes::from_static(b"\x01trial"), Traffic::Control).await;
+            if !is_refusal(&put) {
+                let _ = client.delete(name, Traffic::Control).await;
+            }
+            Ok(is_refusal(&put))
+        };
+        self.reach.under_lease(trial).await
+    }
+
+    /// Whether the store grants this credential a power. A refused one has none.
+    #[boxed]
+    pub(crate) async fn allows(&self, spec: &StoreSpec, power: Power) -> Result<bool> {
+        let client = self.reach.env.connector.connect_afresh(spec);
+        match self
+            .reach
+            .under_lease(async { Ok(client.grants(power, Traffic::Control).await) })
+            .await?
+        {
+            answer if is_refusal(&answer) => Ok(false),
+            answer => answer.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause }),
+        }
+    }
+}
+
+fn is_refusal<T>(answer: &Result<T, StoreError>) -> bool {
+    answer.as_ref().is_err_and(|error| error.kind == StoreErrorKind::Refused)
+}

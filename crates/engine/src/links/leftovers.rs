@@ -1,0 +1,125 @@
+//! What earlier editions leave behind. A holder can name and open every part of a link, whether or
+//! not its head lists it.
+
+use std::time::Duration;
+
+use cranny_format::{
+    StoreId, encode,
+    limits::SMALL_RECORD_BYTES_MAX,
+    link::{Edition, LinkId},
+    pickup::Ticket,
+};
+
+use super::{Kept, LINKS_AT_ONCE, end::for_each_copy, open::parse_head};
+use crate::{
+    Error, LinkStage, Result, Space, Traffic,
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
+};
+
+/// No other link waits longer for a store that is silent.
+const LOOK_PATIENCE: Duration = Duration::from_secs(5);
+const PAUSE_AFTER_OUTAGE: Duration = Duration::from_secs(20);
+/// A new edition copies the whole file, and the store may go on refusing its deletions.
+const PAUSE_AFTER_FIND: Duration = Duration::from_secs(15 * 60);
+
+impl Space {
+    /// Deletes every part but the first `count` of edition `number`. Returns whether each store did so.
+    #[boxed]
+    pub(super) async fn delete_other_parts(
+        &self,
+        ticket: &Ticket,
+        number: u64,
+        count: usize,
+    ) -> Result<bool> {
+        let stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
+        let parts = Vec::from_iter(ticket.link_key().other_parts(number, count).map(|it| it.name));
+        let delete = |store, name| self.reach.delete(store, name, Traffic::Content);
+        match for_each_copy(&stores, &parts, delete).await {
+            Err(Error::Unavailable { .. }) if stores.len() > 1 => Ok(false),
+            deleted => deleted.map(|()| true),
+        }
+    }
+
+    /// Notes that no store has anything of a link but this edition.
+    pub(super) fn note_sole_edition(&self, id: LinkId, number: u64) -> Result<()> {
+        let row = (Table::SoleEdition.key(id).0, Some(encode(&number)));
+        Ok(self.db.write([row].into_iter().collect(), false)?)
+    }
+
+    /// Whether the edition that this device last knew of is all that the stores have of a link.
+    pub(super) fn has_sole_edition(&self, id: LinkId) -> Result<bool> {
+        let shown = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
+        Ok(tables::get(&*self.db, &Table::SoleEdition.key(id))? == shown.map(|(_, number)| number))
+    }
+
+    /// The open links that may have leftovers, each with the time until the next look. Their last
+    /// edition missed a store, or was put by another keeper or an earlier release.
+    pub(super) fn untidy_links(&self) -> Result<Vec<(Kept, Duration)>> {
+        let mut untidy = Vec::new();
+        for kept in self.kept_links() {
+            let has_editions = kept.stage == LinkStage::Open && kept.snapshot.is_none();
+            if has_editions && !kept.row.unswept && !self.has_sole_edition(kept.id)? {
+                let due = self.keeper.looks_due.lock().get(&kept.id).copied().unwrap_or_default();
+                untidy.push((kept, due.saturating_sub(self.now())));
+            }
+        }
+        Ok(untidy)
+    }
+
+    /// Has those of these links put again that have leftovers. Deleting those alone could take the parts
+    /// of an edition that another keeper has begun.
+    #[boxed]
+    pub(super) async fn look_for_leftovers(&self, links: &[Kept]) -> Result<()> {
+        let looks = links.iter().map(|kept| async move {
+            let look = || self.clock().timeout(LOOK_PATIENCE, self.shows_leftovers(kept));
+            let mut found = look().await;
+            if found == Some(Ok(true)) {
+                self.clock().sleep(self.staleness()).await;
+                found = look().await;
+            }
+            let pause = match found {
+                Some(Ok(false)) => {
+                    return self.note_sole_edition(kept.id, kept.row.shown.unwrap_or_default().1);
+                }
+                Some(Ok(true)) => {
+                    self.edit_link(kept.id, |row| row.unswept = true)?;
+                    PAUSE_AFTER_FIND
+                }
+                None | Some(Err(Error::Unavailable { .. })) => PAUSE_AFTER_OUTAGE,
+                Some(Err(error)) => return Err(error),
+            };
+            self.keeper.looks_due.lock().insert(kept.id, self.now() + pause);
+            Ok(())
+        });
+        concurrently(8 * LINKS_AT_ONCE, looks).await.into_iter().collect()
+    }
+
+    async fn shows_leftovers(&self, kept: &Kept) -> Result<bool> {
+        let Some(ticket) = self.link_ticket(kept) else { return Ok(false) };
+        let stores = self.link_stores(&ticket);
+        let Some(latest) = self.read_head(&ticket).await? else { return Ok(!stores.is_empty()) };
+        let looks = stores.iter().map(|store| self.holds_more_than(&ticket, &latest, store.id));
+        Ok(try_concurrently(ticket.homes.len(), looks).await?.contains(&true))
+    }
+
+    /// Parts are put from the first and deleted from the last, so the first of a run stands for all.
+    async fn holds_more_than(
+        &self,
+        ticket: &Ticket,
+        edition: &Edition,
+        store: StoreId,
+    ) -> Result<bool> {
+        let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
+        let has_part =
+            |number, index| self.reach.holds(store, key.part(number, index).name, Traffic::Move);
+        let (head, has_other_set, has_surplus) = tokio::try_join!(
+            biased;
+            self.reach.get(store, key.head().name, SMALL_RECORD_BYTES_MAX, Traffic::Move),
+            has_part(edition.number ^ 1, 0),
+            has_part(edition.number, edition.parts.as_ref().map_or(0, Vec::len)),
+        )?;
+        let head = head.and_then(|bytes| parse_head(&key, &signer, bytes));
+        Ok(has_other_set || has_surplus || head.is_some_and(|head| head != *edition))
+    }
+}
