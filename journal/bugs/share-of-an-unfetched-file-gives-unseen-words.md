@@ -6,7 +6,7 @@
 
 **Cause.** What the user meant was taken from the folder's disk. With no file there, the check was skipped.
 
-**Fix.** `hash_in_hand` asks the folder or the mount, whichever the typed path is in. If neither has had the file, the catalogue's version from before the news
+**Fix.** `known_at` asks the folder or the mount, whichever the typed path is in. If neither has had the file, the catalogue's version from before the news
 counts, and no link is updated to a colleague's version.
 
 **Cost.** None measured.

@@ -5,6 +5,7 @@ use cranny_format::{DocId, DocPath};
 
 use crate::{
     Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
+    database::holds_rows,
     disk::{Local, Stamp},
     ignores::IGNORE_FILE,
     plan::Wish,
@@ -33,14 +34,30 @@ impl Folder {
         Ok(self.0.index.record(path)?.is_some())
     }
 
-    /// Whether the disk has a file at a path that is not as it was last synced. It looks nowhere else.
+    /// Whether the file at a path, or its database's log, is not as it was last synced. It looks nowhere else.
     pub fn has_unsaved_file(&self, path: &DocPath) -> Result<bool> {
-        let synced = self.0.index.record(path)?.and_then(|record| record.file);
-        Ok(match self.0.open_tree()?.look(path) {
-            Local::File(stamp) => synced.is_none_or(|copy| copy.stamp != stamp),
-            Local::Blocked(_) => true,
-            Local::Absent | Local::Folder { .. } => false,
-        })
+        let tree = self.0.open_tree()?;
+        let logs = logs_of(path).filter(|log| holds_rows(&tree, log));
+        for path in logs.chain([path.clone()]) {
+            let synced = self.0.index.record(&path)?.and_then(|record| record.file);
+            let differs = match tree.look(&path) {
+                Local::File(stamp) => synced.is_none_or(|copy| copy.stamp != stamp),
+                Local::Blocked(_) => true,
+                Local::Absent | Local::Folder { .. } => synced.is_some(),
+            };
+            if differs {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The paths at or below `scope` that have changes to save. It touches no store.
+    #[boxed]
+    pub async fn changed_within(&self, scope: &DocPath) -> Result<Vec<DocPath>> {
+        self.0.state.lock().surveys.insert(Some(scope.clone()));
+        self.counted().await?;
+        Ok(self.0.state.lock().queued.keys().filter(|it| it.is_within(scope)).cloned().collect())
     }
 
     /// Reads the news, and saves what changed at or below `scope`. A folder that has been surveyed
@@ -64,7 +81,7 @@ impl Folder {
             None => Some(Local::Absent),
             Some(copy) => copy.trusted.then_some(Local::File(copy.stamp)),
         };
-        match Some(self.0.open_tree()?.look(path)) == expected {
+        match Some(self.0.open_tree()?.look(path)) == expected && !self.has_unsaved_file(path)? {
             true => Ok(self.0.space.refresh().await?),
             false => self.sync_within(Some(path)).await,
         }

@@ -197,7 +197,7 @@ impl Folder {
     }
 
     /// Waits until every local change that a survey can find is counted.
-    async fn counted(&self) -> Result<FolderStatus> {
+    pub(crate) async fn counted(&self) -> Result<FolderStatus> {
         let status = self.0.drive(|state| {
             let is_counted = state.surveys.is_empty()
                 && !state.looks_again

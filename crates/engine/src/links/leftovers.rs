@@ -10,13 +10,14 @@ use cranny_format::{
     pickup::Ticket,
 };
 
-use super::{Kept, LINKS_AT_ONCE, end::for_each_copy, open::parse_head};
+use super::{Kept, LINKS_AT_ONCE, open::parse_head};
 use crate::{
-    Error, LinkStage, Result, Space, Traffic,
+    Error, LinkStage, Result, Space, StoreErrorKind, Traffic,
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
 
+const DELETIONS_AT_ONCE: usize = 32;
 /// No other link waits longer for a store that is silent.
 const LOOK_PATIENCE: Duration = Duration::from_secs(5);
 const PAUSE_AFTER_OUTAGE: Duration = Duration::from_secs(20);
@@ -32,12 +33,22 @@ impl Space {
         number: u64,
         count: usize,
     ) -> Result<bool> {
-        let stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
+        let mut stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
+        let copies = stores.len();
+        // A deletion waits out an outage, and the other stores must not wait for their head meanwhile.
+        stores.retain(|store| {
+            copies == 1
+                || self.reach.trouble(*store).is_none_or(|it| it.kind == StoreErrorKind::Full)
+        });
         let parts = Vec::from_iter(ticket.link_key().other_parts(number, count).map(|it| it.name));
-        let delete = |store, name| self.reach.delete(store, name, Traffic::Content);
-        match for_each_copy(&stores, &parts, delete).await {
-            Err(Error::Unavailable { .. }) if stores.len() > 1 => Ok(false),
-            deleted => deleted.map(|()| true),
+        let sweeps = stores.iter().map(|store| {
+            let deletions =
+                parts.iter().map(|name| self.reach.delete(*store, *name, Traffic::Content));
+            try_concurrently(DELETIONS_AT_ONCE, Vec::from_iter(deletions))
+        });
+        match Result::<Vec<_>>::from_iter(concurrently(copies, Vec::from_iter(sweeps)).await) {
+            Err(Error::Unavailable { .. }) if copies > 1 => Ok(false),
+            deleted => deleted.map(|swept| swept.len() == copies),
         }
     }
 

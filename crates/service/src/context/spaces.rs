@@ -132,8 +132,7 @@ impl Context {
 
     /// Opens the space that holds a typed path, and finds the document there. `None` is all of it.
     pub async fn locate(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
-        let session = self.session(typed).await?;
-        let path = session.doc_path(&self.path(typed))?;
+        let (session, path) = self.locate_unsaved(typed).await?;
         // Whoever names a file in a mount means what it shows there, and not an earlier version.
         if self.is_in_mount(&session, typed)? && session.mount.has_unsaved(&path)? {
             self.retry(|| session.mount.sync()).await?;
@@ -146,6 +145,13 @@ impl Context {
         Ok((session, path))
     }
 
+    /// [`Self::locate`], with no wait for a mount's changes.
+    async fn locate_unsaved(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
+        let session = self.session(typed).await?;
+        let path = session.doc_path(&self.path(typed))?;
+        Ok((session, path))
+    }
+
     /// Whether a typed path of a space leads into its mount, and not its folder.
     pub fn is_in_mount(&self, session: &Session, typed: &Path) -> Result<bool> {
         Ok(!resolve(&self.path(typed))?.starts_with(session.root()))
@@ -153,9 +159,12 @@ impl Context {
 
     /// [`Self::locate`], for a command that cannot take a whole space.
     pub async fn locate_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
-        let (session, path) = self.locate(typed).await?;
-        let whole = || Failure::new(Kind::Usage, "that is a whole space; name a file in it");
-        Ok((session, path.ok_or_else(whole)?))
+        one_file(self.locate(typed).await?)
+    }
+
+    /// [`Self::locate_file`], with no wait for a mount's changes.
+    pub async fn locate_unsaved_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
+        one_file(self.locate_unsaved(typed).await?)
     }
 
     /// Reads a space's news as far as its stores allow that soon, for a command that must also work
@@ -188,4 +197,9 @@ impl Context {
         }
         Ok(())
     }
+}
+
+fn one_file((session, path): (Session, Option<DocPath>)) -> Result<(Session, DocPath)> {
+    let whole = || Failure::new(Kind::Usage, "that is a whole space; name a file in it");
+    Ok((session, path.ok_or_else(whole)?))
 }

@@ -77,8 +77,7 @@ pub async fn saved_version(
     terms: LinkTerms,
     cx: &Context,
 ) -> Result<Chosen> {
-    let in_hand = hash_in_hand(session, typed, path, cx).await?;
-    let meant = in_hand.or(session.space.entry(path)?.and_then(|it| it.file).map(|it| it.hash));
+    let Known { hash: meant, has_bytes } = known_at(session, typed, path, cx).await?;
     // The link should show the file as the user sees it, with edits that are not saved yet.
     cx.showing(|| Progress::SavingChanges, cx.retry(|| session.folder.sync_file(path))).await?;
     cx.retry(|| session.folder.set_apart(path)).await?;
@@ -112,19 +111,29 @@ pub async fn saved_version(
     }
     Ok(Chosen {
         version: entry.version,
-        is_seen: in_hand.is_some() || entry.author == session.space.device(),
+        is_seen: has_bytes || entry.author == session.space.device(),
     })
 }
 
-/// The hash of the file that the user has had at `path`, in the folder or the mount that `typed` is in.
-pub async fn hash_in_hand(
+/// The file that a user knows of at a path.
+pub struct Known {
+    /// `None` if there is none, or the user has taken it away.
+    pub hash: Option<Hash>,
+    /// Whether this device has had more than its name.
+    has_bytes: bool,
+}
+
+/// What the user knows of `path`, in the folder or the mount that `typed` is in. It reads no news.
+pub async fn known_at(
     session: &Session,
     typed: &Path,
     path: &DocPath,
     cx: &Context,
-) -> Result<Option<Hash>> {
-    Ok(match cx.is_in_mount(session, typed)? {
-        true => session.mount.seen_hash(path)?,
-        false => session.folder.hash_on_disk(path).await?,
-    })
+) -> Result<Known> {
+    let (hash, was_fetched) = match cx.is_in_mount(session, typed)? {
+        true => (session.mount.seen_hash(path)?, false),
+        false => (session.folder.hash_on_disk(path).await?, session.folder.holds(path)?),
+    };
+    let listed = session.space.entry(path)?.and_then(|it| it.file).filter(|_| !was_fetched);
+    Ok(Known { has_bytes: hash.is_some(), hash: hash.or(listed.map(|file| file.hash)) })
 }

@@ -53,6 +53,10 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     }
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
+    if docs.is_empty() && session.mount.has_unsaved(&Some(path.clone()))? {
+        // In a mount it may be a shared file under a new name, which this saves.
+        cx.locate(&args.file).await?;
+    }
     for path in paths {
         if docs.is_empty() && session.folder.has_unsaved_file(path)? {
             // It may be a shared file under a new name.
@@ -192,7 +196,7 @@ async fn locate(args: &Unshare, cx: &Context) -> Result<(Session, DocPath, Optio
         }
         return Ok((session, path, target.ok().flatten()));
     }
-    let (session, path) = cx.locate_file(&args.file).await?;
+    let (session, path) = cx.locate_unsaved_file(&args.file).await?;
     Ok((session, path, None))
 }
 

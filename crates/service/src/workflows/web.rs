@@ -18,7 +18,7 @@ use cranny_store::{Connector, Presigned, probe};
 
 use super::{
     page,
-    share::{hash_in_hand, saved_version},
+    share::{known_at, saved_version},
 };
 use crate::{
     context::Context,
@@ -117,9 +117,9 @@ async fn saved_folder(
     let (space, folder) = (&session.space, &session.folder);
     let entries = || space.entries(Some(path)).collect::<Result<Vec<Entry>, _>>();
     let mut seen = BTreeSet::new();
-    for entry in entries()? {
-        let in_hand = hash_in_hand(session, typed, &entry.path, cx).await?;
-        seen.insert((in_hand.or(entry.file.map(|file| file.hash)), entry.path));
+    let changed = folder.changed_within(path).await?;
+    for path in BTreeSet::from_iter(entries()?.into_iter().map(|it| it.path).chain(changed)) {
+        seen.insert((known_at(session, typed, &path, cx).await?.hash, path));
     }
     cx.showing(|| Progress::SavingChanges, cx.retry(|| folder.sync_within(Some(path)))).await?;
     if folder.status().held_deletions > 0 {
@@ -132,9 +132,7 @@ async fn saved_folder(
     if !hidden.is_empty() {
         cx.reply(Reply::HiddenLeftOut(hidden.iter().map(Text::of).collect()));
     }
-    for Entry { path, file, author, conflict_of, .. } in
-        entries.iter().filter(|it| it.file.is_some())
-    {
+    for Entry { path, file, .. } in entries.iter().filter(|it| it.file.is_some()) {
         refuse_if_ignored(session, path)?;
         // The stored version may hold the very words that the user has just taken out.
         if folder.has_unsaved_file(path)? {
@@ -145,8 +143,7 @@ async fn saved_folder(
                 .hint("It is held, skipped, ignored or still being written. Nothing was shared.")
                 .into());
         }
-        let is_own = *author == space.device() && conflict_of.is_none();
-        if !is_own && !seen.contains(&(file.map(|file| file.hash), path.clone())) {
+        if !seen.contains(&(file.map(|file| file.hash), path.clone())) {
             let failure = Failure::error(format!("{path} has only just arrived or changed"));
             return Err(failure
                 .hint("Nothing was shared. Look at the folder, and share it again.")
