@@ -200,6 +200,22 @@ impl Ticket {
     }
 }
 
+/// One link of the chain of names under which an admin tells another of its invites.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counterfoil(pub Secret);
+
+impl Counterfoil {
+    /// Where this one lies.
+    pub fn place(&self) -> Place {
+        Place::derive(&self.0, "counterfoil", &())
+    }
+
+    /// The next link, from which this one cannot be found.
+    pub fn next(&self) -> Self {
+        Self(self.0.derive("next counterfoil", &()))
+    }
+}
+
 impl Invite {
     /// The joiner's request.
     pub fn request(&self) -> Place {

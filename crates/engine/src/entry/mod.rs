@@ -1,6 +1,7 @@
 //! How a device comes to be in a space: by creating it, joining it, or recovering it. And how
 //! it leaves one.
 
+mod counterfoils;
 mod create;
 mod departure;
 mod gate;

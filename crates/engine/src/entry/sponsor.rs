@@ -52,6 +52,8 @@ const KEEP_AFTER_EXPIRY_SECONDS: u64 = 7 * 24 * 3600;
 /// The least time that an invite's homes are given, if the space has others by now.
 const FORMER_HOMES_PATIENCE: Duration = Duration::from_secs(5);
 const INVITES_AT_ONCE: usize = 128;
+/// Far fewer than a manifest can hold.
+pub(super) const REMARKS_AT_ONCE: usize = 512;
 /// The most bytes in a device's or a member's name.
 const NAME_BYTES_MAX: usize = 256;
 
@@ -60,6 +62,7 @@ const NAME_BYTES_MAX: usize = 256;
 pub(crate) struct Sponsor {
     /// An invite must not be withdrawn, or used twice, while it is being answered.
     admitting: tokio::sync::Mutex<()>,
+    pub(super) beginning_counterfoils: tokio::sync::Mutex<()>,
     /// When this run last asked the admins to let a device in.
     asked_at: Mutex<Option<Duration>>,
     rest: Mutex<Rest>,
@@ -351,6 +354,8 @@ impl Space {
         if self.with(State::awaits_upgrade) {
             return Ok(Next::Idle);
         }
+        // It stays due, and joiners need not wait for it.
+        self.begin_counterfoils().await.or_else(Error::unless_transient)?;
         let _alone = self.sponsor.admitting.lock().await;
         let wall = self.wall();
         let Some(mut open) = self.offered_unless_at_rest(wall)? else {

@@ -79,6 +79,14 @@ impl Remark for Barred {
 }
 
 impl State {
+    /// The invites that a device has made, by its own word or that of an admin that found a counterfoil.
+    pub fn invites_of(&self, by: DeviceId) -> impl Iterator<Item = UnusedInvite> {
+        let is_finder = move |id| self.ever_was(id, Role::Admin) && self.stayed_longer(id, by);
+        let is_lost = self.standing.revoked.contains(&by);
+        let all = self.remarks.about::<UnusedInvite>(&by);
+        all.filter(move |it| it.author == by || is_lost && is_finder(it.author)).map(|it| it.value)
+    }
+
     /// The invites of a device's that its thief could answer at this wall time.
     pub fn unused_invites(&self, by: DeviceId, wall: u64) -> Vec<UnusedInvite> {
         // An answer can be replaced until its joiner has collected it.
@@ -95,8 +103,7 @@ impl State {
         let is_in =
             |id: DeviceId| has_entered(&id) && !is_revoked(&id) && !self.has_retired_all(id);
         let is_moot = |tag: DeviceTag| self.roster.with_tag(tag).any(is_in);
-        let made = self.remarks.about::<UnusedInvite>(&by).filter(|said| said.author == by);
-        let valid = made.map(|said| said.value).filter(|it| wall <= it.expires);
+        let valid = self.invites_of(by).filter(|it| wall <= it.expires);
         valid.filter(|it| !is_spent(&it.id) && !it.only.is_some_and(is_moot)).collect()
     }
 

@@ -96,7 +96,7 @@ impl State {
     }
 
     /// Whether a device is in, or stayed in for longer than another.
-    fn stayed_longer(&self, device: DeviceId, other: DeviceId) -> bool {
+    pub(super) fn stayed_longer(&self, device: DeviceId, other: DeviceId) -> bool {
         let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
         !self.standing.revoked.contains(&device) || last_epoch(device) > last_epoch(other)
     }

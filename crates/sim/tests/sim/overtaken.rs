@@ -102,3 +102,26 @@ fn a_line_through_a_revoked_device_goes_only_if_that_one_was_let_in_since() {
         assert_eq!(admin.stage(&tablet), Some(Stage::Done));
     });
 }
+
+#[test]
+fn a_cancel_at_any_moment_of_a_join_keeps_the_joiner_out_or_fails() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay in 0..24 {
+        simulate(delay, async |world| {
+            let cluster = Cluster::create(&world, setup()).await;
+            let (admin, [deputy]) = team(&cluster, [Admin]).await;
+            let invite = admin.space().invite(TERMS).unwrap();
+            admin.call(async |space| space.announce_invite(&invite).await).await.unwrap();
+            deputy.sync().await.unwrap();
+            let unused = deputy.space().unused_invites().unwrap().remove(0);
+            all_stale(&cluster);
+            let joiner = cluster.accept(invite);
+            world.sleep(STALENESS * delay as u32 / 2).await;
+            let cancelled = deputy.call(async |space| space.cancel_invite(&unused).await).await;
+            world.sleep(secs(120)).await;
+            assert!(cancelled.is_err() || joiner.try_space().is_none(), "at step {delay}");
+            outcomes.insert(cancelled.is_ok());
+        });
+    }
+    assert_eq!(outcomes.len(), 2, "the steps cover the whole join");
+}

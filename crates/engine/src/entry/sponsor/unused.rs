@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use cranny_format::{DeviceId, Format, code::Invite, manifest::Fact};
 use cranny_protocol::witness::{InviteId, WitnessId};
 
-use super::{Gate, Offered, Stage};
+use super::{Gate, Offered, REMARKS_AT_ONCE, Stage};
 use crate::{
     Error, Result, Space,
     state::{
@@ -18,9 +18,6 @@ use crate::{
     tables::{self, Key, Table},
     upkeep::litter::{Litter, When},
 };
-
-/// Far fewer than a manifest can hold.
-const BARS_AT_ONCE: usize = 512;
 
 const TOO_LATE: &str = "a device has been let in by that invite; `cranny revoke` takes it out";
 
@@ -65,9 +62,10 @@ impl Space {
             state.remarks.about::<UnusedInvite>(&self.me).any(|it| it.value == made)
         };
         match self.with(is_stated) {
-            true => self.flush().await,
-            false => self.publish(vec![Fact::remark(&made)]).await,
+            true => self.flush().await?,
+            false => self.publish(vec![Fact::remark(&made)]).await?,
         }
+        self.put_counterfoils(&made).await
     }
 
     /// Notes which invites are from before format 3, if the first since is being made.
@@ -193,7 +191,7 @@ impl Space {
             return Ok(false);
         }
         self.settle_to_write().await?;
-        for facts in facts.chunks(BARS_AT_ONCE) {
+        for facts in facts.chunks(REMARKS_AT_ONCE) {
             self.enqueue(|_| Ok(facts.to_vec().into()), |_, _| Ok(())).await?;
         }
         match self.flush().await {
