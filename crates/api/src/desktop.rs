@@ -35,6 +35,8 @@ pub struct About {
     pub is_running: bool,
     pub user_home: Option<LocalPath>,
     pub release: String,
+    /// The proxy variables of the process that answers.
+    pub proxies: Vec<(String, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -26,6 +26,15 @@ fn address_file(home: &Path) -> PathBuf {
     home.join("page")
 }
 
+fn address_in(home: &Path) -> io::Result<Address> {
+    Ok(serde_json::from_slice(&fs::read(address_file(home))?)?)
+}
+
+/// Shows a home's page in the user's browser.
+pub fn open_in_browser(home: &Path) -> io::Result<()> {
+    desktop::open(address_in(home)?.public_url().as_ref())
+}
+
 /// The page of one home. Only the process that holds the home may use it.
 pub struct LocalPage {
     home: PathBuf,
@@ -44,8 +53,7 @@ impl LocalPage {
 
     fn start(&self) -> io::Result<Serving> {
         let path = address_file(&self.home);
-        let earlier: Option<Address> =
-            fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        let earlier = address_in(&self.home).ok();
         let server = Server::start(Run { home: self.home.clone() }, earlier.clone())?;
         if earlier.as_ref() != Some(server.address()) {
             let file = files::private_file().truncate(true).open(path)?;
@@ -53,10 +61,7 @@ impl LocalPage {
         }
         let mut desk = JoinSet::new();
         if std::env::var_os("DBUS_SESSION_BUS_ADDRESS").is_some() {
-            desk.spawn(cranny_desk::run(Desk {
-                home: self.home.clone(),
-                url: server.address().url(),
-            }));
+            desk.spawn(cranny_desk::run(Desk { home: self.home.clone() }));
         }
         Ok(Serving { page: server, _desk: desk })
     }
@@ -103,7 +108,6 @@ impl Program for Run {
 
 struct Desk {
     home: PathBuf,
-    url: String,
 }
 
 impl cranny_desk::Program for Desk {
@@ -113,6 +117,6 @@ impl cranny_desk::Program for Desk {
 
     fn open_page(&self) {
         // An icon has nowhere to say that this failed. `cranny ui` does.
-        let _ = desktop::open(self.url.as_ref());
+        let _ = open_in_browser(&self.home);
     }
 }

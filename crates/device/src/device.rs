@@ -58,6 +58,8 @@ struct Shared {
     /// Held while ties to paired devices are read and changed.
     ties_turn: tokio::sync::Mutex<()>,
     naming: Naming,
+    /// Has another owner for as long as a journey keeps offered spaces away.
+    journeys: Arc<()>,
     /// Credentials that are in use, by store URL, and that the device file does not have yet.
     on_trial: Mutex<BTreeMap<String, Candidate>>,
 }
@@ -94,7 +96,7 @@ impl Device {
     pub fn open(home: &Path, options: Options) -> Result<Self> {
         let home = Arc::new(Home::open(home)?);
         let wallet = Wallet::new(options.outside(), home.clone());
-        let (berths, changed, ties_turn, naming, on_trial) = Default::default();
+        let (berths, changed, ties_turn, naming, journeys, on_trial) = Default::default();
         Ok(Self(Arc::new(Shared {
             home,
             options,
@@ -103,6 +105,7 @@ impl Device {
             changed,
             ties_turn,
             naming,
+            journeys,
             on_trial,
         })))
     }
@@ -168,7 +171,9 @@ impl Device {
         if let (Some(profile), Some(invite)) = (&anchor.unsent, &anchor.joining) {
             Space::require_unused(&env, profile, invite).await?;
         }
-        self.attach(slot, Space::open(env, anchor).await?, disk).await
+        let space = Space::open(env, anchor).await;
+        let space = space.inspect_err(|_| self.home().discard_hidden_if_revoked(id))?;
+        self.attach(slot, space, disk).await
     }
 
     /// The device's own credentials, by store URL.
@@ -305,6 +310,15 @@ impl Device {
         &self.0.ties_turn
     }
 
+    /// Takes up no paired device's offer until the result is dropped.
+    pub fn decline_new_spaces(&self) -> impl Send + Sync + use<> {
+        self.0.journeys.clone()
+    }
+
+    pub(crate) fn takes_new_spaces(&self) -> bool {
+        Arc::strong_count(&self.0.journeys) == 1
+    }
+
     pub(crate) fn naming(&self) -> &Naming {
         &self.0.naming
     }
@@ -403,6 +417,7 @@ impl Device {
             return Err(cranny_engine::Error::Invalid(why).into());
         }
         crate::predecessors::note_marker(&space, root)?;
+        let selection = crate::first_selection::kept_in(&space)?.unwrap_or(selection);
         let folder = Folder::attach(space, root, selection)?;
         self.edit_slot(slot.id, |slot| slot.first_selection = None)?;
         Ok(folder)

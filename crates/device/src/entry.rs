@@ -12,8 +12,9 @@ use cranny_format::{
     code::{Invite, Kit},
     epoch::{EpochId, StoreSpec},
 };
+use futures::FutureExt;
 
-use crate::{Device, Error, Result, Session, Slot, SlotId, resolve};
+use crate::{Device, Error, Result, Session, Slot, SlotId, first_selection, resolve};
 
 /// How often a joiner looks for its sponsor's answer. Someone is waiting at the terminal.
 const ANSWER_POLL: Duration = Duration::from_millis(500);
@@ -117,7 +118,7 @@ impl Device {
                     runtime.sleep(pause.clamp(ANSWER_POLL, ANSWER_POLL_MAX)).await
                 }
                 Err(error @ Error::Engine(cranny_engine::Error::Invalid(_))) => {
-                    self.forget(slot.id).await?;
+                    self.give_up(slot).await?;
                     return Err(error);
                 }
                 settled => return settled,
@@ -142,12 +143,14 @@ impl Device {
         {
             return Ok(slot);
         }
-        let mut slot = self.make_room(folder, Some(invite.space), selection).await?;
+        let (nameless, rows) = first_selection::hide(&selection);
+        let rows = (nameless != selection).then_some(rows);
+        let mut slot = self.make_room(folder, Some(invite.space), nameless).await?;
         slot.invite = Some(fingerprint(&invite));
-        let (env, _) = self.env(&slot);
+        let (env, disk) = self.env(&slot);
         Space::require_unused(&env, &self.profile()?, &invite).await?;
-        let requested = Space::request_entry(&env, self.profile()?, invite);
-        let requested = self.in_turn(slot.id, requested).await;
+        let requested = Space::request_entry_with(&env, self.profile()?, invite, rows);
+        let requested = self.in_turn(slot.id, requested.inspect(|_| disk.close())).await;
         // The slot may have its anchor even if the request failed.
         self.changed().notify_waiters();
         requested?;
@@ -157,10 +160,17 @@ impl Device {
     /// Changes what a space that is being joined will keep, unless its folder is attached already.
     #[boxed]
     pub async fn choose_before_entry(&self, slot: SlotId, selection: Selection) -> Result<()> {
-        let choose = |slot: &mut Slot| {
-            slot.first_selection = slot.first_selection.take().map(|_| selection);
+        let choose = async {
+            let slot = self.slot(slot)?;
+            let Some(anchor) = slot.anchor().filter(|_| slot.first_selection.is_some()) else {
+                return Ok(());
+            };
+            let ((env, disk), (nameless, rows)) =
+                (self.env(&slot), first_selection::hide(&selection));
+            Space::write_unopened(&env, anchor, rows).inspect(|_| disk.close()).await?;
+            self.edit_slot(slot.id, |slot| slot.first_selection = Some(nameless))
         };
-        self.in_turn(slot, async { self.edit_slot(slot, choose) }).await
+        self.in_turn(slot, choose).await
     }
 
     /// The first of `stores` that lies in `folder`, which would save its objects without end.
@@ -194,7 +204,7 @@ impl Device {
             self.check_stranded(&old).await?;
             self.renew_tag_if_out()?;
             self.pass_requests_on(old.id, slot.id)?;
-            self.forget(old.id).await?;
+            self.give_up(&old).await?;
         }
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(Error::at(&folder))?;

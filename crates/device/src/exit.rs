@@ -3,10 +3,23 @@
 use std::path::Path;
 
 use cranny_engine::{DiskError, EarlierPickups, Space};
+use cranny_folder::Folder;
 
 use crate::{
-    Device, Result, Session, SlotId, device_file::Leaving, predecessors::trace_of, resolve,
+    Device, Home, Result, Session, Slot, SlotId, device_file::Leaving, first_selection,
+    predecessors::trace_of, resolve,
 };
+
+impl Home {
+    /// A space that is cut off never opens again, so nothing else would clear its folder's hidden files.
+    pub(crate) fn discard_hidden_if_revoked(&self, id: SlotId) {
+        if let Ok(Some(slot)) = self.read(|file| file.slots.get(&id).cloned())
+            && slot.anchor().is_none()
+        {
+            let _ = Folder::discard_hidden(slot.folder());
+        }
+    }
+}
 
 impl Device {
     /// Destroys this device's pickups, then its anchor and database. Its folder is not touched.
@@ -62,8 +75,27 @@ impl Device {
         })
     }
 
+    /// Drops an entry that another is to replace, or a join that has failed. Nobody has asked to keep what the
+    /// folder holds of the space, or the keys in the stores, so a journey still answers for those.
+    #[boxed]
+    pub(crate) async fn give_up(&self, slot: &Slot) -> Result<()> {
+        self.close_slot(slot.id).await;
+        let leftover = self.describe_unverified(slot.folder());
+        self.home().update(|file| {
+            let slot = file.slots.remove(&slot.id).filter(|it| !it.is_joining());
+            file.loose_ends.abandoned.extend(slot.and_then(|it| it.space()).map(trace_of));
+            leftover.into_iter().for_each(|it| file.note_leftover(it));
+        })?;
+        self.forget(slot.id).await
+    }
+
     async fn clear_away(&self, id: SlotId) -> Result<()> {
+        let slot = self.slot(id);
         self.forget(id).await?;
+        if let Some(slot) = slot.ok().filter(|it| !it.is_joining()) {
+            // The folder may be gone, or away.
+            let _ = Folder::discard_hidden(slot.folder());
+        }
         self.end_unneeded_card().await?;
         self.home().update(|file| {
             file.requests.retain_mut(|it| !(it.slots.remove(&id) && it.slots.is_empty()));
@@ -85,7 +117,8 @@ impl Device {
         }
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(crate::Error::at(&folder))?;
-        let selection = session.folder.selection();
+        let (selection, rows) = first_selection::hide(&session.folder.selection());
+        session.space.db().write(rows, true)?;
         let former = self.describe_former(&session, &folder);
         self.home().update(|file| {
             file.slots.entry(id).and_modify(|slot| slot.move_to(folder, selection));

@@ -197,6 +197,7 @@ impl Home {
         Database::remove(&path).map_err(Error::at(&path))?;
         // No key on this device opens what cannot be removed.
         let _ = self.mount_places(slot).clear();
+        crate::Charge::ALL.iter().for_each(|it| _ = fs::remove_file(it.note(self, slot)));
         Ok(())
     }
 

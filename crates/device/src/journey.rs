@@ -176,6 +176,11 @@ impl Device {
         })
     }
 
+    /// A folder that holds something of a space, of which nothing is known to be stored.
+    pub(crate) fn describe_unverified(&self, folder: &Path) -> Option<Leftover> {
+        marker(folder).map(|_| Leftover { since_ns: 0, ..self.describe_leftover(folder, false) })
+    }
+
     pub(crate) fn describe_leftover(&self, folder: &Path, was_synced: bool) -> Leftover {
         let mut directories = BTreeSet::new();
         walk(folder, &mut |found| directories.extend(found.filter(|it| it.is_dir()).map(identify)));

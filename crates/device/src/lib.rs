@@ -7,6 +7,7 @@
 extern crate cranny_boxed;
 
 mod cards;
+mod charges;
 mod database;
 mod device;
 mod device_file;
@@ -14,6 +15,7 @@ mod entry;
 mod errands;
 mod error;
 mod exit;
+mod first_selection;
 mod garbage;
 mod home;
 mod journey;
@@ -38,6 +40,7 @@ mod trace;
 mod witnesses;
 
 pub use cards::{HeldCard, Vigil};
+pub use charges::Charge;
 pub use database::Database;
 pub use device::{Device, OnOpen, Options};
 pub use device_file::{DeviceFile, Slot, SlotId, SlotState};

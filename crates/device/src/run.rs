@@ -29,6 +29,8 @@ pub enum Event<'a> {
     Noticed(&'a Session, &'a Notice),
     /// A space could not open, or has stopped. Unless it is revoked, it will be tried again.
     Stopped(&'a Slot, &'a Error),
+    /// The device has left a space that was running, or is cut off from it.
+    Gone,
     /// A traveller has not checked in, and this is what her card has done so far.
     CardUsed(&'a HeldCard, &'a [CardOutcome]),
 }
@@ -70,12 +72,12 @@ impl Device {
     /// Runs one space until the device is locked, or is out of that space.
     async fn keep_running(self, slot: Slot, observe: Observer) -> SlotId {
         let mut wait = REOPEN_WAIT.0;
-        let mut last_told = None;
+        let (mut last_told, mut has_run) = (None, false);
         loop {
             let error = match self.session(slot.id).await {
                 Err(error) => error,
                 Ok(session) => {
-                    (wait, last_told) = (REOPEN_WAIT.0, None);
+                    (wait, last_told, has_run) = (REOPEN_WAIT.0, None, true);
                     observe(Event::Running(&session));
                     let error = self.run_session(&session, &observe).await;
                     self.close_session(&session).await;
@@ -90,13 +92,16 @@ impl Device {
                 last_told = told;
             }
             if !self.slot(slot.id).is_ok_and(|slot| slot.anchor().is_some()) {
+                if has_run && self.slots().is_ok() {
+                    observe(Event::Gone);
+                }
                 return slot.id;
             }
             let stuck = !error.is_transient() && !asked_for;
             tokio::select! {
                 biased;
                 () = self.options().runtime.sleep(if stuck { STUCK_WAIT } else { wait }) => {}
-                () = self.changed().notified(), if stuck => {}
+                () = self.changed().notified(), if stuck || matches!(error, Error::Leaving) => {}
             }
             wait = REOPEN_WAIT.1.min(wait * 5 / 4);
         }

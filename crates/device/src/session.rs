@@ -42,6 +42,8 @@ pub(crate) enum Note {
     Predecessors = 0xF7,
     /// The bandwidth limit on moves.
     MoveLimit = 0xF8,
+    /// What to follow, until the folder has been attached.
+    FirstSelection = 0xFA,
     /// What tells the folder's directory from any copy of it.
     Directory = 0xFB,
     /// The bandwidth limits on files.
@@ -187,6 +189,7 @@ impl Session {
         self.folder.note_finished_revocations()?;
         self.forget_finished_requests()?;
         self.note_errands()?;
+        self.note_charges()?;
         self.note_predecessors()?;
         self.recount_held_garbage(Duration::ZERO)?;
         mount_saved?;
@@ -244,6 +247,7 @@ impl Session {
         self.folder.note_finished_revocations()?;
         self.forget_finished_requests()?;
         self.note_errands()?;
+        self.note_charges()?;
         self.note_predecessors()?;
         if files.paused.is_none() {
             self.folder.discard_outdated_downloads()?;
@@ -263,13 +267,16 @@ impl Session {
 
     #[boxed]
     pub(crate) async fn close(&self) {
-        self.mount.close().await;
+        let _ = futures::join!(self.folder.discard_displaced(), self.mount.close());
         // A locked or revoked device cannot, and the next look at the roster does it again.
         let _ = self.note_roster(&self.space.devices());
         let _ = self.forget_finished_requests();
         let _ = self.note_errands();
+        let _ = self.note_charges();
         self.space.close().await;
         self.disk.close();
+        let _ = self.folder.discard_displaced().await;
+        self.home().discard_hidden_if_revoked(self.slot);
     }
 
     pub(crate) fn note<T: DeserializeOwned>(&self, note: Note) -> Result<Option<T>> {

@@ -83,15 +83,32 @@ impl Folder {
             let why = "some files changed meanwhile; close what writes to them and try again";
             return Err(Error::Invalid(why.into()).into());
         }
+        self.discard_displaced().await?;
+        shut()?;
+        pause.before = None;
+        Ok(removed)
+    }
+
+    /// Deletes the files that were lately replaced or removed, without the usual wait for a late writer.
+    #[boxed]
+    pub async fn discard_displaced(&self) -> Result<()> {
+        if self.0.state.lock().displaced.is_empty() {
+            return Ok(());
+        }
         let shared = self.0.clone();
         let discard = move || {
             shared.discard_displaced(None);
             Ok(())
         };
-        offload(&*self.0.runtime, discard).await?;
-        shut()?;
-        pause.before = None;
-        Ok(removed)
+        offload(&*self.0.runtime, discard).await
+    }
+
+    /// Deletes the downloads and replaced files that lie hidden in a folder which no space syncs any longer.
+    /// One that its user has written to comes back into sight.
+    pub fn discard_hidden(root: &Path) -> Result<()> {
+        let tree = Tree::open(root, None, u128::MAX)?;
+        let discarded = tree.discard_leftovers().and_then(|()| tree.discard_partials(|_| false));
+        discarded.map_err(|_| Error::Paused("the folder's hidden files cannot be removed".into()))
     }
 
     /// Checks that the stores serve these versions whole.

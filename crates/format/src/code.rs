@@ -68,8 +68,7 @@ impl Invite {
     /// Its code for a space of this format. A program that is too old for that refuses the code, and so
     /// leaves the invite unspent.
     pub fn code_for(&self, format: Format) -> String {
-        let version = if format > Format::Two { format as u8 } else { FORMAT_VERSION };
-        write_versioned("invite", version, self)
+        write_code_for(format, "invite", self)
     }
 }
 
@@ -108,10 +107,12 @@ impl Kit {
 
 /// Writes a record as a code of the given kind.
 pub fn write_code(kind: &str, record: &impl Serialize) -> String {
-    write_versioned(kind, FORMAT_VERSION, record)
+    write_code_for(Format::Two, kind, record)
 }
 
-fn write_versioned(kind: &str, version: u8, record: &impl Serialize) -> String {
+/// [`write_code`], so that a program refuses it if it is too old for a space of this format.
+pub fn write_code_for(format: Format, kind: &str, record: &impl Serialize) -> String {
+    let version = if format > Format::Two { format as u8 } else { FORMAT_VERSION };
     let body = encode(&(version, record));
     let length = u16::try_from(body.len()).unwrap_or(u16::MAX).to_be_bytes();
     let bytes = [&length[..], &body, &checksum(kind, &body)].concat();

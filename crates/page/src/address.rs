@@ -23,6 +23,15 @@ impl Address {
         format!("http://{}/#token={}", self.socket(), self.token)
     }
 
+    /// What to put on a command line, which every user can read. It leads only this user on to [`Self::url`].
+    pub fn public_url(&self) -> String {
+        format!("http://{}/open?{}", self.socket(), self.ticket())
+    }
+
+    pub(crate) fn ticket(&self) -> String {
+        HEXLOWER.encode(hmac::sign(&self.key(), b"ticket").as_ref())
+    }
+
     /// Whoever has taken the earlier port may have learnt the token from a page that was loaded there,
     /// so a new port gets a new one.
     pub(crate) fn bind(earlier: Option<Self>) -> io::Result<(TcpListener, Self)> {

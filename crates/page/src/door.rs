@@ -8,9 +8,9 @@ use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 use axum::{
     Router,
     extract::{ConnectInfo, Request, State, WebSocketUpgrade, ws::WebSocket},
-    http::{HeaderMap, StatusCode, header},
+    http::{HeaderMap, StatusCode, Uri, header},
     middleware::{self, Next},
-    response::{IntoResponse, Response},
+    response::{IntoResponse, Redirect, Response},
     routing::get,
     serve::ListenerExt,
 };
@@ -35,6 +35,7 @@ pub struct Site<P> {
 pub async fn serve<P: Program>(listener: TcpListener, site: Arc<Site<P>>) -> io::Result<()> {
     let router = Router::new()
         .route("/service", get(upgrade))
+        .route("/open", get(lead_on))
         .fallback(get(files::get))
         .layer(middleware::from_fn_with_state(site.clone(), guard))
         .with_state(site);
@@ -62,6 +63,17 @@ async fn guard<P>(State(site): State<Arc<Site<P>>>, request: Request, next: Next
         ("x-content-type-options", "nosniff"),
     ];
     (headers, next.run(request).await).into_response()
+}
+
+async fn lead_on<P: Program>(
+    State(site): State<Arc<Site<P>>>,
+    ConnectInfo(client): ConnectInfo<SocketAddr>,
+    uri: Uri,
+) -> Response {
+    match is_users(site.clone(), client).await && uri.query() == Some(&site.address.ticket()) {
+        true => Redirect::to(&site.address.url()).into_response(),
+        false => StatusCode::FORBIDDEN.into_response(),
+    }
 }
 
 async fn upgrade<P: Program>(

@@ -114,7 +114,11 @@ test("`cranny ui` starts one program, and hands its address to the browser", asy
   computer.write({ "../.bin/xdg-open": '#!/bin/sh\necho "$1" >"$HOME/opened"\n' });
   fs.chmodSync(`${computer.dir}/.bin/xdg-open`, 0o755);
   const printed = await computer.command("ui");
-  await until("the browser is opened", () => computer.read("../opened") === printed);
+  await until("the browser is opened", () => computer.read("../opened")?.endsWith("\n"));
+  const opened = computer.read("../opened").trim();
+  const led = await fetch(opened, { redirect: "manual" });
+  assert.equal(`${led.headers.get("location")}\n`, printed);
+  assert.equal((await fetch(`${opened}0`, { redirect: "manual" })).status, 403);
   assert.equal(`${await computer.url()}\n`, printed);
   assert.equal(computer.running().length, 1);
 });

@@ -10,8 +10,7 @@ use std::{
 
 /// Shows an address or a folder in the user's program for it, and does not wait for that.
 pub fn open(what: &OsStr) -> io::Result<()> {
-    let mut child = detach(Command::new("xdg-open").arg(what))
-        .env_remove("CRANNY_PASSPHRASE")
+    let mut child = detach(crate::secrets::withhold(Command::new("xdg-open").arg(what)))
         .stderr(Stdio::null())
         .spawn()?;
     thread::spawn(move || child.wait());

@@ -22,6 +22,7 @@ pub mod memory;
 pub mod mounts;
 pub mod process;
 pub mod quirks;
+pub mod secrets;
 #[cfg(feature = "sleep")]
 pub mod sleep;
 pub mod socket;

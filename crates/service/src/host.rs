@@ -3,7 +3,10 @@
 use std::{
     io,
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -77,6 +80,31 @@ pub struct Shared {
     pub events: EventLog,
     /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
     pub sleep_trouble: OnceLock<String>,
+    has_held_secrets: AtomicBool,
+    door: watch::Sender<Door>,
+}
+
+impl Shared {
+    /// Whether this process's memory may hold a key, a title or a passphrase, whether or not it is locked now.
+    pub fn has_held_secrets(&self) -> bool {
+        self.has_held_secrets.load(Relaxed)
+    }
+
+    /// Says that it is about to.
+    pub fn note_secrets(&self) {
+        self.has_held_secrets.store(true, Relaxed);
+    }
+
+    /// Waits until no command needs this very process, and sends all later ones on to the next.
+    pub async fn take_no_more_commands(&self) {
+        let close_if_free = |door: &mut Door| {
+            door.is_ending = door.bound == 0;
+            door.is_ending
+        };
+        while !self.door.send_if_modified(close_if_free) {
+            let _ = self.door.subscribe().wait_for(|door| door.bound == 0).await;
+        }
+    }
 }
 
 /// Serves commands until it is stopped. For as long as it holds the home, it answers.
@@ -94,7 +122,9 @@ struct Door {
     inside: usize,
     /// How many of them could not start over under another host.
     bound: usize,
-    /// Whether it begins no more commands.
+    /// Whether it begins no more commands, since its process is about to be replaced.
+    is_ending: bool,
+    /// Whether it begins no more commands, and ends those that are running.
     is_shut: bool,
     /// Whether a command has been turned away since.
     is_awaited: bool,
@@ -111,7 +141,7 @@ impl Stay {
         let mut stay = None;
         door.send_modify(|it| {
             it.is_awaited |= it.is_shut;
-            if !it.is_shut {
+            if !it.is_shut && !it.is_ending {
                 (it.inside, it.bound) = (it.inside + 1, it.bound + usize::from(is_bound));
                 stay = Some(Self { door: door.clone(), is_bound });
             }
@@ -144,9 +174,18 @@ impl Host {
         }
         let (daemon, sleep_trouble) = Default::default();
         let (settings, events) = (settings.clone(), EventLog::new());
-        let shared =
-            Arc::new(Shared { device, connector, settings, daemon, events, sleep_trouble });
-        let (door, mut guests) = (watch::Sender::default(), JoinSet::new());
+        let has_held_secrets = AtomicBool::new(!matches!(device.profile(), Err(Error::Locked)));
+        let (door, mut guests) = (watch::Sender::<Door>::default(), JoinSet::new());
+        let shared = Arc::new(Shared {
+            device,
+            connector,
+            settings,
+            daemon,
+            events,
+            sleep_trouble,
+            has_held_secrets,
+            door: door.clone(),
+        });
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));
         if let Some(page) = shared.settings.page.as_ref().filter(|page| page.was_on()) {

@@ -8,11 +8,13 @@ use std::{
     convert::Infallible,
     fs, io,
     path::Path,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
 use anyhow::Result;
 use cranny_api::events::Event;
+use cranny_device::{Device, Error};
 use cranny_platform::{files, sleep::Watch};
 
 use crate::context::Context;
@@ -50,6 +52,11 @@ impl Latch {
         }
     }
 
+    /// Its time tells a client that the daemon is starting afresh, even if it was set before.
+    fn set(self, home: &Path) -> io::Result<()> {
+        files::private_file().open(home.join(self.file()))?.set_modified(SystemTime::now())
+    }
+
     fn is_set(self, home: &Path) -> bool {
         home.join(self.file()).exists()
     }
@@ -73,21 +80,81 @@ pub fn has_daemon(cx: &Context) -> bool {
 /// Drops the keys, and calls `tell`. If this process held keys, it is then [purged](crate::Settings::purge)
 /// and this does not return.
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
-    let purge = cx.shared().settings.purge.as_ref().filter(|_| !cx.is_locked());
     let home = cx.device().home();
-    let latched = has_daemon(cx).then(|| files::private_file().open(home.dir().join(latch.file())));
+    let latched = has_daemon(cx).then(|| latch.set(home.dir())).transpose();
+    // With neither, a fresh process would fetch the keys again.
+    let stays_locked = latched.is_ok() || home.has_passphrase().unwrap_or(false);
+    let purge = Purge::of(cx).filter(|_| stays_locked).map(Purge::arm);
     match purge {
         Some(_) => _ = tokio::time::timeout(PATIENCE, cx.device().lock()).await,
         None => cx.device().lock().await,
     }
     home.lock();
     cx.shared().events.forget();
-    latched.transpose()?;
-    tell();
-    let Some(purge) = purge else { return Ok(()) };
-    let _ = tokio::time::timeout(PATIENCE, cx.let_output_drain()).await;
-    purge();
-    std::future::pending().await
+    if latched.is_ok() {
+        tell();
+    }
+    let Some(purge) = purge else { return Ok(latched.map(drop)?) };
+    purge.once_all_is_said(cx).await
+}
+
+/// Rids the daemon of all that it remembers of a space that has gone from the device.
+///
+/// It starts afresh for that, unless other work would then stop: a mount, or anything behind a passphrase.
+pub async fn forget_departed_space(cx: &Context) {
+    // Whoever follows the events must hear of it first.
+    tokio::time::sleep(PATIENCE).await;
+    cx.shared().events.forget();
+    let device = cx.device();
+    let would_stop_work = || -> Result<bool> {
+        let slots = Vec::from_iter(device.slots()?.into_iter().filter(|it| it.anchor().is_some()));
+        let mut open = slots.iter().filter_map(|slot| device.open_session(slot.id));
+        let has_work = !slots.is_empty() || !device.held_cards()?.is_empty();
+        Ok(open.any(|it| it.mount.dir().is_some()) || has_work && device.home().has_passphrase()?)
+    };
+    let may_purge = cx.shared().settings.is_daemon && matches!(would_stop_work(), Ok(false));
+    if let Some(purge) = Purge::of(cx).filter(|_| may_purge) {
+        cx.shared().take_no_more_commands().await;
+        purge.arm().once_all_is_said(cx).await
+    }
+}
+
+/// The way to rid the computer of this process's memory.
+#[derive(Clone)]
+struct Purge(Device, Arc<dyn Fn() + Send + Sync>);
+
+/// Closes the spaces and purges when it is dropped, as it also is if its command's client goes away.
+struct ArmedPurge(Purge);
+
+impl Purge {
+    fn of(cx: &Context) -> Option<Self> {
+        let begin = cx.shared().settings.purge.clone().filter(|_| cx.shared().has_held_secrets());
+        Some(Self(cx.device().clone(), begin?))
+    }
+
+    fn arm(self) -> ArmedPurge {
+        ArmedPurge(self)
+    }
+}
+
+impl ArmedPurge {
+    async fn once_all_is_said<T>(self, cx: &Context) -> T {
+        let _ = tokio::time::timeout(PATIENCE, cx.let_output_drain()).await;
+        drop(self);
+        std::future::pending().await
+    }
+}
+
+impl Drop for ArmedPurge {
+    fn drop(&mut self) {
+        let Purge(device, begin) = self.0.clone();
+        tokio::spawn(async move {
+            if !matches!(device.profile(), Err(Error::Locked)) {
+                let _ = tokio::time::timeout(PATIENCE, device.lock()).await;
+            }
+            begin();
+        });
+    }
 }
 
 /// Locks before every sleep, and unlocks afterwards unless that takes a passphrase. It never ends.
@@ -107,7 +174,11 @@ async fn watch_sleep(cx: &Context) -> Result<()> {
         let _delay = watch.delay("Cranny", "Dropping keys from memory").await?;
         wake(cx)?;
         watch.until_sleeping().await?;
-        lock(cx, Latch::Sleep, || cx.publish(Event::Sleeping)).await?;
+        // The next sleep needs a lock all the same.
+        if let Err(error) = lock(cx, Latch::Sleep, || cx.publish(Event::Sleeping)).await {
+            cx.publish(Event::SleepUnguarded { why: error.to_string() });
+            cx.publish(Event::Locked);
+        }
     }
 }
 
@@ -118,6 +189,7 @@ fn wake(cx: &Context) -> Result<()> {
         && !Latch::Asked.is_set(home.dir())
         && !home.has_passphrase()?
     {
+        cx.shared().note_secrets();
         cx.device().unlock(None)?;
         Latch::Sleep.clear(home.dir())?;
         cx.publish(Event::Awake);

@@ -1,11 +1,17 @@
-use std::{path::PathBuf, time::Duration};
+use std::{
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::Result;
-use cranny_api::{Failure, links::Open};
-use cranny_platform::process::stop_requested;
+use cranny_api::{Failure, Reply, Request, desktop, links::Open};
+use cranny_platform::process::{restart, stop_requested};
 use cranny_service::open_link;
 
-use crate::{Globals, render::Printer, terminal};
+use crate::{Globals, render::Printer, terminal, unattended};
+
+/// How long `cranny run` may take to answer.
+const RUN_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Fetch the file that a link shows. It needs no device and keeps nothing else
 #[derive(clap::Args)]
@@ -17,12 +23,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args, globals: &Globals) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if let Ok(home) = globals.home()
+        && cranny_store::proxy_settings().is_empty()
+        && let proxies @ [_, ..] = &runtime.block_on(proxies_of_run(&home))?[..]
+    {
+        return Err(restart(|next| next.envs(proxies.iter().cloned())).into());
+    }
     let link = match &args.link[..] {
         "-" => String::from_utf8_lossy(&terminal::read_code_file("-".as_ref())?).into_owned(),
         _ => args.link,
     };
     let opened = open_link(Open { link, outfile: args.outfile.into() });
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let reply = runtime.block_on(async {
         tokio::select! {
             () = stop_requested().map_err(Failure::error)? => Err(Failure::unfinished("interrupted")),
@@ -35,4 +47,20 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     printer.reply(reply.into());
     printer.flush();
     Ok(())
+}
+
+/// The proxy variables of a `cranny run` on this home. A link's store must not see the user around those.
+async fn proxies_of_run(home: &Path) -> Result<Vec<(String, String)>, Failure> {
+    let mut proxies = Vec::new();
+    let hear = |reply| {
+        if let Reply::Desktop(desktop::Reply::About(about)) = reply {
+            proxies = about.proxies;
+        }
+    };
+    let asked =
+        tokio::time::timeout(RUN_PATIENCE, unattended::ask(home, Request::About, hear)).await;
+    let silent = Failure::unfinished("`cranny run` does not say which proxy it uses")
+        .hint("Stop it, or restart its service, and try again.");
+    asked.map_err(|_| silent)?.transpose()?;
+    Ok(proxies)
 }

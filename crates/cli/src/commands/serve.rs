@@ -31,7 +31,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
         let hint = "Mount its drive. If the disk is new, make the directory.";
         return Err(Failure::unfinished(why).hint(hint).into());
     }
-    fs::create_dir_all(dir)?;
+    files::create_private_dir_if_absent(dir)?;
     // A service's user may have no home, and then only its manager can wait for the drive.
     let _ = note.map(|note| remember(&note));
     if let Some(timeout) = globals.timeout {

@@ -10,11 +10,16 @@ use cranny_api::{
     Failure, Kind, Reply, Request,
     desktop::{self, Ui},
 };
-use cranny_platform::desktop::{detach, open};
+use cranny_platform::desktop::detach;
 use cranny_service::PageSwitch;
 use tokio::time::{sleep, timeout};
 
-use crate::{Globals, local_page::LocalPage, render::Printer, terminal, unattended};
+use crate::{
+    Globals,
+    local_page::{LocalPage, open_in_browser},
+    render::Printer,
+    terminal, unattended,
+};
 
 /// With no `--timeout`, how long `cranny run` may take to answer.
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -43,7 +48,7 @@ pub fn run(Args { off }: Args, globals: &Globals) -> Result<()> {
     let mut out = Printer::new(globals.json, false);
     out.reply(desktop::Reply::Page { url: url.clone() }.into());
     out.finish()?;
-    if let Some(Err(error)) = url.filter(|_| !globals.json).map(|url| open(url.as_ref())) {
+    if let Some(Err(error)) = url.filter(|_| !globals.json).map(|_| open_in_browser(&home)) {
         terminal::tell(&format!(
             "Open that in a browser yourself, since xdg-open cannot start: {error}."
         ));

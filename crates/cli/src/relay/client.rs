@@ -126,7 +126,10 @@ impl Client {
         let text = |(name, value): (std::ffi::OsString, std::ffi::OsString)| {
             Some((name.into_string().ok()?, value.into_string().ok()?))
         };
-        let wanted = |(name, _): &(String, _)| ENV_PREFIXES.iter().any(|p| name.starts_with(p));
+        // A lock is sent once more, to the process that is to have held no secret.
+        let wanted = |(name, _): &(String, _)| {
+            self.request != Request::Lock && ENV_PREFIXES.iter().any(|p| name.starts_with(p))
+        };
         let caller = Caller {
             dir: env::current_dir().ok().map(Into::into),
             env: env::vars_os().filter_map(text).filter(wanted).collect(),

@@ -1,11 +1,11 @@
 //! Small sealed records that two devices leave for each other, outside any space's logs.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cranny_engine::{Error, Result, Store, StoreError, Traffic};
+use cranny_engine::{Error, Result, Runtime, Store, StoreError, Traffic};
 use cranny_format::{envelope::Place, epoch::StoreSpec, pickup::write_quorum};
-use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use crate::{Device, runtime::system_rng};
 use serde::{Serialize, de::DeserializeOwned};
@@ -13,8 +13,11 @@ use serde::{Serialize, de::DeserializeOwned};
 /// Room for invites to a thousand spaces.
 const LETTER_BYTES_MAX: usize = 1 << 20;
 
+/// How long the other stores are given once a majority has answered.
+const GRACE: Duration = Duration::from_secs(1);
+
 /// A few stores. Each call needs answers from a majority of them.
-pub(super) struct Mailbox(Vec<(String, Arc<dyn Store>)>);
+pub(super) struct Mailbox(Vec<(String, Arc<dyn Store>)>, Arc<dyn Runtime>);
 
 impl Mailbox {
     pub(super) fn new(device: &Device, stores: &[StoreSpec]) -> Self {
@@ -25,6 +28,7 @@ impl Mailbox {
                 .iter()
                 .map(|spec| (spec.url.clone(), connector.connect(&spec.with_own(&own))))
                 .collect(),
+            device.options().runtime.clone(),
         )
     }
 
@@ -49,14 +53,19 @@ impl Mailbox {
         &'a self,
         request: impl Fn(&'a dyn Store) -> F,
     ) -> Result<Vec<T>> {
-        let replies = join_all(self.0.iter().map(|(_, store)| request(&**store))).await;
+        let replies = self.0.iter().map(|(url, store)| request(&**store).map(move |it| (url, it)));
+        let (mut replies, needed) =
+            (FuturesUnordered::from_iter(replies), write_quorum(self.0.len()));
         let (mut answers, mut failure) = (Vec::new(), None);
-        for ((url, _), reply) in self.0.iter().zip(replies) {
+        while let Some((url, reply)) = match answers.len() < needed {
+            true => replies.next().await,
+            false => self.1.timeout(GRACE, replies.next()).await.flatten(),
+        } {
             match reply {
                 Ok(answer) => answers.push(answer),
                 Err(cause) => failure = Some(Error::Unavailable { url: url.clone(), cause }),
             }
         }
-        failure.filter(|_| answers.len() < write_quorum(self.0.len())).map_or(Ok(answers), Err)
+        failure.filter(|_| answers.len() < needed).map_or(Ok(answers), Err)
     }
 }

@@ -9,8 +9,8 @@ use std::{collections::BTreeSet, fmt, str::FromStr, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, FormatError, Signable, Signed, SpaceId,
-    code::{read_code, write_code},
+    DeviceId, Format, FormatError, Signable, Signed, SpaceId,
+    code::{read_code, write_code, write_code_for},
     enrolment::{Profile, Role},
     envelope::{Place, unwrap, wrap},
     epoch::StoreSpec,
@@ -121,6 +121,12 @@ impl Meeting {
     /// The code to show.
     pub fn code(&self) -> &PairCode {
         &self.code
+    }
+
+    /// That code as text, which a program refuses if it could not read all of this device's open spaces.
+    pub fn written_code(&self) -> String {
+        let newest = self.device.open_sessions().iter().map(|it| it.space.format()).max();
+        write_code_for(newest.unwrap_or(Format::Two), "pair", &self.code)
     }
 
     /// The device that has answered, if one has.

@@ -58,6 +58,15 @@ impl Tie {
         Ok(letters.into_iter().max_by_key(|(number, _)| *number).unwrap_or_default().1)
     }
 
+    /// Whether the homes have this device's latest letter, if that offers anything. They may have changed.
+    async fn is_served(&self, carrier: &Session, mailbox: &Mailbox) -> Result<bool> {
+        if self.letters == 0 || self.offers.is_empty() {
+            return Ok(true);
+        }
+        let letters = carrier.space.under_lease(mailbox.get::<Letter>(&self.outbox())).await?;
+        Ok(letters.iter().any(|(number, _)| *number >= self.letters))
+    }
+
     fn outbox(&self) -> Place {
         Place::derive(&self.secret, "pairing letter", &(self.side == Side::Old))
     }
@@ -72,10 +81,11 @@ impl Device {
     /// `collect`, it also asks to enter the spaces that they offer.
     ///
     /// Only spaces that are open take part. With nothing new to offer, only `collect` costs requests.
+    /// It returns the name of each offered space that it could not ask to enter, and why.
     #[boxed]
-    pub async fn tend_ties(&self, collect: bool) -> Result<()> {
+    pub async fn tend_ties(&self, collect: bool) -> Result<Vec<(String, Error)>> {
         let _turn = self.ties_turn().lock().await;
-        let sessions = self.open_sessions();
+        let (sessions, mut failed) = (self.open_sessions(), Vec::new());
         for carrier in &sessions {
             for tie in ties(carrier)? {
                 let mailbox = Mailbox::new(self, &self.homes(carrier)?);
@@ -87,13 +97,15 @@ impl Device {
                     self.end_tie(carrier, &tie, &mailbox).await?;
                     continue;
                 }
+                let is_lost = collect && tie.posted && !tie.is_served(carrier, &mailbox).await?;
+                let tie = Tie { posted: tie.posted && !is_lost, ..tie };
                 let tie = self.post_offers(carrier, tie, &mailbox).await?;
                 if collect {
-                    self.collect_offers(carrier, tie, &mailbox).await?;
+                    failed.extend(self.collect_offers(carrier, tie, &mailbox).await?);
                 }
             }
         }
-        Ok(())
+        Ok(failed)
     }
 
     /// Keeps a tie, in place of any earlier one to the same device. It offers spaces only with a `role`.
@@ -126,9 +138,10 @@ impl Device {
         for session in self.open_sessions().iter().filter(|session| session.space.is_caught_up()) {
             let id = session.space.id();
             let is_in = session.space.devices().iter().any(|device| device.profile.tag == tie.peer);
+            let is_current = |it: &Offer| are_same(&it.invite.homes, &session.space.home_stores());
             if is_in {
                 offers.remove(&id);
-            } else if let Some(role) = role.filter(|_| !offers.contains_key(&id)) {
+            } else if let Some(role) = role.filter(|_| !offers.get(&id).is_some_and(is_current)) {
                 offers.insert(id, Offer::new(session, tie.peer, role, OFFER_VALID_FOR)?);
             }
         }
@@ -150,27 +163,37 @@ impl Device {
         carrier: &Session,
         mut tie: Tie,
         mailbox: &Mailbox,
-    ) -> Result<()> {
-        let offers = tie.read_offers(carrier, mailbox).await?;
+    ) -> Result<Vec<(String, Error)>> {
+        let (offers, mut failed) = (tie.read_offers(carrier, mailbox).await?, Vec::new());
         let now = self.options().runtime.wall().as_secs();
         for (space, offer) in offers {
             let slots = self.slots()?;
             let mut anchors = slots.iter().filter_map(|slot| slot.anchor());
             let has_it = anchors.any(|anchor| {
                 anchor.space == space
-                    && anchor.joining.as_ref().is_none_or(|asked| asked.expires > now)
+                    && anchor.joining.as_ref().is_none_or(|asked| {
+                        asked.expires > now
+                            && (asked.sponsor != offer.invite.sponsor
+                                || are_same(&asked.homes, &offer.invite.homes))
+                    })
             });
             if offer.invite.expires <= now || tie.taken.contains(&fingerprint(&offer.invite)) {
                 continue;
             }
             // An offer of a space that came another way must not bring it back after a journey.
             if !has_it {
-                self.accept(&offer, &tie.landing).await?;
+                if !self.takes_new_spaces() {
+                    continue;
+                }
+                if let Err(error) = self.accept(&offer, &tie.landing).await {
+                    failed.push((offer.name, error));
+                    continue;
+                }
             }
             tie.taken.push(fingerprint(&offer.invite));
             replace(carrier, tie.peer, Some(&tie))?;
         }
-        self.drop_refused(&tie).await
+        self.drop_refused(&tie).await.map(|()| failed)
     }
 
     /// Removes what taking up an offer has made, if the offer turns out to have ended.
@@ -265,6 +288,12 @@ impl Device {
         }
         Ok(())
     }
+}
+
+/// Whether two lists name the same stores, with the same credentials.
+fn are_same(some: &[StoreSpec], others: &[StoreSpec]) -> bool {
+    let way_to = |store: &'_ StoreSpec| (store.url.clone(), store.credential.clone());
+    some.iter().map(way_to).eq(others.iter().map(way_to))
 }
 
 /// The highest role in which the user has agreed to give spaces to a tie's peer.

@@ -42,6 +42,9 @@ use crate::{
 /// How long, beyond 3S, the second admin in the queue leaves a decision to the first.
 const TAKEOVER_STEP: Duration = Duration::from_secs(4);
 
+/// How long a change of stores waits for a revocation to be stated, so that one rotation makes both.
+const STATEMENT_PATIENCE: Duration = Duration::from_secs(20);
+
 /// What one run keeps as an admin.
 #[derive(Default)]
 pub(crate) struct Admin {
@@ -218,6 +221,13 @@ impl Space {
     #[boxed]
     pub(crate) async fn advance_chain(&self, entrant: Option<&Enrolment>) -> Result<()> {
         self.settle().await?;
+        // A lost device must not be handed a new store or credential. But the statement may need that change.
+        let until = self.now() + STATEMENT_PATIENCE;
+        let would_leak =
+            |it: &State| it.has_unstated_leaver() && !it.local.store_changes.is_empty();
+        while self.with(would_leak) && self.now() < until {
+            self.clock().sleep(STATEMENT_PATIENCE / 100).await;
+        }
         let mut outboxes = self.admin.outboxes.lock().await;
         // The kit has no log to publish in. Its commit carries whatever it has heard of.
         let publishes_first = |state: &State| {

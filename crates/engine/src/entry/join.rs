@@ -21,7 +21,7 @@ use super::{
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
-    Env, Error, Obstacle, Result, Space, Traffic, cards,
+    Batch, Env, Error, Obstacle, Result, Space, Traffic, cards,
     reach::{Cover, Need, Reach},
     state::local::Local,
     tables::Table,
@@ -41,6 +41,25 @@ impl Space {
     /// fails after it has saved the anchor, [`Self::open`] asks again.
     #[boxed]
     pub async fn request_entry(env: &Env, profile: Profile, invite: Invite) -> Result<Anchor> {
+        Self::request_entry_with(env, profile, invite, None).await
+    }
+
+    /// Writes rows of the caller's own into the database of a space that is not open, and may not be entered yet.
+    #[boxed]
+    pub async fn write_unopened(env: &Env, anchor: &Anchor, rows: Batch) -> Result<()> {
+        let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+        let keys = DeviceKeys::new(reach.fetch_pickup().await?);
+        Ok(env.disk.open(&keys.database_key())?.write(rows, true)?)
+    }
+
+    /// [`Self::request_entry`], with rows of the caller's own for the new database.
+    #[boxed]
+    pub async fn request_entry_with(
+        env: &Env,
+        profile: Profile,
+        invite: Invite,
+        rows: Option<Batch>,
+    ) -> Result<Anchor> {
         if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
             return Err(Error::Invalid(
                 "the invite names no usable stores; ask for a new one".into(),
@@ -58,6 +77,9 @@ impl Space {
         // must be on the disk first.
         (anchor.joining, anchor.unsent) = (Some(invite), Some(profile));
         env.disk.save_anchor(&anchor)?;
+        if let Some(rows) = rows {
+            env.disk.open(&keys.database_key())?.write(rows, true)?;
+        }
         send_request(env, &reach, &keys, anchor).await
     }
 

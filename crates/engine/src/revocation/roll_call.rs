@@ -41,7 +41,9 @@ impl Space {
             return Ok(());
         }
         let (sleepers, erased) = (self.sleepers(&leavers, &staying), self.erased_saves(&job.from));
-        let (sleepers, erased) = tokio::try_join!(biased; sleepers, erased)?;
+        let invites = leavers.iter().map(|lost| self.tell_of_hidden_invites(*lost));
+        let invites = futures::future::try_join_all(invites);
+        let (sleepers, erased, _) = tokio::try_join!(biased; sleepers, erased, invites)?;
         let mut marks = Vec::new();
         for (writer, sequence) in erased {
             self.reach.rare("a tally showed that saves had been erased");

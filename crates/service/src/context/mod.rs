@@ -16,7 +16,7 @@ use std::{
 use anyhow::Result;
 use cranny_api::{Answer, Caller, Cure, Manner, Message, Reply, Request, Secret};
 use cranny_device::{Device, Error};
-use cranny_platform::memory::Swap;
+use cranny_platform::{memory::Swap, secrets};
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use tokio::{
     sync::mpsc::{UnboundedReceiver, UnboundedSender},
@@ -59,6 +59,10 @@ impl Context {
 
     /// Carries out a request, first asking for the passphrase if it needs one.
     pub async fn run(self, request: Request) -> Result<(), Failure> {
+        if self.shared.settings.is_daemon && self.caller.env.keys().any(|it| secrets::is_secret(it))
+        {
+            self.shared.note_secrets();
+        }
         let work = async {
             let needs_keys = matches!(request.manner(), Manner::Once | Manner::Resumable);
             if needs_keys && self.is_locked() && self.device().home().has_passphrase()? {
@@ -146,6 +150,7 @@ impl Context {
 
     /// Unlocks the device, asking for its passphrase if it has one.
     pub async fn unlock(&self) -> Result<()> {
+        self.shared.note_secrets();
         let (home, mut passphrase) = (self.device().home(), None);
         let if_forgotten = || {
             format!(

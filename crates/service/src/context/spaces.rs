@@ -81,14 +81,14 @@ impl Context {
     pub async fn open(&self, slot: &Slot) -> Result<Session, Failure> {
         match slot.is_joining() && self.timeout().is_none() {
             true => self.glance(slot, Duration::ZERO).await,
-            false => self.retry_in(Some(slot), || self.attend(slot)).await,
+            false => self.retry_in(Some(slot), || self.take_up(slot)).await,
         }
     }
 
     /// Opens the space that holds a typed path.
     pub async fn session(&self, typed: &Path) -> Result<Session> {
         let slot = self.device().slot_of(&self.path(typed))?;
-        Ok(self.retry_in(Some(&slot), || self.attend(&slot)).await?)
+        Ok(self.retry_in(Some(&slot), || self.take_up(&slot)).await?)
     }
 
     /// Makes one brief attempt to open a space, for a command that must also answer offline.
@@ -104,6 +104,18 @@ impl Context {
             Ok(session)
         };
         self.briefly(slot, more, reached).await
+    }
+
+    /// Opens a space for a command that may save or change the keys. It must first know whom the user has
+    /// revoked while it was out of reach. `cranny run` sees to that by itself.
+    async fn take_up(&self, slot: &Slot) -> cranny_device::Result<Session> {
+        let session = self.attend(slot).await?;
+        if !self.is_running()
+            && self.device().requests()?.iter().any(|it| it.slots.contains(&slot.id))
+        {
+            self.device().hand_over_requests(&session).await?;
+        }
+        Ok(session)
     }
 
     /// Every request opens its spaces here, which tells them that their user is present.

@@ -37,6 +37,7 @@ pub async fn about(cx: &Context) -> Result<()> {
         is_running: cx.is_running(),
         user_home: cx.env("HOME").map(|home| cx.path(home.as_ref()).into()),
         release: env!("CARGO_PKG_VERSION").into(),
+        proxies: cranny_store::proxy_settings().into_iter().collect(),
     }));
     Ok(())
 }

@@ -18,6 +18,7 @@ pub async fn run(args: Evict, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let evicting = cx.retry(|| session.folder.unfollow(path.as_ref()));
     let evicted = cx.showing(|| Progress::CheckingFilesAreStored, evicting).await?;
+    session.folder.discard_displaced().await?;
     let kept = describe::texts(&evicted.kept);
     cx.reply(Reply::Evicted { removed: evicted.removed, kept });
     if let Some(path) = &path {

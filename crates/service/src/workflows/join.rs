@@ -21,10 +21,11 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     cx.check_proxy()?;
     super::store::check_folder_for(&folder, &invite.homes, cx)?;
     cx.confirm_adoption(&folder, invite.space).await?;
-    let slot =
-        cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone())).await?;
-    if let Some(chosen) = chosen.clone() {
-        device.choose_before_entry(slot.id, chosen).await?;
+    let earlier = device.slot_of(&folder).ok().map(|slot| slot.id);
+    let requested = cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone()));
+    let slot = super::travel::replacing_entry(&folder, requested, cx).await?;
+    if let Some(chosen) = chosen.as_ref().filter(|_| earlier == Some(slot.id)) {
+        cx.retry(|| device.choose_before_entry(slot.id, chosen.clone())).await?;
     }
     // An invite that has expired gets no request, so no answer will come.
     let has_asked =

@@ -63,7 +63,7 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
     })?;
     cx.check_can_confirm(Confirmation::SameWords)?;
     let meeting = cx.retry(|| Meeting::new(cx.device(), first)).await?;
-    cx.reply(Reply::Code(meeting.code().to_string()));
+    cx.reply(Reply::Code(meeting.written_code()));
     let caught_up = try_join_all(sessions.iter().map(|session| cx.catch_up(session)));
     let (caller, _) = futures::try_join!(
         poll(cx, || Progress::AwaitingNewDevice, || meeting.caller()),

@@ -6,7 +6,8 @@ use cranny_api::{
     events::{Event, FileEvent, SpaceEvent, Stop},
 };
 use cranny_device::{Error, Session, SlotId};
-use futures::{StreamExt, stream::FuturesUnordered};
+use cranny_platform::secrets;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use crate::{
@@ -28,7 +29,7 @@ pub async fn run(stays: bool, cx: &Context) -> Result<()> {
         cx.device().lock().await;
         // The lock has taken the passphrase from one process, and a service hands it to each new one.
         if let Some(purge) = &cx.shared().settings.purge
-            && std::env::var_os("CRANNY_PASSPHRASE").is_some()
+            && std::env::vars_os().any(|(name, _)| name.to_str().is_some_and(secrets::is_secret))
         {
             purge();
             return std::future::pending().await;
@@ -58,7 +59,8 @@ pub async fn run(stays: bool, cx: &Context) -> Result<()> {
             tokio::select! {
                 Some(()) = feeds.next() => {}
                 news = news.recv() => match news {
-                    Some(News::Running(feed)) => feeds.push(feed.follow(cx)),
+                    Some(News::Running(feed)) => feeds.push(feed.follow(cx).boxed()),
+                    Some(News::Gone) => feeds.push(latch::forget_departed_space(cx).boxed()),
                     Some(News::Other(event)) => cx.publish(event),
                     None => break,
                 },
@@ -75,6 +77,7 @@ pub async fn run(stays: bool, cx: &Context) -> Result<()> {
 
 enum News {
     Running(Feed),
+    Gone,
     Other(Event),
 }
 
@@ -90,7 +93,7 @@ struct Feed {
 
 impl News {
     fn of(event: cranny_device::Event<'_>) -> Self {
-        use cranny_device::Event::{CardUsed, Noticed, Running, Stopped};
+        use cranny_device::Event::{CardUsed, Gone, Noticed, Running, Stopped};
         let label = |session: &Session| Label(session.slot, session.root().into());
         match event {
             Running(session) => {
@@ -106,6 +109,7 @@ impl News {
                 let device = super::card::holding::name_of(held);
                 Self::Other(Event::CardUsed { device, cut_off: outcomes.len() - pending, pending })
             }
+            Gone => Self::Gone,
             Stopped(slot, error) => {
                 Self::Other(Label(slot.id, slot.folder().into()).on(stop(error)))
             }

@@ -38,7 +38,13 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         let tended = cx.within(cx.device().tend_ties(args.folder.is_none())).await;
-        tended.unwrap_or(Ok(())).map_err(Failure::from)
+        for (name, error) in tended.transpose()?.unwrap_or_default() {
+            let why =
+                format!("a paired device offers {name:?}, which cannot be joined yet: {error}");
+            let failure = Failure::error(why).hint("Each sync tries again.");
+            cx.reply(cranny_api::travel::Reply::Overridden(failure.0));
+        }
+        Ok(())
     };
     let (mut outcomes, tended) = futures::join!(passes.clone(), ties);
     outcomes.push(tended);

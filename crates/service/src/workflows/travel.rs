@@ -8,7 +8,7 @@ use cranny_api::{
     Confirmation, LocalPath, Progress, Text,
     travel::{self, KeysLeft, Obstacle, Reply, Travel},
 };
-use cranny_device::{Leftover, Session, Slot, resolve};
+use cranny_device::{Charge, Leftover, Session, Slot, resolve};
 use cranny_engine::{Departure, EarlierPickups, Errand, Hindrance, Stage};
 use cranny_folder::{Cleared, Folder};
 use cranny_format::DeviceId;
@@ -16,6 +16,7 @@ use cranny_format::DeviceId;
 use crate::{context::Context, describe, failure::Failure, passes, words};
 
 pub async fn run(args: Travel, cx: &Context) -> Result<()> {
+    let _declining = args.folders.is_empty().then(|| cx.device().decline_new_spaces());
     let (slots, leftovers) = choose(&args.folders, cx)?;
     let had_card = cx.device().wallet().stubs()?.live.is_some();
     if args.revoked {
@@ -47,6 +48,9 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     for folder in outside.chain(former).filter(|_| args.delete_unsynced) {
         check_saved(folder, &args).map_err(|error| still_here(error.into(), &folders))?;
     }
+    for slot in slots.iter().filter(is_outside) {
+        check_unverified(slot.folder(), &args).map_err(|error| still_here(error, &folders))?;
+    }
     for slot in slots.iter().filter(|slot| !slot.is_in_use()) {
         check_present(slot, cx).map_err(|error| still_here(error.into(), &folders))?;
         check_requests(slot, true, cx)?;
@@ -58,10 +62,13 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let mut is_invited = false;
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
-            let is_resumed = leftover_at(folder, cx)?.is_some();
             let mut unread = None;
             let removed = match slots.get(index) {
-                Some(slot) if args.offline => abandon(slot, args.force, cx).await.map(|()| 0)?,
+                Some(slot) if args.offline => {
+                    // The question may have stood for long.
+                    slot.is_in_use().then(|| check_saved(folder, &args)).transpose()?;
+                    abandon(slot, args.force, cx).await.map(|()| 0)?
+                }
                 Some(slot) => {
                     let session = cx.device().open_session(slot.id);
                     unread = session.map(|it| it.space.unread_changes()).transpose()?;
@@ -73,7 +80,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
                 }
                 None => 0,
             };
-            finish(folder, (removed, unread), is_resumed, &args, cx).await
+            finish(folder, (removed, unread), &args, cx).await
         };
         match removed.await {
             Ok(is_clear) => unclear.extend((!is_clear).then(|| folder.clone())),
@@ -83,6 +90,11 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
                 );
             }
         }
+    }
+    let arrived = Vec::from_iter(cx.device().slots()?.iter().map(|slot| slot.folder().to_owned()));
+    if args.folders.is_empty() && !arrived.is_empty() {
+        let failure = Failure::error("another space has come meanwhile").hint("Run this again.");
+        return Err(still_here(failure, &[unclear, arrived].concat()).into());
     }
     cx.reply(Reply::Travelled);
     super::card::own::see_off(had_card, cx).await?;
@@ -151,7 +163,15 @@ async fn prepare(slot: &Slot, args: &Travel, cx: &Context) -> Result<()> {
         if !args.force {
             super::mount::check_saved(slot, cx)?;
         }
-        return check_requests(slot, args.force, cx);
+        check_requests(slot, args.force, cx)?;
+        for charge in cx.device().charges(slot.id)? {
+            match (args.force, charge) {
+                (false, _) => return Err(charged_with(charge, slot.folder()).into()),
+                (true, Charge::Signpost) => cx.reply(Reply::SignpostOwed(folder())),
+                (true, Charge::Vault) => {}
+            }
+        }
+        return Ok(());
     }
     let session = cx.open(slot).await.map_err(suggest_offline)?;
     let files = passes::pass(cx, &session).await.map_err(suggest_offline)?;
@@ -227,6 +247,21 @@ fn check_saved(root: &Path, args: &Travel) -> Result<()> {
         .into())
 }
 
+/// Refuses to delete what an earlier entry had synced. A store that shut this device out may have lost that.
+fn check_unverified(root: &Path, args: &Travel) -> Result<(), Failure> {
+    // Its marker is one.
+    let has_files =
+        Folder::owner_of(root).is_some() && root.read_dir().is_ok_and(|it| it.count() > 1);
+    if !has_files || !args.delete_unsynced || args.force || args.offline {
+        return Ok(());
+    }
+    let folder = words::path(root);
+    Err(Failure::error(format!(
+        "this device is not in {folder}, so it cannot check that those files are stored"
+    ))
+    .hint("Nothing was removed. Have it let in first, or add --force to delete them unchecked."))
+}
+
 /// Fails if the folder of a space that is not in use may be on a drive that is not mounted.
 fn check_present(slot: &Slot, cx: &Context) -> Result<()> {
     // A folder has its marker at least, once its device has been let in.
@@ -300,7 +335,6 @@ async fn abandon(slot: &Slot, force: bool, cx: &Context) -> Result<(), Failure> 
 async fn finish(
     root: &Path,
     (removed, unread): (u64, Option<usize>),
-    is_resumed: bool,
     args: &Travel,
     cx: &Context,
 ) -> Result<bool> {
@@ -320,13 +354,14 @@ async fn finish(
         left.extend(names.map(|name| name.to_string_lossy().into_owned()));
     }
     let question = Confirmation::DeleteUnsynced { folder: folder(), left: describe::texts(&left) };
-    // Its user may have gone on working there since an earlier run.
-    let is_given_up =
-        args.delete_unsynced && (args.force || !is_resumed || !leftover.has_later_files());
+    // Its user may have gone on working there since the files were checked.
+    let has_later_files = leftover.has_later_files();
+    let is_given_up = args.delete_unsynced && (args.force || !has_later_files);
+    let is_as_shown = || has_later_files || !leftover.has_later_files();
     if args.delete_unsynced && !is_given_up {
         cx.reply(Reply::HasLaterFiles(folder()));
     }
-    if !left.is_empty() && (is_given_up || cx.is_told_yes(question).await?) {
+    if !left.is_empty() && (is_given_up || cx.is_told_yes(question).await? && is_as_shown()) {
         match cranny_folder::remove_contents(root) {
             Ok(()) => left.clear(),
             Err(error) => {
@@ -417,11 +452,7 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
         cx.reply(Reply::RevocationDropped { folder: slot.folder().into(), who: name });
     }
     for errand in cx.device().errands(slot.id)? {
-        let what = match errand {
-            Errand::Unshare => travel::Errand::Unshare,
-            Errand::Role => travel::Errand::Role,
-            Errand::Store => travel::Errand::Store,
-        };
+        let what = describe_errand(errand);
         if !force {
             return Err(Failure::unfinished(format!("{what} in {folder} is not saved"))
                 .hint("Run `cranny sync` first, or add --force to drop that.")
@@ -430,6 +461,30 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
         cx.reply(Reply::ErrandDropped(slot.folder().into(), what));
     }
     Ok(())
+}
+
+fn describe_errand(errand: Errand) -> travel::Errand {
+    match errand {
+        Errand::Unshare => travel::Errand::Unshare,
+        Errand::Role => travel::Errand::Role,
+        Errand::Store => travel::Errand::Store,
+    }
+}
+
+/// Runs what may replace a folder's entry, and names the requests that have gone with that.
+pub async fn replacing_entry<T>(
+    folder: &Path,
+    entering: impl Future<Output = T>,
+    cx: &Context,
+) -> T {
+    let id = || cx.device().slot_of(folder).ok().map(|slot| slot.id);
+    let before = id();
+    let errands = before.and_then(|slot| cx.device().errands(slot).ok());
+    let entered = entering.await;
+    for errand in errands.into_iter().flatten().filter(|_| id() != before) {
+        cx.reply(Reply::ErrandDropped(folder.into(), describe_errand(errand)));
+    }
+    entered
 }
 
 /// Tells the other devices that this one leaves, and refuses if the last that it counted on does too.
@@ -451,17 +506,13 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
     let folder = words::path(session.root());
     let failure = match cx.retry(|| session.space.hindrance_to_leaving()).await? {
         // The other admins may leave too, each counting on another to print it.
-        None if session.signpost_owed()?.is_some() => {
-            Failure::error(format!("the recovery kit of {folder} needs a new signpost, which only an admin can print"))
-                .hint("Nothing was removed. Run `cranny signpost FOLDER`, and keep that with the kit. If you have one, --force goes ahead.")
-        }
+        None if session.signpost_owed()?.is_some() => charged_with(Charge::Signpost, session.root()),
         None => return Ok(()),
         Some(Hindrance::Revocation) => {
             Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
                 .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
         }
-        Some(Hindrance::Lender) => Failure::error(format!("this device lends the older files of {folder}"))
-            .hint("Nothing was removed. Run `cranny lender off` first, or add --force if you have the kit."),
+        Some(Hindrance::Lender) => charged_with(Charge::Vault, session.root()),
         Some(Hindrance::StoreOut) => Failure::unfinished(format!(
             "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
         ))
@@ -472,4 +523,16 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
         .hint("Nothing was removed. Pair a device that stays behind, sync one whose `travel` was stopped, or add --force if you have the kit."),
     };
     Err(failure.into())
+}
+
+fn charged_with(charge: Charge, root: &Path) -> Failure {
+    let folder = words::path(root);
+    match charge {
+        Charge::Signpost => {
+            Failure::error(format!("the recovery kit of {folder} needs a new signpost, which only an admin can print"))
+                .hint("Nothing was removed. Run `cranny signpost FOLDER`, and keep that with the kit. If you have one, --force goes ahead.")
+        }
+        Charge::Vault => Failure::error(format!("this device lends the older files of {folder}"))
+            .hint("Nothing was removed. Run `cranny lender off` first, or add --force if you have the kit."),
+    }
 }

@@ -57,13 +57,11 @@ pub struct Options {
     #[arg(long)]
     pub dir: PathBuf,
     /// A token to accept; repeats. With no token, only a loopback address may be served
-    #[arg(
-        long = "token",
-        value_name = "TOKEN",
-        env = "CRANNY_STORE_TOKEN",
-        hide_env_values = true
-    )]
+    #[arg(long = "token", value_name = "TOKEN")]
     pub tokens: Vec<String>,
+    /// The token to accept if neither --token nor --token-file is given
+    #[arg(long, value_name = "TOKEN", env = "CRANNY_STORE_TOKEN", hide_env_values = true)]
+    pub default_token: Option<String>,
     /// A file of tokens to accept, one a line. Removing a line cancels that token within a second
     #[arg(long, value_name = "FILE")]
     pub token_file: Option<PathBuf>,
@@ -96,6 +94,7 @@ impl Options {
             listen: (Ipv4Addr::LOCALHOST, 0).into(),
             dir: dir.into(),
             tokens: Vec::new(),
+            default_token: None,
             token_file: None,
             log: None,
             log_labelled_gets_only: false,
@@ -106,7 +105,10 @@ impl Options {
 
     /// The tokens that are not from the file.
     fn given(&self) -> impl Iterator<Item = String> {
-        self.tokens.iter().filter(|token| !token.is_empty()).cloned()
+        // Clients read that variable too, so a shell may hold a token that the file is to cancel.
+        let is_unsaid = self.tokens.is_empty() && self.token_file.is_none();
+        let default = self.default_token.as_ref().filter(|_| is_unsaid);
+        self.tokens.iter().chain(default).filter(|token| !token.is_empty()).cloned()
     }
 
     /// The tokens to accept now, or `None` to accept every request.

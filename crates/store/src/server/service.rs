@@ -184,6 +184,8 @@ impl Service {
             return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
         match Limited::new(body, OBJECT_BYTES_MAX).collect().await {
+            // The body may take any time, and the token be removed meanwhile.
+            _ if !self.is_authorized(head) => Err(StatusCode::UNAUTHORIZED),
             Ok(body) if !REFUSED_HEADERS.iter().any(|name| head.headers.contains_key(name)) => {
                 Ok(body.to_bytes())
             }

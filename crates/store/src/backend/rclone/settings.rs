@@ -47,6 +47,7 @@ const UNWANTED_VARIABLES: [&str; 10] = [
 /// Options would not do: rclone ignores one that repeats its default, and an older one stops at any
 /// that it does not know. Only a variable that names a remote goes before these, so those are removed.
 pub(super) fn pin(command: &mut Command) {
+    cranny_platform::secrets::withhold_own(command.as_std_mut());
     for name in UNWANTED_VARIABLES {
         command.env_remove(name);
     }

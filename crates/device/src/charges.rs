@@ -1,0 +1,57 @@
+//! What a space may be left without if this device goes.
+//!
+//! Only its database tells, and that opens only while the stores answer. So an empty file beside it notes
+//! each charge, for a journey with no connection.
+
+use std::{fs, path::PathBuf};
+
+use cranny_platform::files;
+
+use crate::{Device, Error, Home, Result, Session, SlotId, database_path};
+
+/// Something that may rest on this device alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Charge {
+    /// The recovery kit needs a signpost, which it has not printed.
+    Signpost,
+    /// It lends the space's older files.
+    Vault,
+}
+
+impl Charge {
+    pub(crate) const ALL: [Self; 2] = [Self::Signpost, Self::Vault];
+
+    pub(crate) fn note(self, home: &Home, slot: SlotId) -> PathBuf {
+        database_path(home.dir(), slot).with_extension(match self {
+            Self::Signpost => "signpost",
+            Self::Vault => "lender",
+        })
+    }
+}
+
+impl Device {
+    /// A space's charges, as they were when it was last open.
+    pub fn charges(&self, slot: SlotId) -> Result<Vec<Charge>> {
+        self.open_session(slot).map(|session| session.note_charges()).transpose()?;
+        Ok(Charge::ALL.into_iter().filter(|it| it.note(self.home(), slot).exists()).collect())
+    }
+}
+
+impl Session {
+    pub(crate) fn note_charges(&self) -> Result<()> {
+        for charge in Charge::ALL {
+            let holds = match charge {
+                Charge::Signpost => self.signpost_owed()?.is_some(),
+                Charge::Vault => self.space.status().vault.lenders.contains(&self.space.device()),
+            };
+            let note = charge.note(self.home(), self.slot);
+            match (holds, note.exists()) {
+                (true, false) => files::private_file().open(&note).map(drop),
+                (false, true) => fs::remove_file(&note),
+                _ => Ok(()),
+            }
+            .map_err(Error::at(&note))?;
+        }
+        Ok(())
+    }
+}
