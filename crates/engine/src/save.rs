@@ -29,6 +29,10 @@ use crate::{
     tables::{self, Table},
 };
 
+/// How long a source's word that it is wanted counts. Asking again may cost the whole save, so a
+/// busy file must not be asked twice in a row.
+const ANSWER_LASTS: std::time::Duration = std::time::Duration::from_millis(500);
+
 impl Space {
     /// Uploads the changes' content, then writes one manifest. Calls may overlap.
     ///
@@ -49,8 +53,9 @@ impl Space {
     /// If one fails, the outcome of the others is [`Error::Waiting`]. Of those in a knot that want
     /// one path, the first gets the name.
     ///
-    /// `confirm` runs just before the manifest is signed, and its error ends the save. It must not
-    /// call back into the space.
+    /// `confirm` runs just before the manifest is signed, and its error ends the save. Of the
+    /// space it may ask only [`Self::stands`]. A source that is no longer wanted by then is left
+    /// out, or ends the save, with [`Error::UNWANTED`].
     pub async fn save_tied(
         &self,
         mut changes: Vec<Change>,
@@ -108,13 +113,19 @@ impl Space {
 
         let uploaded = !stored.uploads.is_empty();
         let (mut contents, mut ready) = (stored.contents.into_iter(), Vec::new());
-        for (change, plan) in changes.into_iter().zip(plans) {
+        let (sources, asked_at) = (Vec::from_iter(changes.iter().map(source_of)), self.now());
+        let check_wanted = |at: usize| match &sources[at] {
+            Some(source) if !source.is_wanted() => Err(Error::UNWANTED),
+            _ => Ok(()),
+        };
+        for (at, (change, plan)) in changes.into_iter().zip(plans).enumerate() {
             ready.push(plan.and_then(|mut plan| {
                 let node = match change.target {
                     Target::File { path, attributes, .. }
                     | Target::Copy { path, attributes, .. } => {
                         let content = plan.copied.take().map(Ok).or_else(|| contents.next());
                         let content = content.expect("each planned file was stored")?;
+                        check_wanted(at)?;
                         let attributes = match change.base.is_empty() {
                             true => attributes,
                             false => self.unfollowed(attributes),
@@ -164,6 +175,11 @@ impl Space {
         };
         let draft = |state: &State| {
             confirm()?;
+            if self.now() > asked_at + ANSWER_LASTS {
+                (0..outcomes.len())
+                    .filter(|at| outcomes[*at].is_ok())
+                    .try_for_each(check_wanted)?;
+            }
             transfer.clearance.check(state, self.now())?;
             self.check_content_of(&facts)?;
             transfer.keep(&used);
@@ -308,6 +324,12 @@ impl Space {
         Ok(Ok(plan))
     }
 
+    /// Whether a [`Target::Copy`] of a version would do without its bytes.
+    pub fn can_copy(&self, version: VersionRef) -> Result<bool> {
+        Ok(!self.with(|state| state.chains.is_stranded())
+            && self.reusable_whole(version)?.is_some())
+    }
+
     /// The content of a version, or of one that repeats it, if all of it is [`Self::reusable`].
     fn reusable_whole(&self, version: VersionRef) -> Result<Option<Content>> {
         for version in self.past_repeats(&[version])? {
@@ -372,6 +394,10 @@ impl State {
             || self.standing.revoked.iter().any(was_admin)
             || self.is_abandoned()
     }
+}
+
+fn source_of(change: &Change) -> Option<Arc<dyn crate::Source>> {
+    if let Target::File { source, .. } = &change.target { Some(source.clone()) } else { None }
 }
 
 /// Documents made together get consecutive ids, which keeps their rows together in every database.

@@ -287,6 +287,17 @@ impl Examiner<'_> {
         Ok((was == stamp || is_copy).then_some(Shelved { record, has_time }))
     }
 
+    /// That record for a file which was edited, if nobody else has changed its document meanwhile.
+    pub fn shelved_parent(&self, path: &DocPath, facts: &Facts) -> Result<Option<Record>> {
+        let is_uncovered =
+            facts.record.is_none() && facts.stamp().is_some() && self.was_covered(path, false);
+        let Some(entry) = facts.entry.as_ref().filter(|_| is_uncovered) else { return Ok(None) };
+        let record = self.shared.index.shelved(path)?.filter(|it| it.is_shown_by(entry));
+        Ok(record.and_then(|it| {
+            Some(Record { file: Some(LocalCopy { trusted: false, ..it.file? }), ..it })
+        }))
+    }
+
     /// Whether an unrecorded file may be a copy of a version that the space no longer keeps. If it
     /// keeps all, a file that none explains was never saved, or the stores have lost it.
     pub fn may_be_outdated(&self, path: &DocPath, stamp: &Stamp) -> Result<bool> {

@@ -1,6 +1,8 @@
 //! Keeping the brakes in the index, so that another process neither counts from nothing nor lets
 //! anything go.
 
+use cranny_format::DocPath;
+
 use crate::{Result, folder::Shared, policy::Brake, state::State};
 
 impl State {
@@ -17,6 +19,23 @@ impl State {
 }
 
 impl Shared {
+    /// Holds the deletion of each of these, even before the brakes are loaded. Only a round calls it.
+    pub fn hold_deletions<'a>(
+        &self,
+        paths: impl ExactSizeIterator<Item = &'a DocPath>,
+    ) -> Result<()> {
+        if paths.len() == 0 {
+            Ok(())
+        } else if self.state.lock().loaded {
+            paths.for_each(|path| self.state.lock().vanished.brake.hold_alone(path));
+            self.store_brakes()
+        } else {
+            let mut brakes = self.index.brakes()?;
+            paths.for_each(|path| brakes[0].hold_alone(path));
+            self.index.set_brakes(&brakes)
+        }
+    }
+
     /// Makes the brakes durable, if they have changed. Only a round calls it.
     pub fn store_brakes(&self) -> Result<()> {
         self.store_hindsight()?;

@@ -50,5 +50,10 @@ fn local_copy(
     let copy = shared.index.record(path)?.and_then(|record| record.file).filter(|copy| {
         copy.trusted && copy.info.hash == file.hash && tree.look(path) == Local::File(copy.stamp)
     });
-    Ok(copy.map(|copy| FileSource::new(tree.clone(), path.clone(), copy.stamp, Meter::default())))
+    let source =
+        copy.map(|it| FileSource::new(tree.clone(), path.clone(), it.stamp, Meter::default()));
+    let is_it = |it: &FileSource| {
+        shared.trusts_stamp(tree, path) || it.hash(&shared.space.content_key()) == Ok(file.hash)
+    };
+    Ok(source.filter(is_it).map(FileSource::for_saving))
 }

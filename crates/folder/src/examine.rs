@@ -136,7 +136,7 @@ impl Examiner<'_> {
             if facts.is_as_stamped()
                 && !facts.ignored
                 && is_affordable
-                && !self.shared.trusts_stamps(self.tree)
+                && !self.shared.trusts_stamp(self.tree, path)
             {
                 match self.hash(path, stamp) {
                     Ok(hash) => facts.hash = Some(hash),
@@ -238,6 +238,13 @@ impl Examiner<'_> {
         }
         if step == Step::Save && self.is_old_copy(path, &facts)? {
             doubt = Some(WaitReason::OldCopy);
+        }
+        if step == Step::Save
+            && doubt.is_none()
+            && database.is_none()
+            && let Some(parent) = self.shelved_parent(path, &facts)?
+        {
+            step = Step::Recognise(parent.into());
         }
         let copy_of = self.copy_of(path, &facts, doubt == Some(WaitReason::OldCopy))?;
         // A database waits for its program instead, and never goes without its other parts.
@@ -363,7 +370,11 @@ impl Examiner<'_> {
     fn hash(&self, path: &DocPath, stamp: Stamp) -> Result<Hash, Finding> {
         if stamp.size > SMALL_FILE_BYTES_MAX && self.acting {
             let known = self.shared.state.lock().hashes.get(path).copied();
-            let known = known.filter(|(of, _)| *of == stamp).map(|(_, hash)| hash);
+            // A program may write with no new stamp, so its file is read again once it has let go.
+            let known = known.filter(|it| {
+                it.stamp == stamp && (!it.had_writer || self.tree.is_being_written(path))
+            });
+            let known = known.map(|it| it.hash);
             return known.ok_or_else(|| Finding::Unhashed(path.clone(), stamp));
         }
         let hash = self.source(path, stamp).hash(&self.shared.space.content_key());

@@ -97,7 +97,8 @@ impl Shared {
             let stray = self.space.revision(parting.base[1])?;
             due.extend(stray.is_some_and(|it| it.live).then_some(parting));
         }
-        self.save_in_turn(due, &[]).await
+        let confirm = self.while_bases_stand(&due)?;
+        self.save_in_turn(due, &[], &confirm).await
     }
 
     /// An open link that shows a version of this document.

@@ -22,7 +22,7 @@ use crate::{
     rereading::Cursor,
 };
 
-/// The first byte of each table's keys. This crate owns `0x80..0x90`.
+/// The first byte of each table's keys. This crate owns `0x80..0x90` and `0xa0..0xa8`.
 const RECORDS: u8 = 0x80;
 const SELECTION: u8 = 0x81;
 const INTENTS: u8 = 0x82;
@@ -38,6 +38,7 @@ const RULES: u8 = 0x8b;
 const BRAKES: u8 = 0x8c;
 const WITNESSES: u8 = 0x8d;
 const RESTORE: u8 = 0x8e;
+const STAGED: u8 = 0xa0;
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -187,7 +188,7 @@ impl Index {
     /// disk](crate::age).
     pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let mut batch = Self::writes(edits);
-        for table in [INTENTS, WITNESSES] {
+        for table in [INTENTS, WITNESSES, STAGED] {
             batch.extend(intent.map(|intent| (key(table, intent.to_be_bytes()), None)));
         }
         if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
@@ -195,10 +196,17 @@ impl Index {
 
     /// Notes edits before the files are touched, so that a crash between the two is not taken for
     /// the user's work. It becomes durable with the change of age that has to follow.
-    pub fn intend(&self, intent: u64, edits: &[Edit], witness: Option<&Witness>) -> Result<()> {
+    pub fn intend(
+        &self,
+        intent: u64,
+        edits: &[Edit],
+        witness: Option<&Witness>,
+        staged: &BTreeMap<DocPath, String>,
+    ) -> Result<()> {
         let batch = [
             (key(INTENTS, intent.to_be_bytes()), Some(encode(edits))),
             (key(WITNESSES, intent.to_be_bytes()), witness.map(encode)),
+            (key(STAGED, intent.to_be_bytes()), (!staged.is_empty()).then(|| encode(staged))),
         ];
         Ok(self.0.write(batch.into(), false)?)
     }
@@ -210,6 +218,11 @@ impl Index {
 
     pub fn witness(&self, intent: u64) -> Result<Option<Witness>> {
         self.get(&key(WITNESSES, intent.to_be_bytes()))
+    }
+
+    /// The names under which an intent's files were staged, on a disk that gives no witness.
+    pub fn staged(&self, intent: u64) -> Result<BTreeMap<DocPath, String>> {
+        Ok(self.get(&key(STAGED, intent.to_be_bytes()))?.unwrap_or_default())
     }
 
     /// The intents that were never ended.
@@ -290,7 +303,7 @@ impl Index {
     pub fn adopt(&self, age: Age, grounds: Option<Grounds>, dropped: &[DocPath]) -> Result<()> {
         let mut batch =
             Batch::from_iter(dropped.iter().map(|it| (key(RECORDS, it.as_str()), None)));
-        for table in [INTENTS, WITNESSES, SIGHTED] {
+        for table in [INTENTS, WITNESSES, STAGED, SIGHTED] {
             self.scan(&[table], |(key, _)| {
                 batch.insert(key, None);
                 Ok(())

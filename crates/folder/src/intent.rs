@@ -2,7 +2,8 @@
 //!
 //! The intent says what was to happen, and the disk how far that came. The user may have worked in
 //! the folder since. So a file has arrived if it is at its path, and also if it was staged and is no
-//! longer: it was then moved, replaced or deleted by the user.
+//! longer: it was then moved, replaced or deleted by the user. On a disk that may lose a file in the
+//! middle of a rename, she is asked whether she did.
 
 use std::collections::{BTreeSet, HashSet};
 
@@ -47,8 +48,12 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     };
     let unmoved = removals.iter().filter(|edit| holds(&edit.path, &edit.old));
     let unmoved: HashSet<_> = unmoved.filter_map(|edit| Some(stamp_of(&edit.old)?.id())).collect();
+    let mut missing = shared.index.staged(intent)?;
+    missing.retain(|path, name| tree.lacks_staged(name) && tree.look(path) == Local::Absent);
+    shared.hold_deletions(missing.keys())?;
     let (mut arrived, undone): (Vec<_>, Vec<_>) = arrivals.into_iter().partition(|edit| {
         match stamp_of(&edit.new) {
+            _ if missing.contains_key(&edit.path) => true,
             Some(new) if staging.name_of(&new).is_some() => false,
             // It was only to be retouched, so a user who took it away had the new version's bytes.
             Some(new) if stamp_of(&edit.old).is_some_and(|old| old.is_same_file(&new)) => {
@@ -106,7 +111,7 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     shared.record(tree, &edits, Some(intent))?;
     let unused = undone.iter().filter_map(|edit| staging.name_of(&stamp_of(&edit.new)?));
     // What stays is found again at the next start.
-    unused.for_each(|name| drop(tree.discard_leftover(name)));
+    unused.for_each(|name| drop(tree.discard_leftover(name, Some(&shared.space.content_key()))));
     witness.iter().for_each(|witness| tree.dismiss(witness));
     shared.state.lock().unsettled_folders.remove(&intent);
     Ok(edits)
@@ -146,7 +151,8 @@ fn finish_retouching(tree: &Tree, Edit { path, old, new }: &mut Edit) {
     else {
         return;
     };
-    let (before, shown) = (copy.stamp, vetting::attributes(path, copy.info.attributes));
+    let before = copy.stamp;
+    let shown = vetting::moved_attributes(path, before.mode, path, copy.info.attributes);
     let old = old.as_ref().and_then(|old| old.file).filter(|it| it.stamp.is_same_file(&before));
     let meant = tree.fitted(path, &before, old.map(|it| it.synced_mode(path)), shown);
     let is_ours = now.is_same_file(&before)

@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DocId, DocPath, Hash};
 
 use crate::{
     Error, Event, Item,
@@ -158,17 +158,29 @@ impl Meter {
     }
 }
 
+/// What a job has made of a large file.
+#[derive(Clone, Copy)]
+pub struct Hashed {
+    pub stamp: Stamp,
+    pub hash: Hash,
+    pub had_writer: bool,
+}
+
 async fn hash(
     shared: &Shared,
     tree: Arc<Tree>,
     path: DocPath,
     stamp: Stamp,
 ) -> crate::Result<Report> {
-    let source = FileSource::new(tree, path.clone(), stamp, shared.meter.clone());
-    let key = shared.space.content_key();
-    Ok(match offload(&*shared.runtime, move || Ok(source.hash(&key))).await? {
-        Ok(hash) => {
-            shared.state.lock().hashes.insert(path.clone(), (stamp, hash));
+    let source = FileSource::new(tree.clone(), path.clone(), stamp, shared.meter.clone());
+    let (key, place) = (shared.space.content_key(), path.clone());
+    let read = move || {
+        let had_writer = tree.is_being_written(&place);
+        Ok(source.hash(&key).map(|hash| Hashed { stamp, hash, had_writer }))
+    };
+    Ok(match offload(&*shared.runtime, read).await? {
+        Ok(hashed) => {
+            shared.state.lock().hashes.insert(path.clone(), hashed);
             Report { again: vec![path], ..Report::default() }
         }
         Err(trouble) => Report { troubles: vec![(path, trouble)], ..Report::default() },

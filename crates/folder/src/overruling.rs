@@ -1,8 +1,9 @@
 //! Ignore rules that arrive while a job is under way. They count until its manifest is signed, or its
-//! files are placed. So does a pause.
+//! files are placed. So does a pause, and for a merge any later change of what it merges.
 
 use std::{pin::pin, sync::Arc};
 
+use cranny_engine::Change;
 use cranny_format::DocPath;
 
 use crate::{
@@ -13,6 +14,10 @@ use crate::{
 pub const OVERRULED: cranny_engine::Error =
     cranny_engine::Error::Waiting("the ignore rules have changed");
 
+/// Why a merge or a parting is not signed. It is then planned anew.
+pub const OVERTAKEN: cranny_engine::Error =
+    cranny_engine::Error::Waiting("somebody has changed the file meanwhile");
+
 impl Folder {
     /// The rules as they stand for these paths. It needs no survey, and does not call the space.
     pub fn rules_for<'a>(&self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<Rules> {
@@ -22,6 +27,26 @@ impl Folder {
 }
 
 impl Shared {
+    /// A `confirm` for changes that no user has asked for, and that must not undo a later one.
+    pub fn while_bases_stand<'a>(
+        &'a self,
+        changes: &[Change],
+    ) -> Result<impl Fn() -> cranny_engine::Result<()> + use<'a>> {
+        let mut bases = Vec::new();
+        for base in changes.iter().flat_map(|change| &change.base) {
+            bases.extend(self.space.revision(*base)?.map(|it| it.version));
+        }
+        Ok(move || {
+            bases.iter().try_for_each(|it| self.space.stands(*it)?.then_some(()).ok_or(OVERTAKEN))
+        })
+    }
+
+    /// A `confirm` for what the user has asked for.
+    pub fn check_unpaused(&self) -> cranny_engine::Result<()> {
+        let is_paused = self.state.lock().transfers.is_paused;
+        if is_paused { Err(cranny_engine::Error::Waiting(crate::PAUSED)) } else { Ok(()) }
+    }
+
     pub fn rules_for<'a>(&self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<Rules> {
         let surveyed = Some(self.state.lock()).filter(|it| it.loaded).map(|it| it.ignores.clone());
         let accepted = match surveyed {

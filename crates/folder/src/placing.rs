@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
-use cranny_format::DocPath;
+use cranny_format::{DocPath, keys::ContentKey};
 
 use crate::{
     Event, Result,
@@ -18,7 +18,6 @@ use crate::{
     job::Report,
     plan::Step,
     pull::Incoming,
-    vetting,
     workers::map_all,
 };
 
@@ -35,6 +34,7 @@ struct Item {
 struct Placing<'a> {
     shared: &'a Shared,
     tree: &'a Arc<Tree>,
+    key: ContentKey,
     intent: u64,
     coming: &'a [DocPath],
     report: &'a mut Report,
@@ -64,7 +64,15 @@ pub fn apply(
     let folders = paths.iter().flat_map(ancestors).collect();
     shared.state.lock().unsettled_folders.insert(intent, folders);
 
-    let mut placing = Placing { shared, tree, intent, coming, report, gone: Vec::new() };
+    let mut placing = Placing {
+        shared,
+        tree,
+        key: shared.space.content_key(),
+        intent,
+        coming,
+        report,
+        gone: Vec::new(),
+    };
     let applied = placing.apply(items.collect(), are_flushed || downloads.is_empty());
     let gone = placing.gone;
     if let Err(error) = applied {
@@ -143,7 +151,10 @@ impl Placing<'_> {
         }
         let has_files = is_staged && items.iter().any(|item| item.staged.is_some());
         let witness = has_files.then(|| self.tree.witness()).flatten();
-        self.shared.index.intend(self.intent, &edits, witness.as_ref())?;
+        let name = |it: &Item| Some((it.change.case.path.clone(), it.staged.as_ref()?.name()?));
+        let named = items.iter().filter(|_| has_files && !self.tree.is_on_local_disk());
+        let staged = named.filter_map(name).collect();
+        self.shared.index.intend(self.intent, &edits, witness.as_ref(), &staged)?;
         self.report.stranded = Some(self.intent);
         self.shared.grow_older(self.tree, true)?;
         Ok(witness)
@@ -151,13 +162,15 @@ impl Placing<'_> {
 
     /// Takes away the file that a change removes, and says whether the change can go on.
     fn take_out(&mut self, Item { change, staged, left }: &mut Item) -> bool {
-        let Some((case, stamp)) = change.removal().and_then(|it| Some((it, it.facts.stamp()?)))
+        let Some((case, mut known)) = change.removal().and_then(|it| Some((it, it.facts.known()?)))
         else {
             return true;
         };
+        // One that only gets another name loses nothing.
+        known.hash.take_if(|_| change.is_reused);
         let displaced = match case.has_new_log(self.tree) {
             true => Err(Trouble::Changed),
-            false => self.tree.displace(&case.path, &stamp),
+            false => self.tree.displace(&case.path, &known, &self.key),
         };
         match displaced {
             Ok(file) => {
@@ -168,6 +181,7 @@ impl Placing<'_> {
                 true
             }
             Err(trouble) => {
+                self.doubt(case, &trouble);
                 self.report.troubles.push((case.path.clone(), trouble));
                 self.report.again.extend(change.paths().filter(|path| *path != case.path));
                 false
@@ -180,7 +194,7 @@ impl Placing<'_> {
         let case = &*change.case;
         let (path, old) = (&case.path, case.facts.stamp());
         let shown = case.facts.entry.as_ref().and_then(|entry| entry.file);
-        let attributes = shown.map(|file| vetting::attributes(path, file.attributes));
+        let attributes = shown.map(|file| change.attributes(file));
         Ok(Some(match (&case.step, staged, old.zip(attributes)) {
             (Step::Remove | Step::Evict, ..) => return Ok(None),
             (Step::SetAside, ..) => {
@@ -197,7 +211,8 @@ impl Placing<'_> {
                 (self.record(case, Some(stamp), false), None)
             }
             (_, Some(staged), _) => {
-                let (stamp, displaced) = staged.place(path, old.as_ref())?;
+                let (stamp, displaced) =
+                    staged.place(path, case.facts.known().as_ref(), &self.key)?;
                 let written = staged.stamp().unwrap_or_default();
                 let is_unwritten = stamp.is_unwritten_since(&written);
                 let moved = attributes.filter(|_| change.is_reused);
@@ -220,6 +235,7 @@ impl Placing<'_> {
         let placed = match placed {
             Ok(placed) => placed,
             Err(trouble) => {
+                self.doubt(&change.case, &trouble);
                 if left.as_ref().is_none_or(|file| self.tree.put_back(file).is_ok()) {
                     return change.fail(self.shared, trouble, self.report);
                 }
@@ -248,6 +264,15 @@ impl Placing<'_> {
             report.again.push(path);
         }
         report.edits.push(change.case.edit(record));
+    }
+
+    /// Has the next look read a file that was not as planned, whatever its stamp says.
+    fn doubt(&self, case: &Case, trouble: &Trouble) {
+        if *trouble == Trouble::Changed {
+            let mut state = self.shared.state.lock();
+            state.hashes.remove(&case.path);
+            state.rereading.belied.insert(case.path.clone());
+        }
     }
 
     fn note_removed(&mut self, case: &Case) {

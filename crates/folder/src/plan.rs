@@ -5,7 +5,7 @@ use cranny_format::{Hash, limits::FILE_BYTES_MAX};
 
 use crate::{
     SkipReason, WaitReason,
-    disk::{Local, Stamp},
+    disk::{Known, Local, Stamp},
     index::{LocalCopy, Record},
 };
 
@@ -91,6 +91,12 @@ impl Facts {
     /// The local file's stamp, if there is a file.
     pub fn stamp(&self) -> Option<Stamp> {
         if let Local::File(stamp) = self.local { Some(stamp) } else { None }
+    }
+
+    /// The local file, with the bytes that the plan takes it to have.
+    pub fn known(&self) -> Option<Known> {
+        let recorded = self.copy().filter(|_| self.is_as_stamped()).map(|copy| copy.info.hash);
+        Some(Known { stamp: self.stamp()?, hash: self.hash.or(recorded) })
     }
 
     /// Whether the path is a folder's, or was, or is to be.

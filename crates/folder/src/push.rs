@@ -1,27 +1,35 @@
 //! Saving local changes.
 
-use std::{path::Path, pin::pin, sync::Arc};
+use std::{
+    collections::HashMap,
+    path::Path,
+    pin::pin,
+    sync::{Arc, OnceLock},
+};
 
-use cranny_engine::{Batch, Change, Outcome, Target, Written};
+use cranny_engine::{Batch, Change, Outcome, Source, Target, Written};
 use cranny_format::{DocPath, enrolment::Role};
 use cranny_platform::directory::as_text;
 use futures::future::{Either, select};
 
 use crate::{
     Event, Item, Result, SkipReason,
-    disk::{FileSource, Local, Tree, Trouble},
+    disk::{FileId, FileSource, Leeway, Local, Tree, Trouble},
     examine::Case,
     folder::Shared,
     index::{Edit, Index, LocalCopy, Record},
     job::Report,
     knots,
-    limits::PROMPT_FILE_BYTES_MAX,
+    limits::{CLAIMED_PATHS_MAX, PROMPT_FILE_BYTES_MAX},
     overruling::{OVERRULED, Planned},
     plan::Step,
     transfers::Load,
     turns::Purpose,
     workers::offload,
 };
+
+/// What is asked just before a manifest is signed.
+pub type Confirm<'a> = dyn Fn() -> cranny_engine::Result<()> + Sync + 'a;
 
 /// A path to save or to delete.
 pub struct Outgoing {
@@ -140,15 +148,21 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
     let (folder, disk, secured) = (shared.clone(), tree.clone(), paths.clone());
     offload(&*shared.runtime, move || folder.secure(&disk, &Vec::from_iter(&secured))).await?;
 
+    let changed = Arc::new(OnceLock::new());
     let source = |change: &Outgoing| {
         let stamp = change.case.facts.stamp().filter(|_| !change.deletes())?;
         let path = change.case.path.clone();
-        let (source, folder) =
-            (FileSource::new(tree.clone(), path, stamp, shared.meter.clone()), shared.clone());
-        Some(Arc::new(match change.is_plain() {
-            true => source.in_transit(move |place| folder.path_that_syncs(place)),
-            false => source,
-        }))
+        let outlasts_saves = shared.state.lock().transfers.news.restarted.contains(&path);
+        let (leeway, folder) =
+            (Leeway { may_wait: change.is_plain(), outlasts_saves }, shared.clone());
+        let source = FileSource::new(tree.clone(), path, stamp, shared.meter.clone()).for_saving();
+        let (shared, tree, changed) = (shared.clone(), tree.clone(), changed.clone());
+        let has_turned_up = move || {
+            let path = changed.get_or_init(|| shared.changed_files(&tree)).get(&stamp.id());
+            path.is_some_and(|it| matches!(tree.look(it), Local::File(_)) && shared.syncs(it))
+        };
+        let locate = move |place: &Path| folder.path_that_syncs(place);
+        Some(Arc::new(source.in_transit(leeway, locate, has_turned_up)))
     };
     let sources: Vec<_> = all.iter().map(source).collect();
     let changes = all
@@ -188,6 +202,8 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             (outcomes, saved.err())
         }
         (_, Err(error)) if [OVERRULED, cranny_engine::Error::UNWANTED].contains(&error) => {
+            let left = all.iter().zip(&sources).filter(|it| it.1.iter().any(|it| !it.is_wanted()));
+            left.for_each(|(change, _)| shared.note_left(&change.case.path));
             return Ok(Report { again: paths, ..report });
         }
         // The device was demoted after the round had planned this.
@@ -219,6 +235,10 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             }
             Err(error) if error == cranny_engine::Error::DEFERRED => {
                 report.later.push((change.case.path.clone(), change.size()));
+            }
+            Err(error) if error == cranny_engine::Error::UNWANTED => {
+                shared.note_left(&change.case.path);
+                report.again.extend(change.paths());
             }
             Err(error) => {
                 let trouble = source.and_then(|source| source.trouble());
@@ -258,25 +278,43 @@ impl Shared {
     fn path_that_syncs(&self, place: &Path) -> Option<DocPath> {
         let inside = place.strip_prefix(self.root.canonicalize().ok()?).ok()?;
         let path = DocPath::new(&as_text(inside.as_os_str())).ok()?;
-        let is_ignored = self.state.lock().ignores.covers(path.as_str(), false);
-        (!is_ignored).then_some(path)
+        self.syncs(&path).then_some(path)
     }
 
-    /// Saves versions that are not on the disk. If they stay queued, the status comes to say so.
-    #[boxed]
-    pub async fn save_unrecorded(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
-        self.save_knotted(changes, &[]).await
+    fn syncs(&self, file: &DocPath) -> bool {
+        self.rules_for([file]).is_ok_and(|rules| rules.allow(file.as_str(), false))
     }
 
-    /// The same with knots, as [`cranny_engine::Space::save_tied`] takes them.
+    /// Where the files are that wait to be saved.
+    fn changed_files(&self, tree: &Tree) -> HashMap<FileId, DocPath> {
+        let queued =
+            Vec::from_iter(self.state.lock().queued.keys().take(CLAIMED_PATHS_MAX).cloned());
+        let identify = |path| match tree.look(&path) {
+            Local::File(stamp) => Some((stamp.id(), path)),
+            _ => None,
+        };
+        queued.into_iter().filter_map(identify).collect()
+    }
+
+    /// Notes that a file has left its path during its upload.
+    fn note_left(&self, path: &DocPath) {
+        let mut state = self.state.lock();
+        state.transfers.news.restarted.insert(path.clone());
+        // Nobody may be watching, and it may have another name now.
+        state.looks_again = true;
+    }
+
+    /// Saves versions that are not on the disk, with knots and a `confirm` as
+    /// [`cranny_engine::Space::save_tied`] takes them. If they stay queued, the status comes to say so.
     #[boxed]
-    pub async fn save_knotted(
+    pub async fn save_unrecorded(
         &self,
         changes: Vec<Change>,
         knots: &[Vec<usize>],
+        confirm: &Confirm<'_>,
     ) -> Result<Vec<Outcome>> {
         let _turn = self.turns.take(Purpose::Change, &changes).await;
-        self.save_in_turn(changes, knots).await
+        self.save_in_turn(changes, knots, confirm).await
     }
 
     /// The same for a caller that has taken its turn.
@@ -285,6 +323,7 @@ impl Shared {
         &self,
         changes: Vec<Change>,
         knots: &[Vec<usize>],
+        confirm: &Confirm<'_>,
     ) -> Result<Vec<Outcome>> {
         if changes.is_empty() {
             return Ok(Vec::new());
@@ -294,7 +333,7 @@ impl Shared {
             is_in_chain = true;
             Batch::new()
         };
-        let saved = self.space.save_tied(changes, knots, || Ok(()), remember).await;
+        let saved = self.space.save_tied(changes, knots, confirm, remember).await;
         self.state.lock().has_unlisted |= is_in_chain && saved.is_err();
         Ok(saved?)
     }

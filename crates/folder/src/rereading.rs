@@ -3,7 +3,7 @@
 //! Each full survey takes the next files in order, so every file has its turn within a known number of
 //! passes. The status says how much was left for later ones.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,8 @@ pub struct Rereading {
     /// The large files that look unchanged and are left to jobs, with their sizes. They are no changes
     /// yet, and count as unread.
     pub under_way: BTreeMap<DocPath, u64>,
+    /// The files that were about to be replaced, and were not as their stamps said.
+    pub belied: HashSet<DocPath>,
     /// It is stored only once the files before it have been read.
     reached: Option<Cursor>,
 }
@@ -90,7 +92,11 @@ impl Shared {
         }
         let passed_over = due.iter().filter(|(_, size)| !acting && *size > SMALL_FILE_BYTES_MAX);
         let unread_bytes = unread.iter().chain(passed_over).map(|(_, size)| size).sum();
-        let rereading = &mut self.state.lock().rereading;
+        let State { rereading, hashes, queue, skipped, .. } = &mut *self.state.lock();
+        // A hash that no round is about to use was taken before its file had to wait.
+        due.iter()
+            .filter(|(path, _)| !queue.contains(path) || skipped.contains_key(path.as_str()))
+            .for_each(|it| _ = hashes.remove(&it.0));
         (rereading.unread_bytes, rereading.reached) = (unread_bytes, reached);
         Ok(due.into_iter().map(|(path, _)| path).collect())
     }
@@ -106,8 +112,9 @@ impl Shared {
     }
 
     /// Whether a file with its recorded stamp need not be read.
-    pub fn trusts_stamps(&self, tree: &Tree) -> bool {
-        tree.stamps_every_write() && !self.state.lock().rereading.is_complete
+    pub fn trusts_stamp(&self, tree: &Tree, path: &DocPath) -> bool {
+        let is_in_doubt = |it: &Rereading| it.is_complete || it.belied.contains(path);
+        tree.stamps_every_write() && !is_in_doubt(&self.state.lock().rereading)
     }
 
     /// Has the index stop trusting a stamp that has hidden an edit. A later run would otherwise call

@@ -13,6 +13,7 @@ use crate::{
     job::Report,
     limits::SMALL_FILE_BYTES_MAX,
     merge::{self, Content, Merged, Unread},
+    overruling::OVERTAKEN,
     workers::offload,
 };
 
@@ -93,9 +94,15 @@ impl Pending {
 
     async fn save(self, shared: &Shared, report: &mut Report) -> Result<()> {
         let (changes, paths): (Vec<_>, Vec<_>) = self.merges.into_iter().unzip();
-        let merged = match paths.contains(&None) {
-            true => shared.save_unrecorded(changes).await?,
-            false => or_both_sides(shared.save_unrecorded(changes).await)?.unwrap_or_default(),
+        let confirm = shared.while_bases_stand(&changes)?;
+        let merged = match shared.save_unrecorded(changes, &[], &confirm).await {
+            Err(Error::Engine(error)) if error == OVERTAKEN => {
+                let disputed = &mut shared.state.lock().disputed;
+                self.tried.into_iter().for_each(|(doc, _)| _ = disputed.entry(doc).or_default());
+                return Ok(());
+            }
+            saved if paths.contains(&None) => saved?,
+            saved => or_both_sides(saved)?.unwrap_or_default(),
         };
         for (outcome, path) in merged.into_iter().zip(paths) {
             if let Some((written, path)) = or_both_sides(outcome.map_err(Error::from))?.zip(path) {
@@ -159,6 +166,12 @@ async fn change(shared: &Shared, tree: &Arc<Tree>, merged: Merged) -> Result<Cha
     let Merged { base, path, attributes, content } = merged;
     let source = match content {
         Content::Text(text) => Arc::new(text.as_bytes().to_vec()),
+        Content::Of(it)
+            if it.file.is_some_and(|file| file.size > SMALL_FILE_BYTES_MAX)
+                && shared.space.can_copy(it.version)? =>
+        {
+            return Ok(Change { base, target: Target::Copy { path, attributes, of: it.version } });
+        }
         Content::Of(version) => content::sources(shared, tree, &[&version]).await?.remove(0)?,
     };
     Ok(Change { base, target: Target::File { path, attributes, source } })

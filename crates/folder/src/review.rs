@@ -61,7 +61,8 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     }
     // Only now: what lies in the staging directory shows how far those jobs had come.
     if !loaded {
-        tree.discard_leftovers().map_err(|trouble| shared.disk_error(trouble))?;
+        tree.discard_leftovers(&shared.space.content_key())
+            .map_err(|trouble| shared.disk_error(trouble))?;
     }
     // The watcher says nothing of rules that are behind a link.
     let ignores = shared.state.lock().ignores.clone();

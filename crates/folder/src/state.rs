@@ -9,7 +9,7 @@ use std::{
 };
 
 use cranny_engine::VersionRef;
-use cranny_format::{DocId, DocPath, Hash, VersionId};
+use cranny_format::{DocId, DocPath, VersionId};
 use tokio::sync::mpsc::UnboundedSender;
 
 use crate::{
@@ -17,14 +17,14 @@ use crate::{
     adoption::Adoption,
     backup::Sighted,
     contests::Contests,
-    disk::{Displaced, Identity, Stamp, Tree, Trouble},
+    disk::{Displaced, Identity, Tree, Trouble},
     disputes::Merges,
     examine::Case,
     hindsight::Hindsight,
     holdings::Holdings,
     ignores::Ignores,
     index::{Edit, Failure},
-    job::Report,
+    job::{Hashed, Report},
     limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT, URGENT_PATHS_MAX},
     overwrites::Overwrites,
     plan::Wish,
@@ -89,7 +89,7 @@ pub struct State {
     /// What jobs have made of files that a broken-off restore may have left.
     pub halves: HashMap<DocPath, crate::halves::Half>,
     /// Large files that jobs have hashed for the next round.
-    pub hashes: HashMap<DocPath, (Stamp, Hash)>,
+    pub hashes: HashMap<DocPath, Hashed>,
     /// Documents that may have concurrent versions, each with the versions that just arrived.
     pub disputed: BTreeMap<DocId, Vec<VersionId>>,
     pub merges: Merges,
@@ -289,6 +289,7 @@ impl State {
             self.halves.remove(path);
             self.hashes.remove(path);
             self.rereading.under_way.remove(path);
+            self.rereading.belied.remove(path);
             self.overwrites.settle(path);
             self.arrivals.end(path);
             self.transfers.news.restarted.remove(path);

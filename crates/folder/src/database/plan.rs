@@ -184,9 +184,8 @@ impl Log {
 
 /// Whether the local file has the bytes that the space shows at its path.
 pub fn is_current(facts: &Facts) -> bool {
-    let recorded = facts.copy().filter(|_| facts.is_as_stamped()).map(|copy| copy.info.hash);
     let shown = facts.entry.as_ref().and_then(|entry| entry.file);
-    shown.is_some_and(|shown| Some(shown.hash) == facts.hash.or(recorded))
+    shown.is_some_and(|shown| Some(shown.hash) == facts.known().and_then(|it| it.hash))
 }
 
 fn shows_file(facts: &Facts) -> bool {

@@ -49,6 +49,10 @@ impl Tree {
         Some(Witness { stamp: self.staging.stat(&name).ok()?.into(), name })
     }
 
+    pub fn lacks_staged(&self, name: &str) -> bool {
+        self.staging.stat(name).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+    }
+
     pub fn dismiss(&self, witness: &Witness) {
         // If this fails, the next run finds it among the leftovers.
         let _ = self.staging.remove_file(&witness.name);

@@ -2,11 +2,12 @@
 //!
 //! A disk that will not answer is taken for an ordinary one.
 
-use std::sync::OnceLock;
+use std::{collections::BTreeSet, sync::OnceLock};
 
 use cranny_platform::files;
+use parking_lot::Mutex;
 
-use super::{Tree, spelling::PROBE_FILE};
+use super::{Identity, Tree, spelling::PROBE_FILE};
 
 /// The answers so far. They hold for one mount, as the tree does.
 #[derive(Default)]
@@ -25,8 +26,22 @@ impl Tree {
 
     /// Whether an equal stamp proves equal bytes.
     pub fn stamps_every_write(&self) -> bool {
-        let ask = || self.keeps_change_times() && !self.client.is_in_memory();
+        let ask = || {
+            self.keeps_change_times()
+                && !self.client.is_in_memory()
+                && !self.is_on_unstamping_overlay()
+        };
         *self.keeping.all_writes.get_or_init(ask)
+    }
+
+    /// The trial costs a flush, so its answer outlasts the tree.
+    fn is_on_unstamping_overlay(&self) -> bool {
+        static STAMPING: Mutex<BTreeSet<Identity>> = Mutex::new(BTreeSet::new());
+        let identity = self.identity();
+        let hides = !identity.is_some_and(|it| STAMPING.lock().contains(&it))
+            && self.client.is_on_unstamping_overlay();
+        STAMPING.lock().extend(identity.filter(|_| !hides));
+        hides
     }
 
     /// Whether a stamp shows a write after which the modification time was put back.

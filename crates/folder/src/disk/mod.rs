@@ -8,6 +8,7 @@ mod direct;
 mod holes;
 mod inventory;
 mod keeping;
+mod known;
 mod lending;
 mod marker;
 mod partial;
@@ -23,8 +24,9 @@ mod walk;
 
 pub use dating::Age;
 pub use inventory::Witness;
+pub use known::Known;
 pub use marker::{CLIENT_DIRECTORY, mark, owner_of};
-pub use source::FileSource;
+pub use source::{FileSource, Leeway};
 pub use staged::Staged;
 pub use staging::Displaced;
 pub use stamp::{FileId, Stamp};

@@ -1,7 +1,7 @@
 //! Putting files in place and taking them away, without ever destroying a user's write.
 //!
 //! A file is never overwritten or unlinked where it stands. It is moved to the staging directory in
-//! one step, and only then checked. If it was written to meanwhile, or a program has it open
+//! one step, and only then checked and read. If it was written to meanwhile, or a program has it open
 //! and still could, it goes back.
 
 use std::{
@@ -11,14 +11,14 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use cranny_format::{DocPath, document::Attributes};
+use cranny_format::{DocPath, document::Attributes, keys::ContentKey};
 use cranny_platform::{
     directory::{Kind, Node, Spot, rename_new},
     files,
 };
 
-use super::{Stamp, Tree, Trouble, partial, tree::expect};
-use crate::{SkipReason, WaitReason};
+use super::{Known, Stamp, Tree, Trouble, partial, tree::expect};
+use crate::{SkipReason, WaitReason, policy::aside_name};
 
 /// How many names are tried for a file that is set aside.
 const ASIDE_NAMES_MAX: u32 = 1_000_000;
@@ -34,14 +34,22 @@ pub struct Displaced {
 }
 
 impl Tree {
-    /// Moves a file out of the folder if it is still as stamped.
-    pub fn displace(&self, path: &DocPath, stamp: &Stamp) -> Result<Displaced, Trouble> {
-        let (parent, name) = (self.parent(path)?, self.staging_name(Some(stamp)));
+    /// Moves a file out of the folder if it is still as it was known.
+    pub fn displace(
+        &self,
+        path: &DocPath,
+        known: &Known,
+        key: &ContentKey,
+    ) -> Result<Displaced, Trouble> {
+        let (parent, name, stamp) =
+            (self.parent(path)?, self.staging_name(Some(known)), &known.stamp);
         let (ours, theirs) = ((&self.staging, &*name), (&*parent, path.file_name()));
         expect(parent.stat(theirs.1), stamp)?;
         self.spelling.forget();
         rename_new(theirs, ours)?;
-        let Err(trouble) = self.check_unused(&name, stamp) else {
+        let Err(trouble) =
+            self.check_unused(&name, stamp).and_then(|()| self.check_bytes(&name, key))
+        else {
             return Ok(Displaced { name, path: path.clone(), stamp: *stamp });
         };
         if rename_new(ours, theirs).is_err() {
@@ -84,12 +92,12 @@ impl Tree {
     }
 
     /// Clears out what earlier runs left in the staging directory.
-    pub fn discard_leftovers(&self) -> Result<(), Trouble> {
+    pub fn discard_leftovers(&self, key: &ContentKey) -> Result<(), Trouble> {
         let mut has_changed = false;
         for entry in self.staging.entries()? {
             let name = entry?.name.to_string_lossy().into_owned();
             if !name.contains(&format!("{:x}.", self.run)) {
-                self.discard_leftover(&name)?;
+                self.discard_leftover(&name, Some(key))?;
                 has_changed = true;
             }
         }
@@ -98,17 +106,24 @@ impl Tree {
         Ok(())
     }
 
-    /// Deletes what no job needs, but for a user's write and a download that can be resumed.
-    pub fn discard_leftover(&self, name: &str) -> Result<(), Trouble> {
+    /// Deletes what no job needs, but for a user's write and a download that can be resumed. With a
+    /// `key` it reads a user's file, which a kill may have left unread.
+    pub fn discard_leftover(&self, name: &str, key: Option<&ContentKey>) -> Result<(), Trouble> {
         let node = self.staging.stat(name)?;
         if node.kind == Kind::Directory {
             return self.discard_bay(name);
         }
         let stamp = Stamp::from(node);
-        let was_displaced = name.contains(&format!("-{:x}-", stamp.inode));
-        let is_unused =
-            name.ends_with(&describe_displaced(&stamp)) && !self.has_writer(&self.staging, name);
-        if was_displaced && !is_unused {
+        let has_looks = name.ends_with(&describe_looks(&stamp));
+        // Where inodes do not last, its size and time have to tell.
+        let was_displaced =
+            name.contains(&format!("-{:x}-", stamp.inode)) || has_looks && !self.is_on_local_disk();
+        let is_unused = || {
+            has_looks
+                && !self.has_writer(&self.staging, name)
+                && key.is_none_or(|key| self.check_bytes(name, key).is_ok())
+        };
+        if was_displaced && !is_unused() {
             let rescued = DocPath::new("rescued").expect("a valid path");
             self.set_aside_from((&self.staging, name), &rescued)?;
         } else if was_displaced {
@@ -148,11 +163,11 @@ impl Tree {
     }
 
     /// Has a staged file's name describe that very file, where it was made for one that has moved on.
-    pub(super) fn name_after(&self, name: String, stamp: &Stamp) -> String {
-        if name.ends_with(&describe_displaced(stamp)) {
+    pub(super) fn name_after(&self, name: String, known: &Known) -> String {
+        if name.ends_with(&describe_displaced(&known.stamp)) {
             return name;
         }
-        let new = self.staging_name(Some(stamp));
+        let new = self.staging_name(Some(known));
         rename_new((&self.staging, &name), (&self.staging, &new)).map_or(name, |()| new)
     }
 
@@ -208,22 +223,19 @@ impl Tree {
 
     /// A fresh name. It describes the user's file that may come to lie there, so that a later run
     /// can tell whether that was written to.
-    pub(super) fn staging_name(&self, displaces: Option<&Stamp>) -> String {
+    pub(super) fn staging_name(&self, displaces: Option<&Known>) -> String {
         static COUNT: AtomicU64 = AtomicU64::new(0);
         let count = COUNT.fetch_add(1, Ordering::Relaxed);
-        format!("{:x}.{count:x}{}", self.run, displaces.map(describe_displaced).unwrap_or_default())
+        format!("{:x}.{count:x}{}", self.run, displaces.map(Known::describe).unwrap_or_default())
     }
 }
 
 pub(super) fn describe_displaced(stamp: &Stamp) -> String {
-    format!("-{:x}-{:x}.{:x}", stamp.inode, stamp.size, stamp.modified_ns)
+    format!("-{:x}{}", stamp.inode, describe_looks(stamp))
 }
 
-/// `plan.txt` becomes `plan.local-1.txt`, shortened to fit any disk.
-fn aside_name(name: &str, number: u32) -> String {
-    let dot = name.rfind('.').filter(|dot| *dot > 0 && name.len() - dot <= 16);
-    let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
-    format!("{}.local-{number}{extension}", &stem[..stem.floor_char_boundary(220)])
+fn describe_looks(stamp: &Stamp) -> String {
+    format!("-{:x}.{:x}", stamp.size, stamp.modified_ns)
 }
 
 /// Sets the time of modification, if the disk can keep it.

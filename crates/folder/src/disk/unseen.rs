@@ -34,7 +34,7 @@ impl Tree {
     pub fn rescue_unseen(&self) {
         for entry in self.staging.entries().into_iter().flatten().flatten() {
             if let Some(name) = entry.name.to_str().filter(|name| name.starts_with(MARK)) {
-                let _ = self.discard_leftover(name);
+                let _ = self.discard_leftover(name, None);
             }
         }
     }

@@ -133,7 +133,8 @@ impl Folder {
                 attempted.push((one, self.names_of(&one.base)?));
             }
             let rivals = rivals(&changes);
-            let outcomes = self.0.save_knotted(changes, &rivals).await?;
+            let outcomes =
+                self.0.save_unrecorded(changes, &rivals, &|| self.0.check_unpaused()).await?;
             for ((one, names), outcome) in attempted.into_iter().zip(outcomes) {
                 match outcome {
                     Ok(_) => {

@@ -15,3 +15,10 @@ pub use self::{
     noise::{Parent, destroys},
     ruling::{Rules, Ruling},
 };
+
+/// The name for a change that is set aside: `plan.txt` becomes `plan.local-1.txt`, shortened to fit any disk.
+pub fn aside_name(name: &str, number: u32) -> String {
+    let dot = name.rfind('.').filter(|dot| *dot > 0 && name.len() - dot <= 16);
+    let (stem, extension) = name.split_at(dot.unwrap_or(name.len()));
+    format!("{}.local-{number}{extension}", &stem[..stem.floor_char_boundary(220)])
+}

@@ -16,7 +16,6 @@ use crate::{
     overruling::Planned,
     respelling::respell_folders,
     transfers::Fate,
-    vetting,
     workers::offload,
 };
 
@@ -66,8 +65,8 @@ impl Site {
                 });
                 let is_large = file.size > SMALL_FILE_BYTES_MAX;
                 let blank = if is_large { shared.space.blank_size(version)? } else { 0 };
-                let attributes = vetting::attributes(&change.case.path, file.attributes);
-                let it = Staged::new(tree.clone(), attributes, change.case.facts.stamp().as_ref());
+                let attributes = change.attributes(file);
+                let it = Staged::new(tree.clone(), attributes, change.case.facts.known().as_ref());
                 let it =
                     it.of(version.doc, file.size, blank).under(change.loan.clone()).fitting(fit);
                 staged = Some(Arc::new(it.with(*flush_singly, old, shared.meter.clone())));

@@ -9,8 +9,8 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::{Entry, Revision, Source, VersionRef};
-use cranny_format::{DocId, DocPath};
+use cranny_engine::{Entry, FileInfo, Revision, Source, VersionRef};
+use cranny_format::{DocId, DocPath, document::Attributes};
 
 pub use self::{
     download::run,
@@ -78,6 +78,11 @@ impl Incoming {
     pub fn paths(&self) -> impl Iterator<Item = DocPath> {
         let cases = std::iter::once(&self.case).chain(&self.moved_from);
         cases.flat_map(|case| case.with_logs()).map(|case| case.path.clone())
+    }
+
+    /// The time and permissions that its file gets.
+    pub fn attributes(&self, file: FileInfo) -> Attributes {
+        arriving(&self.case.path, file, self.moved_from.as_ref().unwrap_or(&self.case))
     }
 
     /// The bytes to write.
@@ -156,6 +161,13 @@ impl Incoming {
     }
 }
 
+/// The time and permissions of a file that comes to a path, and follows the one in another case.
+fn arriving(path: &DocPath, file: FileInfo, follows: &Case) -> Attributes {
+    let same = follows.facts.known().filter(|it| it.hash == Some(file.hash));
+    let own = same.map_or(0, |it| it.stamp.mode);
+    vetting::moved_attributes(&follows.path, own, path, file.attributes)
+}
+
 /// Pairs each fetch with the removal that depends on it, and finds local bytes for it.
 #[allow(clippy::vec_box)]
 pub fn pair_up(tree: &Tree, cases: Vec<Box<Case>>) -> Vec<Incoming> {
@@ -195,9 +207,10 @@ pub fn pair_up(tree: &Tree, cases: Vec<Box<Case>>) -> Vec<Incoming> {
         let old = moved_from.as_deref().and_then(local);
         let is_reused = file.zip(old.as_ref()).is_some_and(|(file, (hash, (from, stamp, _)))| {
             // It arrives with its own permissions. A kill could leave it so, and no version has those.
-            let mode = vetting::attributes(&case.path, file.attributes).mode;
+            let vetted = |to, saved| vetting::moved_attributes(from, stamp.mode, to, saved).mode;
+            let mode = vetted(&case.path, file.attributes);
             let copy = moved_from.as_ref().and_then(|it| it.facts.copy());
-            copy.is_some_and(|it| vetting::attributes(from, it.info.attributes).mode == mode)
+            copy.is_some_and(|it| vetted(from, it.info.attributes) == mode)
                 && file.hash == *hash
                 && stamp.mode & !(mode | 0o600) == 0
                 && vetting::may_move(from, &case.path)

@@ -27,7 +27,7 @@ pub struct News {
     pub stragglers: Vec<VersionRef>,
     /// What was followed and ignored then.
     choices: Option<(Arc<Selection>, Arc<Ignores>)>,
-    /// Paths whose download has begun anew for a newer version. The next one ends, or none might.
+    /// Paths whose transfer has begun anew for a newer version. The next one ends, or none might.
     pub restarted: HashSet<DocPath>,
 }
 

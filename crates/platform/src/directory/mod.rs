@@ -3,6 +3,7 @@
 //! A path can come to mean something else between two calls. An open directory cannot, and if its
 //! drive goes away, calls fail: they never reach the bare mount point.
 
+mod mapping;
 mod names;
 mod node;
 mod renaming;
@@ -197,6 +198,20 @@ impl Directory {
         const KINDS: [u32; 3] = [libc::TMPFS_MAGIC as u32, libc::HUGETLBFS_MAGIC as u32, RAMFS];
         !crate::quirks::memory_is_a_disk()
             && fs::fstatfs(&self.0).is_ok_and(|disk| KINDS.contains(&(disk.f_type as u32)))
+    }
+
+    /// Whether it is on an overlay whose upper layer stamps no write through a memory map. The overlay
+    /// does not say what that layer is, so it is tried. In doubt, it does not.
+    pub fn is_on_unstamping_overlay(&self) -> bool {
+        let is_overlay =
+            |disk: fs::StatFs| disk.f_type as u32 == libc::OVERLAYFS_SUPER_MAGIC as u32;
+        let stamps = || {
+            let name = format!("mapped-{}-{:?}", std::process::id(), std::thread::current().id());
+            let probe = self.create_with(&name, OFlags::RDWR | OFlags::NOFOLLOW)?;
+            fs::unlinkat(&self.0, name, fs::AtFlags::empty())?;
+            mapping::stamps_mapped_writes(&probe)
+        };
+        fs::fstatfs(&self.0).is_ok_and(is_overlay) && !stamps().unwrap_or(false)
     }
 
     /// Makes everything written to its file system durable, if [`Self::is_on_local_disk`].

@@ -12,7 +12,7 @@ use std::{
 };
 
 use cranny_engine::{Sink, Source};
-use cranny_format::{DocId, DocPath, document::Attributes};
+use cranny_format::{DocId, DocPath, document::Attributes, keys::ContentKey};
 use cranny_platform::{
     directory::{Kind, Node, exchange, give_name},
     files,
@@ -20,7 +20,7 @@ use cranny_platform::{
 use parking_lot::Mutex;
 
 use super::{
-    Cause, FileSource, Stamp, Tree, Trouble,
+    Cause, FileSource, Known, Stamp, Tree, Trouble,
     direct::DirectWriter,
     holes::holes,
     partial::{self, RESUMED_BYTES_MIN},
@@ -73,8 +73,8 @@ pub struct Staged {
 }
 
 impl Staged {
-    /// Prepares a download that will replace the file stamped `replaces`, if any.
-    pub fn new(tree: Arc<Tree>, attributes: Attributes, replaces: Option<&Stamp>) -> Self {
+    /// Prepares a download that `replaces` a file, or none.
+    pub fn new(tree: Arc<Tree>, attributes: Attributes, replaces: Option<&Known>) -> Self {
         Self {
             name: Mutex::new(Some(tree.staging_name(replaces))),
             tree,
@@ -150,6 +150,11 @@ impl Staged {
         self.stays.store(true, Relaxed);
     }
 
+    /// Its name in the staging directory.
+    pub fn name(&self) -> Option<String> {
+        self.name.lock().clone()
+    }
+
     /// The finished file's stamp.
     pub fn stamp(&self) -> Option<Stamp> {
         self.stamp.get().copied()
@@ -160,12 +165,13 @@ impl Staged {
         self.cause.0.get().cloned()
     }
 
-    /// Moves the finished file to a path that is empty, or holds the file stamped `replaces`.
+    /// Moves the finished file to a path that is empty, or holds the file that it `replaces`.
     /// Returns its stamp there, and the file that it pushed out.
     pub fn place(
         &self,
         path: &DocPath,
-        replaces: Option<&Stamp>,
+        replaces: Option<&Known>,
+        key: &ContentKey,
     ) -> Result<(Stamp, Option<Displaced>), Trouble> {
         let tree = &self.tree;
         let mut slot = self.name.lock();
@@ -186,13 +192,15 @@ impl Staged {
             }
             named => Ok(named?),
         };
-        replaces.map(|old| expect(parent.stat(theirs.1), old)).transpose()?;
+        replaces.map(|old| expect(parent.stat(theirs.1), &old.stamp)).transpose()?;
         let displaced = match replaces {
             None => take_free_name().map(|()| None)?,
             Some(old) if exchange(ours, theirs)? => {
                 *slot = None;
-                if let Err(trouble) = tree.check_unused(&name, old) {
-                    exchange(ours, theirs)?;
+                let name = tree.name_after(name, old);
+                let checked = tree.check_unused(&name, &old.stamp);
+                if let Err(trouble) = checked.and_then(|()| tree.check_bytes(&name, key)) {
+                    exchange((&tree.staging, &name), theirs)?;
                     // The user may by now have replaced ours as well, so it too is checked.
                     let stamp = self.stamp().unwrap_or_default();
                     match tree.check_unused(&name, &stamp) {
@@ -201,15 +209,11 @@ impl Staged {
                     }
                     return Err(trouble);
                 }
-                Some(Displaced {
-                    name: tree.name_after(name, old),
-                    path: path.clone(),
-                    stamp: *old,
-                })
+                Some(Displaced { name, path: path.clone(), stamp: old.stamp })
             }
             // The path is empty for a moment. A rename over it would destroy a save of that moment.
             Some(old) => {
-                let displaced = tree.displace(path, old)?;
+                let displaced = tree.displace(path, old, key)?;
                 if let Err(trouble) = take_free_name() {
                     if tree.put_back(&displaced).is_err() {
                         tree.discard(&displaced);
