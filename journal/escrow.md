@@ -1,5 +1,7 @@
 # Keeping a blob while a sole store deletes its old copy
 
+[One gate](deletion-gate.md) now does this for every deletion, on any number of stores.
+
 ## The problem
 
 A sole store can go back to a backup, which lacks a blob's new copy, and then carry out the deletion of the old one. The mover held the bytes

@@ -9,10 +9,13 @@ use std::{
 
 use cranny_engine::{Db, Disk, DiskError};
 use cranny_format::{Name, keys::Secret, pickup::Anchor, testimony::SealedTestimony};
-use cranny_platform::files;
+use cranny_platform::{directory::Directory, files};
 use parking_lot::Mutex;
 
 use crate::{Database, Home, Result, Slot, SlotState, database_path};
+
+/// Deposits leave this much of the disk to the database, which must record the move's progress.
+const SPARE_BYTES: u64 = 4 << 20;
 
 /// One space's part of a home directory, as the engine sees it.
 pub struct SlotDisk {
@@ -87,6 +90,10 @@ impl Disk for SlotDisk {
         };
         let write = || {
             files::create_private_dir_if_absent(&dir)?;
+            let room = Directory::open(&dir)?.room();
+            if room.is_some_and(|room| room < bytes.len() as u64 + SPARE_BYTES) {
+                return Err(io::ErrorKind::StorageFull.into());
+            }
             let mut file = files::private_file().open(path)?;
             file.write_all(bytes)?;
             file.sync_all()?;

@@ -73,6 +73,7 @@ mod waits;
 mod warning;
 
 pub use api::*;
+pub use blobs::is_remains;
 pub use cards::{
     CardGap, CardHealth, CardLog, CardOutcome, CardUse, CheckIn, CheckIns, Doubt, Outside, Stubs,
     Told, Wallet, WalletDisk, suits_cards,

@@ -2,7 +2,11 @@
 //!
 //! A key is one byte that names the table, then the fields listed there. Values are encoded records.
 
-use std::{collections::VecDeque, ops::Bound, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Bound,
+    sync::Arc,
+};
 
 use cranny_format::{
     DeviceId, DocId, DocPath, Hash, Name, StoreId, VersionId, decode, document::UploadId, encode,
@@ -151,6 +155,8 @@ pub enum Table {
     SoleEdition = 0x4e,
     /// Link, store: that store with the last credential that the link may hold, while it can undelete.
     LentCredential = 0x4f,
+    /// Hash of a blob's name: pieces that this device is to delete.
+    BlobLitter = 0x3c,
     /// Upload: its `Slot` in a bundle, and its [`UploadRow`].
     Member = 0x56,
     /// Epoch, its hash: a `Bundle`.
@@ -335,6 +341,15 @@ impl Tx {
             Some(value) => value.as_deref().map(parse).transpose(),
             None => get(&*self.db, key),
         }
+    }
+
+    /// Every row that starts with `prefix`, by its key.
+    pub fn values<T: DeserializeOwned>(&self, prefix: Key) -> Result<BTreeMap<Vec<u8>, T>> {
+        let stored = rows(&self.db, prefix.clone()).map(|row| row.map(|(key, it)| (key, Some(it))));
+        let mut all = stored.collect::<Result<Batch>>()?;
+        let written = self.batch.range(prefix.0.clone()..prefix.end());
+        all.extend(written.map(|(key, value)| (key.clone(), value.clone())));
+        all.into_iter().filter_map(|(key, it)| Some(parse(&it?).map(|it| (key, it)))).collect()
     }
 
     pub fn put(&mut self, key: Key, value: &impl Serialize) {

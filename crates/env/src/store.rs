@@ -82,6 +82,11 @@ pub trait Store: Send + Sync {
         0
     }
 
+    /// What a put can do to an object that is there, as far as the store's answers have shown.
+    fn overwrite(&self) -> Overwrite {
+        Overwrite::Whole
+    }
+
     /// Destroys the copies that the store keeps of a deleted object. Says whether it then shows none.
     async fn purge(&self, _: Name, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)
@@ -91,6 +96,17 @@ pub trait Store: Send + Sync {
     async fn grants(&self, _: Power, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)
     }
+}
+
+/// What a put can do to an object that is already under its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Overwrite {
+    /// It replaces it whole, or leaves it alone.
+    Whole,
+    /// It may delete it, if it fails.
+    Deletes,
+    /// It spoils it until it is complete, and for good if two puts overlap.
+    InPlace,
 }
 
 /// Something that a store may allow beyond put, get and delete. Notes store it by position.

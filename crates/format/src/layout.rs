@@ -9,13 +9,14 @@ use std::{borrow::Cow, collections::BTreeMap};
 use bytes::Bytes;
 use itertools::Itertools;
 use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     FormatError, Hash, Name, StoreId,
     content_only::Size,
     document::BlobId,
     envelope::{Place, sealed_size},
-    epoch::Stratum,
+    epoch::{EpochId, Stratum},
 };
 
 /// How many pieces a blob has.
@@ -47,6 +48,23 @@ pub const SHARDED_BYTES_STEP: usize = 2 * SHARDS.needed;
 /// Opened pieces of one blob, by rank.
 pub type Pieces = BTreeMap<usize, Bytes>;
 
+/// The name of a blob's pieces at one place. It is no [`Name`], so that what deletes those cannot take it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlobName {
+    /// The blob.
+    pub blob: BlobId,
+    /// The epoch on whose stores it lies.
+    pub epoch: EpochId,
+    name: Name,
+}
+
+impl BlobName {
+    /// What a request to a store calls it.
+    pub fn on_the_wire(self) -> Name {
+        self.name
+    }
+}
+
 /// One blob in one epoch.
 #[derive(Clone, Debug)]
 pub struct Layout {
@@ -55,7 +73,8 @@ pub struct Layout {
     /// The stores that may hold a piece, by rank. A small space has fewer than the scheme's sites.
     pub stores: Vec<StoreId>,
     place: Place,
-    blob_size: usize,
+    blob: BlobId,
+    epoch: EpochId,
 }
 
 impl Scheme {
@@ -120,17 +139,17 @@ impl Layout {
         let scheme = Scheme::of(stores.len(), blob.upload.shift);
         stores.sort_by_cached_key(|store| Hash::of(&[&place.name.0[..], &store.0].concat()));
         stores.truncate(scheme.sites);
-        Self { scheme, stores, place, blob_size: blob.upload.blob_size() }
+        Self { scheme, stores, place, blob, epoch: stratum.id }
     }
 
     /// The name of its piece on every store.
-    pub fn name(&self) -> Name {
-        self.place.name
+    pub fn name(&self) -> BlobName {
+        BlobName { blob: self.blob, epoch: self.epoch, name: self.place.name }
     }
 
     /// The most bytes that a store should give for a piece.
     pub fn piece_bytes_max(&self) -> usize {
-        sealed_size(self.blob_size / self.scheme.needed)
+        sealed_size(self.blob.upload.blob_size() / self.scheme.needed)
     }
 
     /// Encrypts the pieces of these ranks. Copies share one buffer.

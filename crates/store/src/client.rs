@@ -11,7 +11,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{Lease, Power, Store, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Overwrite, Power, Store, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -382,6 +382,10 @@ type Outcome = Result<Option<Bytes>, StoreError>;
 
 #[async_trait]
 impl Store for Client {
+    fn overwrite(&self) -> Overwrite {
+        self.backend().overwrite()
+    }
+
     async fn put_under(
         &self,
         lease: &Lease,

@@ -36,7 +36,7 @@ struct Check {
     /// A store's URL, or a space's folder
     #[arg(value_name = "URL|FOLDER", required = true)]
     targets: Vec<String>,
-    /// How old a store's answer may be. For a space, this changes the setting
+    /// How old a store's answer may be. For a space, this changes the setting of the stores named beside it, or of all
     #[arg(long, value_name = "T", value_parser = when::staleness)]
     staleness: Option<Duration>,
 }

@@ -1,15 +1,16 @@
-//! What it takes to believe that a blob is not there, before its name is deleted (I6).
+//! What it takes to believe that a blob is not there (I6).
 //!
 //! A gateway, a login page or a throttled drive can make one read come to nothing. So whoever is about
-//! to delete a blob that it has not copied asks here first.
+//! to call a blob lost, or to pass its name over, asks here first.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use cranny_format::{Name, StoreId, content_only::Size, document::BlobId, epoch::EpochId};
 
+use super::{Piece, UNSERVED};
 use crate::{
-    Error, Result, Space, Traffic, reach::Cover, state::uploads::UploadRow, tasks::try_concurrently,
+    Result, Space, Traffic, reach::Cover, state::uploads::UploadRow, tasks::try_concurrently,
 };
 
 /// How many looks must come to nothing.
@@ -17,9 +18,6 @@ pub(crate) const LOOKS: usize = 3;
 /// The least time between two, on stores that are never stale.
 const PAUSE_MIN: Duration = Duration::from_secs(1);
 const REQUESTS_AT_ONCE: usize = 64;
-
-/// An object's name on one store.
-pub(crate) type Site = (StoreId, Name);
 
 impl Space {
     /// Looks again for what one look has not found, S apart, and returns what is lost. `look` deals
@@ -63,7 +61,7 @@ impl Space {
     /// The items for which one of `stores` serves anything, at any of several looks.
     pub(crate) async fn present<T>(
         &self,
-        items: Vec<(T, Vec<Site>)>,
+        items: Vec<(T, Vec<Piece>)>,
         stores: &[StoreId],
     ) -> Result<Vec<T>> {
         let all = &Vec::from_iter(items.iter().map(|(_, sites)| sites.clone()));
@@ -84,7 +82,7 @@ impl Space {
 
     /// Whether anything is served at one of these sites.
     #[boxed]
-    pub(crate) async fn shows_any(&self, sites: &[Site]) -> Result<bool> {
+    pub(crate) async fn shows_any(&self, sites: &[Piece]) -> Result<bool> {
         let looks =
             sites.iter().map(|(store, name)| self.reach.holds(*store, *name, Traffic::Move));
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
@@ -118,6 +116,11 @@ impl Space {
         self.clock().sleep_until(self.now() + self.time_between_looks(stores)).await;
     }
 
+    /// How long to wait before a blob that was just put is looked for again.
+    pub(crate) fn time_to_show(&self, blob: BlobId) -> Duration {
+        self.staleness_for(Size::of(blob.upload)).max(PAUSE_MIN)
+    }
+
     fn time_between_looks(&self, stores: &[StoreId]) -> Duration {
         let bounds = stores.iter().filter_map(|store| self.reach.spec(*store));
         bounds.map(|it| it.staleness).fold(self.staleness().max(PAUSE_MIN), Ord::max)
@@ -137,6 +140,6 @@ impl Space {
             is_served = shows(canary).await;
         }
         self.reach.delete(store, canary, Traffic::Repair).await?;
-        is_served?.then_some(()).ok_or(Error::Waiting("a store does not serve what it is given"))
+        is_served?.then_some(()).ok_or(UNSERVED)
     }
 }

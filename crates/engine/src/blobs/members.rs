@@ -5,8 +5,20 @@ use cranny_format::document::{Chunk, Content};
 
 use crate::{
     Result, Space,
+    content::SMALL_SHIFT,
     state::{bundles, uploads::UploadRow},
 };
+
+/// A larger upload costs a move more in bytes than in requests.
+const MEMBER_BYTES_MAX: u64 = 128 << 10;
+
+impl UploadRow {
+    /// Its size, if a bundle may hold it.
+    pub(crate) fn size_as_member(&self) -> Option<u64> {
+        let (size, _) = self.complete.as_ref().filter(|_| self.id.shift == SMALL_SHIFT)?;
+        (1..=MEMBER_BYTES_MAX).contains(size).then_some(*size)
+    }
+}
 
 impl Space {
     /// A member's own blob, if this one of its bundle's holds the bytes that the member's writer signed.

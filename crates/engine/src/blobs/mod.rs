@@ -4,6 +4,7 @@ mod absence;
 mod check;
 mod claims;
 mod clearance;
+mod disposal;
 mod escrow;
 mod get;
 mod inherited;
@@ -14,6 +15,7 @@ mod members;
 mod permit;
 mod put;
 mod receipts;
+mod remains;
 mod resume;
 mod sizes;
 mod throttle;
@@ -23,27 +25,28 @@ mod way;
 use std::sync::Arc;
 
 use cranny_format::{
-    Name, StoreId,
+    StoreId,
     document::BlobId,
     epoch::{EpochId, Stratum},
-    layout::Layout,
+    layout::{BlobName, Layout},
 };
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
+pub use self::remains::is_remains;
 pub(crate) use self::{
-    absence::{LOOKS, Site},
+    absence::LOOKS,
     claims::Claims,
     clearance::Clearance,
+    disposal::{Ground, Piece, Proof, UNSERVED},
     escrow::Deposit,
     local::Recipes,
     permit::Warrant,
-    put::Sealed,
     transfer::Transfer,
 };
 use crate::{
     LocalFiles, Space,
-    content::Budget,
+    content::{Budget, Window},
     state::{State, uploads::UploadRow},
 };
 
@@ -67,12 +70,19 @@ pub(crate) struct Freight {
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
     escrow: escrow::Escrow,
+    /// The memory for blobs that are read before a deletion, and after it. Those that wait for room in
+    /// the escrow hold the first, and so cannot keep the second from its own place.
+    proving: Window,
+    releasing: Window,
 }
 
 impl Default for Freight {
     fn default() -> Self {
-        let (budget, lender, throttle, up, down, repeat, receipts, escrow) = Default::default();
+        let budget = Budget::default();
+        let (lender, throttle, up, down, repeat, receipts, escrow) = Default::default();
         Self {
+            proving: budget.for_move(),
+            releasing: budget.for_move(),
             budget,
             lender,
             throttle,
@@ -89,9 +99,15 @@ impl Default for Freight {
 
 impl Space {
     /// A blob's name in an epoch, and every store that may hold a piece of it.
-    pub(crate) fn blob_sites(&self, stratum: &Stratum, blob: BlobId) -> (Name, Vec<StoreId>) {
+    pub(crate) fn blob_sites(&self, stratum: &Stratum, blob: BlobId) -> (BlobName, Vec<StoreId>) {
         let layout = Layout::new(stratum, blob);
         (layout.name(), self.reach.existing(&layout.stores))
+    }
+
+    /// The same, store by store.
+    pub(crate) fn pieces_in(&self, epoch: EpochId, blob: BlobId) -> Vec<Piece> {
+        let (name, stores) = self.blob_sites(&self.stratum(epoch), blob);
+        stores.into_iter().map(|store| (store, name)).collect()
     }
 
     /// The ranks whose stores still exist.

@@ -10,17 +10,17 @@ use std::{
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    StoreId,
     document::BlobId,
     epoch::EpochId,
-    layout::{Layout, Pieces},
+    layout::{BlobName, Layout, Pieces},
     manifest::Fact,
 };
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{
-    Clearance,
+    Clearance, Deposit,
     permit::{NOT_KEPT, Permit, Warrant},
 };
 use crate::{
@@ -185,10 +185,12 @@ impl Space {
             true => self.flush().await?,
             false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
         }
+        let insurance = self.insure_put(blob, &plain).await?;
         let lease = self.hold_epoch_to_copy(source).await?;
         if lease.epoch.id() == epoch {
             let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Record)?, plain).await;
             if self.spread_blob(sealed, Traffic::Move).await? {
+                insurance.into_iter().for_each(Deposit::settle);
                 return self.note_found(blob);
             }
         }
@@ -211,7 +213,7 @@ impl Space {
     }
 
     /// Arranges to delete what was put in vain, of which no record will tell.
-    pub(super) fn discard_tries(&self, sites: Vec<(Name, Vec<StoreId>)>) -> Result<()> {
+    pub(super) fn discard_tries(&self, sites: Vec<(BlobName, Vec<StoreId>)>) -> Result<()> {
         if sites.is_empty() {
             return Ok(());
         }

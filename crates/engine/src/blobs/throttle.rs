@@ -12,12 +12,14 @@ pub(super) struct Throttle {
     paid_at: Signal<Duration>,
     /// Lets waiters through in order.
     turn: tokio::sync::Mutex<()>,
+    /// Lets only one new copy at a time wait for a turn.
+    entrance: tokio::sync::Mutex<()>,
 }
 
 impl Default for Throttle {
     fn default() -> Self {
-        let (bytes_per_second, turn) = Default::default();
-        Self { bytes_per_second, paid_at: Signal::new(Duration::ZERO), turn }
+        let (bytes_per_second, turn, entrance) = Default::default();
+        Self { bytes_per_second, paid_at: Signal::new(Duration::ZERO), turn, entrance }
     }
 }
 
@@ -40,6 +42,13 @@ impl Space {
     /// Waits until a move may use `bytes` more.
     #[boxed]
     pub(crate) async fn spend_on_move(&self, bytes: u64) {
+        let _entrance = self.freight.throttle.entrance.lock().await;
+        self.spend_on_proof(bytes).await
+    }
+
+    /// The same for reading a copy back. That goes first, or all would be copied before any is deleted.
+    #[boxed]
+    pub(super) async fn spend_on_proof(&self, bytes: u64) {
         let throttle = &self.freight.throttle;
         let _turn = throttle.turn.lock().await;
         loop {

@@ -3,12 +3,13 @@
 //! Only a device that is in can compact, and the kit cannot tell garbage by itself. So it deletes copies
 //! that a save can do without, and the new device makes them again once there is room.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use cranny_format::{Name, StoreId, document::BlobId, layout::Layout, pickup::write_quorum};
 
 use crate::{
     Result, Space, Traffic,
+    blobs::Ground,
     reach::{Cover, Reach},
     state::uploads::{self, UploadRow},
     tasks::{concurrently, try_concurrently},
@@ -128,16 +129,14 @@ impl Space {
         home: StoreId,
     ) -> Result<bool> {
         for epoch in self.with(|state| state.holders(row)) {
-            let layout = Arc::new(Layout::new(&self.stratum(epoch), blob));
+            let layout = Layout::new(&self.stratum(epoch), blob);
             if self.reach.existing(&layout.stores).len() < layout.scheme.kept
                 || !self.reach.holds(home, layout.name(), Traffic::Move).await?
             {
                 continue;
             }
-            let found = self.holdings(&layout, row, blob).await?;
-            if found.plain.is_some() && found.bad.is_empty() && found.unchecked == 0 {
-                self.note_shortfalls([Shortfall::Blob(blob)])?;
-                self.reach.delete(home, layout.name(), Traffic::Move).await?;
+            self.note_shortfalls([Shortfall::Blob(blob)])?;
+            if self.retire(vec![(home, layout.name())], Ground::Surplus).await? {
                 self.reach.rare("a recovery gave up a surplus copy");
                 return Ok(true);
             }

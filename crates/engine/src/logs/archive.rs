@@ -249,6 +249,7 @@ impl Space {
             // A reader that lacks any manifest may lack some of the ledger.
             writer.covers = closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
             writer.push_all(self.with(|state| state.ledger(&self.db))?).await?;
+            writer.push(self.with(State::end_of_snapshot)).await?;
         } else {
             closing.layers.extend(layers.cloned());
             let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));

@@ -210,7 +210,9 @@ impl Space {
     ) -> Result<()> {
         let stratum = self.with(|state| state.epochs.strata.get(&manifest.epoch).cloned());
         old_copies.extend(
-            stratum.map(|s| (s.key.log(manifest.author, manifest.position).name, s.homes.clone())),
+            stratum.map(|s| {
+                (s.key.log(manifest.author, manifest.position).name.into(), s.homes.clone())
+            }),
         );
         let archived = manifest.closing.as_ref().map(|it| self.uploads_only_in(it, manifest.epoch));
         let archived = archived.transpose()?.unwrap_or_default();

@@ -18,7 +18,7 @@ use crate::{
     logs::is_loud,
     reach::Need,
     state::{
-        State, Update, bundles::doubt_bundles, chains::Verified, standing::FORKED,
+        State, Update, bundles::doubt_bundles, catalogue, chains::Verified, standing::FORKED,
         vaults::doubt_vaulting,
     },
     tables::{self, Table},
@@ -265,6 +265,10 @@ impl Space {
         let audit_is_idle = self.next_read_back()?.is_none();
         let is_counted = self.update(|state, update| {
             state.chains.set_saved(&mut update.tx, saved.manifest.sequence);
+            for carried in saved.entry.carried.iter().filter_map(|it| it.unverified().ok()) {
+                catalogue::note_saved(update, &carried)?;
+            }
+            catalogue::note_saved(update, &saved.manifest)?;
             Unaudited::record(update, saved, self.clock().wall());
             state.tally(update, &saved.manifest)
         })?;

@@ -58,13 +58,14 @@ impl Space {
 
     /// Rescues the uploads of which a store that is to be swept holds a blob that was never moved.
     /// What looks like a restored backup may be the only copy, in an upload that no job knew.
+    /// Returns the kept blobs that the store does not serve.
     #[boxed]
     pub(crate) async fn rescue_unmoved(
         &self,
         old: &Stratum,
         store: StoreId,
         leaving: &[EpochId],
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<BlobId>> {
         let mut blobs = Vec::new();
         for row in uploads::stored(&self.db) {
             let row = Arc::new(row?);
@@ -76,7 +77,9 @@ impl Space {
                 }
             }
         }
+        let mut absent = BTreeSet::from_iter(blobs.iter().map(|((_, blob), _)| *blob));
         let back = self.present(blobs, &[store]).await?;
+        back.iter().for_each(|(_, blob)| _ = absent.remove(blob));
         let looks = back.into_iter().map(|(row, blob)| async move {
             let stays = match row.vaulted() {
                 Some(_) => self.is_safe_in_vault(blob).await,
@@ -87,14 +90,14 @@ impl Space {
         let unmoved =
             Vec::from_iter(concurrently(BLOBS_AT_ONCE, looks).await.into_iter().flatten());
         if unmoved.is_empty() {
-            return Ok(());
+            return Ok(absent);
         }
         self.reach.rare("a sweep found an upload that was never moved");
         // A blob that a compactor has just freed is not in the new epoch either.
         self.refresh().await?;
         let look = |blobs| self.rescue_from(old, blobs);
         let lost = self.insist(look(unmoved).await?, &old.stores, look).await?;
-        self.note_lost(lost)
+        self.note_lost(lost).map(|()| absent)
     }
 
     /// Copies these blobs out of an epoch that is being swept, and returns those that it cannot read.
@@ -214,7 +217,10 @@ impl Space {
         };
         let mut lost = BTreeSet::new();
         for blob in row.blobs() {
-            let sites = |epoch| self.blob_sites(&self.stratum(epoch), blob);
+            let sites = |epoch| {
+                let (name, stores) = self.blob_sites(&self.stratum(epoch), blob);
+                (name.into(), stores)
+            };
             if !row.is_wanted(blob.index) {
                 old_copies.extend(closed_holders(None).into_iter().map(sites));
                 continue;

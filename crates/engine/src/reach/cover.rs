@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cranny_format::{Name, StoreId};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 
-use super::Reach;
+use super::{Named, Reach};
 use crate::{Error, Lease, Result, Traffic};
 
 type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
@@ -84,10 +84,11 @@ impl Reach {
         &self,
         cover: &Cover,
         store: StoreId,
-        name: Name,
+        name: impl Named,
         bytes: Bytes,
         traffic: Traffic,
     ) -> Result<()> {
+        let name = name.into().name();
         self.may_write(store).await?;
         if !cover.is_repeatable {
             return self.put_once(cover, store, name, bytes, traffic).await;

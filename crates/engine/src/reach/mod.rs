@@ -3,6 +3,8 @@
 mod cover;
 mod forward;
 mod health;
+pub(crate) mod leeway;
+mod object;
 mod quorum;
 mod read_lease;
 mod repeat;
@@ -34,6 +36,7 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
 pub(crate) use self::{
     cover::Cover,
+    object::{Named, Object},
     quorum::{Found, Rest},
     survey::Need,
     vacated::Needed,
@@ -43,7 +46,7 @@ use self::{
     thrift::Thrift,
 };
 use crate::{
-    Env, Error, Event, Result, Runtime, Store, StoreError, StoreErrorKind, Traffic,
+    Env, Error, Event, Overwrite, Result, Runtime, Store, StoreError, StoreErrorKind, Traffic,
     tasks::{Signal, SingleFlight},
 };
 
@@ -226,6 +229,11 @@ impl Reach {
         self.client(store).map_or(0, |client| client.refusals())
     }
 
+    /// What a put can do to an object that a store has.
+    pub fn overwrite(&self, store: StoreId) -> Overwrite {
+        self.client(store).map_or(Overwrite::Whole, |client| client.overwrite())
+    }
+
     /// Whether a store failed or dawdled lately.
     pub fn is_shunned(&self, store: StoreId) -> bool {
         self.with_health(store, |health| health.is_shunned(self.now()))
@@ -252,10 +260,11 @@ impl Reach {
     pub async fn get(
         &self,
         store: StoreId,
-        name: Name,
+        name: impl Named,
         limit: usize,
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
+        let name = name.into().name();
         self.give_way(store, traffic).await;
         self.under_lease(self.get_unleased(store, name, limit, traffic)).await
     }
@@ -274,7 +283,8 @@ impl Reach {
 
     /// Whether a store serves anything at all under a name.
     #[boxed]
-    pub async fn holds(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<bool> {
+    pub async fn holds(&self, store: StoreId, name: impl Named, traffic: Traffic) -> Result<bool> {
+        let name = name.into().name();
         self.give_way(store, traffic).await;
         let look = || {
             self.under_lease(async {

@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_format::{Name, StoreId};
+use cranny_format::StoreId;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::Reach;
+use super::{Named, Reach};
 use crate::{Result, Traffic};
 
 /// The most copies of one request.
@@ -17,7 +17,7 @@ impl Reach {
     /// Whether a store answers a look at `name` with no queue on the way. A request to it that has
     /// long been waiting is then likely to be lost.
     #[boxed]
-    pub async fn answers_at_once(&self, store: StoreId, name: Name) -> bool {
+    pub async fn answers_at_once(&self, store: StoreId, name: impl Named) -> bool {
         if self.is_short(store) || self.hold_lease().await.is_err() {
             return false;
         }

@@ -7,13 +7,14 @@ use std::{
     sync::Arc,
 };
 
-use cranny_format::{Hash, Name, StoreId, content_only::Size, encode, epoch::EpochId};
+use cranny_format::{Hash, StoreId, content_only::Size, encode, epoch::EpochId};
 use futures::{FutureExt, StreamExt};
 
-use super::leeway::Leeway;
 use crate::{
     Error, Result, Space, Traffic,
+    blobs::Ground,
     content::offload,
+    reach::{Object, leeway::Leeway},
     state::{
         State,
         bundles::{self, Round, Span, Summary},
@@ -30,7 +31,7 @@ const TRIES: usize = 4;
 const BATCHES_AT_ONCE: usize = 4;
 
 /// Names by the store that they may lie on.
-pub(super) type Names = BTreeMap<StoreId, Vec<Name>>;
+pub(super) type Names = BTreeMap<StoreId, Vec<Object>>;
 
 /// Whose names a batch is.
 #[derive(Clone, Copy)]
@@ -121,6 +122,7 @@ impl Space {
                 // A sleeper may ring it at any time, so it goes with the markers.
                 let bell = stratum.key.bell().name;
                 names.retain(|name| *name != bell);
+                let names = Vec::from_iter(names.into_iter().map(Object::from));
                 Ok((Vec::new(), stratum.homes.iter().map(|it| (*it, names.clone())).collect()))
             }
             Subject::Members(round) => {
@@ -145,7 +147,9 @@ impl Space {
             for epoch in closed.iter().filter(|it| is_wanted(it)) {
                 for blob in row.blobs() {
                     let (name, stores) = self.blob_sites(&self.stratum(*epoch), blob);
-                    stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
+                    stores
+                        .into_iter()
+                        .for_each(|store| names.entry(store).or_default().push(name.into()));
                 }
             }
         }
@@ -159,8 +163,16 @@ impl Space {
     }
 
     async fn delete_names(&self, names: Names, members: Vec<Arc<UploadRow>>) -> Result<()> {
-        let _deposits = self.secure_members(members).await?;
-        let erase = |space: Space, store, name| async move {
+        if !members.is_empty() {
+            self.secure_members(members).await?;
+            let pieces = names.into_iter().flat_map(|(store, names)| {
+                names.into_iter().filter_map(move |name| Some((store, name.blob()?)))
+            });
+            return self.dispose(pieces.collect(), Ground::Replaced).await;
+        }
+        self.flush().await?;
+        let erase = |space: Space, store, object: Object| async move {
+            let Some(name) = object.record() else { return Ok(false) };
             space.reach.erase(store, name, Traffic::Move).await.map(|()| false)
         };
         self.for_each_name(names, erase).await.map(drop)
@@ -194,7 +206,7 @@ impl Space {
         if stores.is_empty() {
             return Ok(stores);
         } else if look == Look::ReadBack {
-            let _deposits = self.secure_members(members).await?;
+            self.secure_members(members).await?;
             return self.confirm_gone(served, Traffic::Move).await.map(|()| stores);
         }
         self.reach.rare("a store served what was archived or bundled");
@@ -223,7 +235,7 @@ impl Space {
 
     /// The names that their stores serve.
     #[boxed]
-    pub(super) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Name)>> {
+    pub(super) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
         let holds = |space: Space, store, name| async move {
             space.reach.holds(store, name, Traffic::Move).await
         };
@@ -234,8 +246,8 @@ impl Space {
     async fn for_each_name<F: Future<Output = Result<bool>> + Send + 'static>(
         &self,
         names: Names,
-        request: fn(Space, StoreId, Name) -> F,
-    ) -> Result<Vec<(StoreId, Name)>> {
+        request: fn(Space, StoreId, Object) -> F,
+    ) -> Result<Vec<(StoreId, Object)>> {
         let leeway = Arc::new(Leeway::new(1, &self.reach));
         let stores = names.into_iter().map(|(store, names)| {
             let (space, leeway) = (self.clone(), leeway.clone());

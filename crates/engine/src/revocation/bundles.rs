@@ -17,8 +17,8 @@ use futures::FutureExt;
 
 use crate::{
     Error, Result, Space, Traffic,
-    blobs::{Deposit, LOOKS, Transfer},
-    content::{Blobs, Reservation, SMALL_SHIFT},
+    blobs::{LOOKS, Transfer},
+    content::{Blobs, Reservation},
     logs::Draft,
     state::{
         State,
@@ -29,8 +29,6 @@ use crate::{
     tasks::try_concurrently,
 };
 
-/// A larger upload costs a move more in bytes than in requests.
-const MEMBER_BYTES_MAX: u64 = 128 << 10;
 /// A bundle is held in memory while it is made.
 const BUNDLE_BYTES_MAX: u64 = 16 << 20;
 const MEMBERS_AT_ONCE: usize = 128;
@@ -38,14 +36,6 @@ const BLOBS_AT_ONCE: usize = 8;
 
 /// An upload, and the bytes of its one blob.
 type Member = (Arc<UploadRow>, Bytes);
-
-impl UploadRow {
-    /// Its size, if a bundle may hold it.
-    pub(crate) fn size_as_member(&self) -> Option<u64> {
-        let (size, _) = self.complete.as_ref().filter(|_| self.id.shift == SMALL_SHIFT)?;
-        (1..=MEMBER_BYTES_MAX).contains(size).then_some(*size)
-    }
-}
 
 /// Shares uploads out among bundles, in order. Those that fit in none are left out.
 pub(crate) fn in_bundles(rows: Vec<Arc<UploadRow>>) -> Vec<Vec<Arc<UploadRow>>> {
@@ -143,20 +133,14 @@ impl Space {
         Ok(Upload { id, epochs, size: stream.len() as u64, blobs: hashes })
     }
 
-    /// Sees that each of these members can be read from its bundle, or else bundles it again. Their own
-    /// names may be deleted while the result lives.
+    /// Sees that each of these members can be read from its bundle, or else bundles it again.
     #[boxed]
-    pub(super) async fn secure_members(
-        &self,
-        mut rows: Vec<Arc<UploadRow>>,
-    ) -> Result<Vec<Deposit>> {
+    pub(super) async fn secure_members(&self, mut rows: Vec<Arc<UploadRow>>) -> Result<()> {
         self.flush().await?;
-        let mut deposits = Vec::new();
         for _ in 0..LOOKS {
-            let (kept, exposed) = self.read_bundles_of(rows).await?;
-            deposits.extend(kept);
+            let exposed = self.read_bundles_of(rows).await?;
             if exposed.is_empty() {
-                return Ok(deposits);
+                return Ok(());
             }
             self.reach.rare("a bundle did not hold its members");
             let spans = exposed.iter().filter_map(|row| Some(Span::of(row, row.slot?.epoch)));
@@ -186,11 +170,8 @@ impl Space {
         Ok(unread)
     }
 
-    /// Keeps the bundles on this disk, in case the stores go back. Also returns the members that were not found.
-    async fn read_bundles_of(
-        &self,
-        rows: Vec<Arc<UploadRow>>,
-    ) -> Result<(Vec<Deposit>, Vec<Arc<UploadRow>>)> {
+    /// Returns the members that are not found in their bundles.
+    async fn read_bundles_of(&self, rows: Vec<Arc<UploadRow>>) -> Result<Vec<Arc<UploadRow>>> {
         let mut blobs = BTreeMap::<BlobId, Vec<_>>::new();
         for row in rows {
             row.slot.inspect(|slot| blobs.entry(slot.blob()).or_default().push(row.clone()));
@@ -198,24 +179,17 @@ impl Space {
         let reads = blobs.into_iter().map(|(blob, mut members)| async move {
             let row = self.upload_row(blob.upload)?;
             if self.is_safe_in_vault(blob).await? {
-                return Ok((None, Vec::new()));
+                return Ok(Vec::new());
             }
             let mut epochs = self.with(|state| state.holders(&row));
             epochs.retain(|_| row.is_wanted(blob.index) && !row.released);
-            let Some((epoch, plain)) = self.read_first(epochs, &row, blob, Traffic::Move).await?
-            else {
-                return Ok((None, members));
+            let Some((_, plain)) = self.read_first(epochs, &row, blob, Traffic::Move).await? else {
+                return Ok(members);
             };
             members.retain(|member| self.cut_from_bundle(member, &plain).is_none());
-            let (name, stores) = self.blob_sites(&self.stratum(epoch), blob);
-            let Some(&store) = stores.first() else {
-                return Err(Error::Waiting("too many stores are destroyed"));
-            };
-            Ok((Some(self.deposit(blob, (store, name), plain).await?), members))
+            Ok(members)
         });
-        let reads = try_concurrently(BLOBS_AT_ONCE, reads).boxed().await?;
-        let (deposits, exposed): (Vec<_>, Vec<_>) = reads.into_iter().unzip();
-        Ok((deposits.into_iter().flatten().collect(), exposed.concat()))
+        Ok(try_concurrently(BLOBS_AT_ONCE, reads).boxed().await?.concat())
     }
 
     /// Has an admin bundle again, from its own files, the members of those of these blobs that are

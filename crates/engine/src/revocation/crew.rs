@@ -2,11 +2,14 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, Format, enrolment::Role, epoch::EpochId, manifest::Fact};
+use cranny_format::{
+    DeviceId, Format, content_only::Size, enrolment::Role, epoch::EpochId, layout::COPIES,
+    manifest::Fact,
+};
 
 use super::turns::draw;
 use crate::{
-    Obstacle, Result, Space,
+    Obstacle, Overwrite, Result, Space,
     reach::Need,
     state::{State, jobs::HELPERS_MAX},
     upkeep::Next,
@@ -64,6 +67,7 @@ impl State {
                 role == Role::Admin || self.chains.heard.get(&device).filter(is_recent).is_some();
             let odds = HELPERS_MAX as f64 / if is_awake { awake.min(all) } else { all } as f64;
             self.totals.blobs >= BLOBS_WORTH_SHARING
+                && !self.jobs.is_solitary
                 && self.epochs.strata.get(&epoch).is_none_or(|it| it.receives_moves)
                 && draw("volunteer", self.crew_name(epoch), device) < odds
                 && role >= Role::Writer
@@ -87,6 +91,12 @@ impl Space {
     /// Offers to help with the move that the newest epoch will bring, and watches for its job.
     #[boxed]
     pub(crate) async fn volunteer(&self) -> Result<Next> {
+        let is_solitary = Size::ALL.into_iter().any(|size| {
+            let stores = self.reach.existing(&self.top().stratum.stores_for(size));
+            let frail = stores.iter().filter(|it| self.reach.overwrite(**it) == Overwrite::InPlace);
+            frail.count() >= stores.len().clamp(1, COPIES.quorum)
+        });
+        self.state.lock().jobs.is_solitary = is_solitary;
         let wanted = self.with(|state| {
             let epoch = state.coming_move()?;
             let is_wanted =

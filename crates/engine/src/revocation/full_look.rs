@@ -126,7 +126,7 @@ impl Space {
             let mut names = self.names_by_store(&stratum, |_| true)?;
             // A job reads its own markers back.
             for store in stratum.stores.iter().filter(|_| !leaving.contains(epoch)) {
-                names.entry(*store).or_default().push(stratum.key.marker().name);
+                names.entry(*store).or_default().push(stratum.key.marker().name.into());
             }
             names.retain(|store, _| stores.contains(store));
             Ok::<_, crate::Error>(names)

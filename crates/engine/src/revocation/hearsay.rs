@@ -365,7 +365,7 @@ impl Space {
         // A store may hold nothing of an epoch but its marker. A job deletes those of its own.
         if *pieces == all_pieces() && !leaving.contains(&stratum.id) {
             for store in &stratum.stores {
-                names.entry(*store).or_default().push(stratum.key.marker().name);
+                names.entry(*store).or_default().push(stratum.key.marker().name.into());
             }
         }
         names.retain(|store, _| stores.contains(store));

@@ -15,7 +15,6 @@ mod heirs;
 mod hidden;
 mod hints;
 mod latecomers;
-mod leeway;
 mod logins;
 mod pieces;
 mod place;

@@ -25,11 +25,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::ahead::Ahead;
-use super::leeway::Leeway;
+use super::share::owner;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
-    blobs::{LOOKS, Recipes, Sealed, Site, Warrant},
+    blobs::{Deposit, Ground, LOOKS, Piece, Recipes, UNSERVED, Warrant},
     content::{Window, offload},
+    reach::{Object, leeway::Leeway},
     state::{
         State,
         jobs::JobState,
@@ -78,7 +79,7 @@ impl Task {
     }
 }
 
-type Deleted = Vec<Site>;
+type Deleted = Vec<(StoreId, Object)>;
 
 /// What one try at some tasks came to.
 #[derive(Default)]
@@ -86,16 +87,15 @@ struct Tried {
     deleted: Deleted,
     /// The blobs that were not found, and so were left alone.
     missing: Vec<Task>,
-    /// On a sole store, the blobs that were deleted.
-    cleared: Vec<Task>,
 }
 
-/// What became of a blob that was to be moved.
-enum Moved {
-    Unread,
-    Copied,
-    /// Its old copies are deleted too.
-    Replaced(Deleted),
+/// What became of an object that was to be cleared.
+enum Cleared {
+    Gone(Deleted),
+    /// It is a kept blob that was not found.
+    Missing,
+    /// It is a blob whose new copy does not show yet.
+    Unseen(BlobId),
 }
 
 /// Which copies a round deletes.
@@ -120,6 +120,8 @@ struct Round {
     ahead: Arc<Ahead>,
     window: Window,
     leeway: Arc<Leeway>,
+    /// For the blobs whose new copies did not show at once. They do not queue behind all the others.
+    second_looks: Leeway,
     slots: Semaphore,
     /// The pieces of which some blob may have been made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
@@ -144,7 +146,7 @@ impl Space {
         // If the closing is this device's own, the logs must not go before the stores have it.
         trace::step(self.me, "pieces begun");
         self.flush().await?;
-        self.release_deposits().await?;
+        self.release_ripe_deposits().await?;
         self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;
         let mut tasks = self.tasks(job, pieces)?;
         let per_piece = tasks.values().map(Vec::len).sum::<usize>() / pieces.len();
@@ -266,6 +268,10 @@ impl Space {
     }
 }
 
+fn objects(pieces: &[Piece]) -> Deleted {
+    pieces.iter().map(|(store, name)| (*store, (*name).into())).collect()
+}
+
 fn progress<'a>(state: &'a State, job: &Job) -> Option<&'a JobState> {
     state.jobs.all.get(&(job.below, job.moves))
 }
@@ -287,6 +293,7 @@ impl Round {
             ahead,
             window: space.freight.budget.for_move(),
             leeway,
+            second_looks: Leeway::new(job.helpers.len(), &space.reach),
             slots: Semaphore::new(OBJECTS_AT_ONCE),
             rebuilt: Mutex::default(),
         })
@@ -306,155 +313,166 @@ impl Round {
 
     /// Clears each object once. One that fails does not stop the others.
     async fn try_all(self: &Arc<Self>, piece: u16, tasks: Vec<Task>) -> Result<Tried> {
-        let (reach, mut sole) = (&self.space.reach, Size::ALL.to_vec());
-        sole.retain(|size| self.space.sole_store_for(*size).is_some());
         let work = tasks.into_iter().map(|task| async move {
-            let _slot = self.slots.acquire().await;
-            let _room = self.admit(task.size()).await;
-            Ok((reach.apart(self.clone().clear(piece, task.clone())).await?, task))
+            self.clear_patiently(piece, &task).await.map(|deleted| deleted.ok_or(task))
         });
-        let (mut tried, results) = (Tried::default(), concurrently(OBJECTS_AT_ONCE, work));
-        for result in results.boxed().await {
-            match (result as Result<_>)? {
-                (Some(deleted), task) => {
-                    tried.deleted.extend(deleted);
-                    let is_blob = matches!(task, Task::Blob(..));
-                    tried.cleared.extend((is_blob && sole.contains(&task.kind())).then_some(task));
-                }
-                (None, task) => tried.missing.push(task),
+        let mut tried = Tried::default();
+        for result in concurrently(OBJECTS_AT_ONCE, work).boxed().await {
+            match result? {
+                Ok(deleted) => tried.deleted.extend(deleted),
+                Err(task) => tried.missing.push(task),
             }
         }
         Ok(tried)
     }
 
-    /// Deletes an object, unless it is a kept blob of which no copy was seen to stay (I6).
-    async fn clear(self: Arc<Self>, piece: u16, task: Task) -> Result<Option<Deleted>> {
-        if let Task::Blob(row, blob) = &task {
-            let (space, mut from) = (&self.space, self.job.from.clone());
-            space.with(|state| from.retain(|epoch| state.may_hold(row, *epoch)));
-            let is_due = row.is_wanted(blob.index) && !from.is_empty();
-            if let Some(&stays) =
-                self.last_stores.get(&task.kind()).filter(|_| is_due && self.pass == Pass::Last)
-            {
-                space.spend_on_move(task.size()).await;
-                if let Some(deleted) = self.replace_moved(stays, row, *blob).await? {
-                    return Ok(Some(deleted));
-                }
-            }
-            let stays = !is_due
-                || match self.move_blob(piece, row, *blob, &from).await? {
-                    Moved::Replaced(deleted) => return Ok(Some(deleted)),
-                    Moved::Copied => true,
-                    Moved::Unread if row.complete.is_none() => false,
-                    Moved::Unread => {
-                        match space.sole_store_for(task.kind()).filter(|_| !self.is_finished(piece))
-                        {
-                            Some(store) => return self.replace_moved(store, row, *blob).await,
-                            None => space.stays_common(row, *blob, &self.job.from).await?,
-                        }
-                    }
-                };
-            if self.is_finished(piece) {
-                return Ok(Some(Deleted::new()));
-            } else if !stays {
-                return Ok(None);
-            }
-        }
-        self.erase(&task).await.map(Some)
-    }
-
-    async fn erase(&self, task: &Task) -> Result<Deleted> {
-        let mut sites = self.sites(task);
-        if let Some(&stays) =
-            self.last_stores.get(&task.kind()).filter(|_| self.pass == Pass::First)
-        {
-            sites.iter_mut().for_each(|sites| sites.retain(|(store, _)| *store == stays));
-        }
-        let (reach, mut deleted) = (&self.space.reach, Deleted::new());
-        for sites in sites {
-            let deletions = sites.iter().map(|(at, name)| reach.erase(*at, *name, Traffic::Move));
-            futures::future::join_all(deletions).await.into_iter().collect::<Result<()>>()?;
-            deleted.extend(sites);
-        }
-        Ok(deleted)
-    }
-
-    /// Where an object may lie, by epoch.
-    fn sites(&self, task: &Task) -> Vec<Vec<Site>> {
+    /// Clears an object, unless it is missing. It has no turn while it waits for a new copy to show.
+    #[boxed]
+    async fn clear_patiently(self: &Arc<Self>, piece: u16, task: &Task) -> Result<Option<Deleted>> {
         let space = &self.space;
-        let places = match task {
-            Task::Control(name, stratum) => vec![(*name, space.reach.existing(&stratum.homes))],
-            Task::Blob(row, blob) => {
-                let mut tried = self.job.from.clone();
-                space.with(|state| tried.retain(|epoch| state.may_have_tried(row, *epoch)));
-                tried.into_iter().map(|epoch| self.old_sites(epoch, *blob)).collect()
+        // Most stores are far quicker than their bounds.
+        let (mut parts, mut copied_at) = ([16, 8, 4, 2, 1].into_iter(), None);
+        loop {
+            let turn = match copied_at {
+                None => (self.slots.acquire().await.ok(), self.admit(task.size()).await),
+                Some(_) => (None, self.second_looks.admit(&space.reach, COPIES, task.size()).await),
+            };
+            let cleared =
+                space.reach.apart(self.clone().clear(piece, task.clone(), copied_at.is_some()));
+            let blob = match cleared.await? {
+                Cleared::Gone(deleted) => return Ok(Some(deleted)),
+                Cleared::Missing => return Ok(None),
+                Cleared::Unseen(blob) => blob,
+            };
+            drop(turn);
+            let age = space.time_to_show(blob) / parts.next().ok_or(UNSERVED)?;
+            space.clock().sleep_until(*copied_at.get_or_insert(space.now()) + age).await;
+        }
+    }
+
+    /// Deletes an object. A blob that is wanted is copied first, unless it `is_copied`.
+    async fn clear(self: Arc<Self>, piece: u16, task: Task, is_copied: bool) -> Result<Cleared> {
+        let space = &self.space;
+        let (row, blob) = match &task {
+            Task::Blob(_, blob) => (space.upload_row(blob.upload)?, *blob),
+            Task::Control(name, stratum) => {
+                let homes = space.reach.existing(&stratum.homes);
+                let erasures = homes.iter().map(|it| space.reach.erase(*it, *name, Traffic::Move));
+                futures::future::join_all(erasures).await.into_iter().collect::<Result<()>>()?;
+                return Ok(Cleared::Gone(homes.iter().map(|it| (*it, (*name).into())).collect()));
             }
         };
-        let spread = |(name, stores): (Name, Vec<_>)| stores.iter().map(|it| (*it, name)).collect();
-        places.into_iter().map(spread).collect()
+        // A bundle has come since it was listed, so its names are a batch's.
+        if row.slot.is_some() {
+            return Ok(Cleared::Gone(Deleted::new()));
+        }
+        let (old, ground) = (self.old_pieces(&row, blob), Ground::Moved(&self.job));
+        let gone = || Ok(Cleared::Gone(objects(&old)));
+        let mut from = self.job.from.clone();
+        space.with(|state| from.retain(|epoch| state.may_hold(&row, *epoch)));
+        if !row.is_wanted(blob.index) || from.is_empty() {
+            if self.is_finished(piece) {
+                return Ok(Cleared::Gone(Deleted::new()));
+            }
+            return space.dispose(old.clone(), ground).await.and_then(|()| gone());
+        }
+        let may_be_copied = !is_copied && (self.pass == Pass::Last || self.ahead.take(blob));
+        if may_be_copied {
+            self.rebuilt.lock().insert(piece);
+            if space.retire(old.clone(), ground).await? {
+                return gone();
+            }
+        }
+        let is_copied = is_copied || self.move_blob(piece, &row, blob, &from).await?;
+        if self.is_finished(piece) {
+            Ok(Cleared::Gone(Deleted::new()))
+        } else if !is_copied && row.complete.is_none() {
+            Ok(Cleared::Missing)
+        } else if !is_copied && old.is_empty() {
+            let stays = space.stays_common(&row, blob, &self.job.from).await?;
+            if stays { gone() } else { Ok(Cleared::Missing) }
+        } else if space.retire(old.clone(), ground).await? {
+            gone()
+        } else {
+            Ok(if is_copied { Cleared::Unseen(blob) } else { Cleared::Missing })
+        }
     }
 
-    /// Looks again for the blobs that were not found, and deletes them once they are moved or lost.
-    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Tried> {
-        if missing.is_empty() {
-            return Ok(Tried::default());
+    /// Wherever a blob may lie in the job's epochs.
+    fn all_pieces(&self, row: &UploadRow, blob: BlobId) -> Vec<Piece> {
+        let (space, mut pieces) = (&self.space, Vec::new());
+        for &epoch in &self.job.from {
+            if space.with(|state| state.may_have_tried(row, epoch)) {
+                let mut layout = Layout::new(&space.stratum(epoch), blob);
+                if !space.keeps(Safeguard::DeleteSpares) {
+                    layout.stores.truncate(layout.scheme.kept);
+                }
+                let stores = space.reach.existing(&layout.stores);
+                pieces.extend(stores.into_iter().map(|store| (store, layout.name())));
+            }
         }
-        let (space, all) = (&self.space, &Mutex::new(Tried::default()));
+        pieces
+    }
+
+    /// Those that this pass deletes.
+    fn old_pieces(&self, row: &UploadRow, blob: BlobId) -> Vec<Piece> {
+        let stays = self.last_stores.get(&Size::of(row.id)).filter(|_| self.pass == Pass::First);
+        let mut pieces = self.all_pieces(row, blob);
+        pieces.retain(|(store, _)| stays.is_none_or(|stays| store == stays));
+        pieces
+    }
+
+    /// Looks again for the blobs that were not found. The names of those that are lost are read back
+    /// with the rest, so one that shows after all is moved.
+    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Deleted> {
+        if missing.is_empty() {
+            return Ok(Deleted::new());
+        }
+        let (space, deleted) = (&self.space, &Mutex::new(Deleted::new()));
         let is_finished = |it: &Task| matches!(it, Task::Blob(row, _) if row.complete.is_some());
         let (mut missing, reserved): (Vec<_>, Vec<_>) = missing.into_iter().partition(is_finished);
-        missing.extend(self.clear_unused(reserved).await?);
+        missing.extend(self.used(reserved).await?);
         let look = |tasks| async move {
+            // An earlier run may have left the only copy on this disk.
+            space.release_ripe_deposits().await?;
             let tried = self.try_all(piece, tasks).await?;
-            let mut all = all.lock();
-            all.deleted.extend(tried.deleted);
-            all.cleared.extend(tried.cleared);
+            deleted.lock().extend(tried.deleted);
             Ok(tried.missing)
         };
-        let lost = space.insist(missing, &space.stores_of(self.job.from.clone()), look).await?;
-        space.note_lost(lost.iter().filter_map(|task| match task {
-            Task::Blob(row, blob) => row.complete.as_ref().map(|_| *blob),
-            Task::Control(..) => None,
-        }))?;
-        let erasures = lost.iter().map(|task| async move {
-            let _room = self.leeway.admit(&space.reach, COPIES, 0).await;
+        let (mut lost, mut pieces) = (Vec::new(), Vec::new());
+        for task in space.insist(missing, &space.stores_of(self.job.from.clone()), look).await? {
+            let Task::Blob(row, blob) = task else { continue };
             space.reach.rare("a move found a blob lost");
-            self.erase(task).await
-        });
-        let erased = try_concurrently(OBJECTS_AT_ONCE, erasures).boxed().await?;
-        let mut all = std::mem::take(&mut *all.lock());
-        all.deleted.extend(erased.concat());
-        Ok(all)
+            lost.extend(row.complete.as_ref().map(|_| blob));
+            pieces.extend(self.old_pieces(&row, blob));
+        }
+        space.note_lost(lost)?;
+        deleted.lock().extend(objects(&pieces));
+        space.dispose(pieces, Ground::Moved(&self.job)).await?;
+        Ok(std::mem::take(&mut *deleted.lock()))
     }
 
-    /// Deletes the reserved names under which no store has served anything for S, which needs no
-    /// reading back. Returns the others.
-    async fn clear_unused(&self, reserved: Vec<Task>) -> Result<Vec<Task>> {
+    /// The reserved names under which a store serves anything, after S.
+    async fn used(&self, reserved: Vec<Task>) -> Result<Vec<Task>> {
         let space = &self.space;
         if !reserved.is_empty() {
             space.wait_out_staleness(&self.job).await;
         }
         let looks = reserved.into_iter().map(|task| async move {
+            let Task::Blob(row, blob) = &task else { return Ok(None) };
             let _slot = self.slots.acquire().await;
             let _room = self.leeway.admit(&space.reach, COPIES, 0).await;
             for _ in 1..LOOKS {
-                if space.shows_any(&self.sites(&task).concat()).await? {
+                if space.shows_any(&self.all_pieces(row, *blob)).await? {
                     return Ok(Some(task));
                 }
             }
-            self.erase(&task).await.map(|_| None)
+            Ok(None)
         });
         Ok(try_concurrently(OBJECTS_AT_ONCE, looks).boxed().await?.into_iter().flatten().collect())
     }
 
-    fn old_sites(&self, epoch: EpochId, blob: BlobId) -> (Name, Vec<StoreId>) {
-        let mut layout = Layout::new(&self.space.stratum(epoch), blob);
-        if !self.space.keeps(Safeguard::DeleteSpares) {
-            layout.stores.truncate(layout.scheme.kept);
-        }
-        (layout.name(), self.space.reach.existing(&layout.stores))
-    }
-
-    /// Copies a blob to the newest epoch.
+    /// Copies a blob to the newest epoch. Returns false if it was not found.
     #[boxed]
     async fn move_blob(
         &self,
@@ -462,12 +480,8 @@ impl Round {
         row: &Arc<UploadRow>,
         blob: BlobId,
         from: &[EpochId],
-    ) -> Result<Moved> {
+    ) -> Result<bool> {
         let space = &self.space;
-        if let Some(_deposit) = self.ahead.take(space, blob) {
-            self.rebuilt.lock().insert(piece);
-            return self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced);
-        }
         let (size, kind) = (row.blob_size(blob.index).unwrap_or(0), Size::of(row.id));
         let stores = space.top().stratum.stores_for(kind).len();
         let scheme = Scheme::of(stores, blob.upload.shift);
@@ -475,10 +489,11 @@ impl Round {
         let down = if self.recipes.knows(blob) { 0 } else { size };
         // The limit is waited for first, so that a slow move holds no memory that saves could use.
         space.spend_on_move(up + down).await;
-        let room = self.window.admit_blob(blob).await;
-        if self.is_finished(piece) {
+        let _room = self.window.admit_blob(blob).await;
+        let is_own = owner(&self.job.helpers, piece) == Some(space.me);
+        if self.is_finished(piece) || !is_own && self.has_every_new_piece(row, blob).await? {
             space.refund_move(up + down);
-            return Ok(Moved::Copied);
+            return Ok(true);
         }
         let local = match row.complete {
             Some(_) => space.rebuild(&self.recipes, row, blob).await,
@@ -496,43 +511,33 @@ impl Round {
                     Ok(Some((_, plain))) => plain,
                     nothing => {
                         space.refund_move(up + size);
-                        return nothing.map(|_| Moved::Unread);
+                        return nothing.map(|_| false);
                     }
                 }
             }
         };
-        let moved = plain.len() as u64;
-        let sole = space.sole_store_for(kind);
-        let (name, sealed) = self.put_above(from, blob, plain).await?;
+        let (moved, insurance) = (plain.len() as u64, space.insure_put(blob, &plain).await?);
+        self.put_above(from, blob, plain).await?;
+        // The helper from whom this piece was taken may still be putting it.
+        if is_own {
+            insurance.into_iter().for_each(Deposit::settle);
+        }
         if is_local {
             self.rebuilt.lock().insert(piece);
         }
         space.reach.emit(Event::Transferred { up: 0, down: 0, moved });
-        space.note_found(blob)?;
-        let Some(store) = sole.or(space.sole_store_for(kind)).filter(|_| !self.is_finished(piece))
-        else {
-            if self.pass == Pass::Ahead {
-                self.ahead.note(space, blob, None);
-            }
-            return Ok(Moved::Copied);
-        };
-        let plain = offload(&space.runtime(), move || sealed.reopen()).await?;
-        let deposit = space.deposit(blob, (store, name), plain).await?;
-        drop(room);
-        if self.pass == Pass::Ahead {
-            self.ahead.note(space, blob, Some(deposit));
-            return Ok(Moved::Copied);
-        }
-        self.erase(&Task::Blob(row.clone(), blob)).await.map(Moved::Replaced)
+        space.note_found(blob).map(|()| true)
+    }
+
+    /// Whether another helper has copied a blob, and has yet to delete it.
+    async fn has_every_new_piece(&self, row: &UploadRow, blob: BlobId) -> Result<bool> {
+        let layout = Arc::new(Layout::new(&self.space.top().stratum, blob));
+        let found = self.space.holdings(&layout, row, blob).await?;
+        Ok(found.plain.is_some() && found.bad.is_empty() && found.unchecked == 0)
     }
 
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
-    async fn put_above(
-        &self,
-        from: &[EpochId],
-        blob: BlobId,
-        mut plain: Bytes,
-    ) -> Result<(Name, Sealed)> {
+    async fn put_above(&self, from: &[EpochId], blob: BlobId, mut plain: Bytes) -> Result<()> {
         let space = &self.space;
         loop {
             let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
@@ -544,7 +549,7 @@ impl Round {
             let permit = space.permit(&lease, blob, Warrant::Move(self.job.from.clone()))?;
             let sealed = space.seal_blob(permit, plain).await;
             match space.spread_blob(sealed.clone(), Traffic::Move).await {
-                Ok(true) => return Ok((Layout::new(target, blob).name(), sealed)),
+                Ok(true) => return Ok(()),
                 Ok(false) | Err(Error::Waiting(_) | Error::Obstacle(_))
                     if space.top().id() != target.id => {}
                 outcome => return outcome.and(Err(KEYS_CHANGED)),
@@ -556,28 +561,25 @@ impl Round {
     /// Reads a piece's deletions back, and meanwhile settles the blobs that were not found.
     async fn confirm(self: &Arc<Self>, piece: u16, tried: Result<Tried>) -> Result<()> {
         let (space, job) = (&self.space, &self.job);
-        let read_back = |Tried { deleted, cleared, .. }| async move {
+        let read_back = |deleted: Deleted| async move {
             if !deleted.is_empty() {
                 space.wait_out_staleness(job).await;
-                // What is back on a sole store may be from a backup, and so the only copy.
                 let release = async {
                     match self.pass {
                         Pass::First => space.release_ripe_deposits().await,
                         Pass::Ahead | Pass::Last => Ok(()),
                     }
                 };
-                let move_again = self.try_all(piece, cleared).map(|tried| tried.map(drop));
-                let gone = space.confirm_moved(deleted, &self.leeway, move_again.boxed());
+                let gone = space.confirm_moved(deleted, &self.leeway, job);
                 let (released, gone) = tokio::join!(biased; release, gone);
                 released.and(gone)?;
             }
             Ok::<_, Error>(())
         };
         let confirmed = async {
-            let mut tried = tried?;
-            let missing = std::mem::take(&mut tried.missing);
+            let Tried { deleted, missing } = tried?;
             let rest = async { read_back(self.settle(piece, missing).boxed().await?).await };
-            let (first, rest) = tokio::join!(biased; read_back(tried), rest);
+            let (first, rest) = tokio::join!(biased; read_back(deleted), rest);
             first.and(rest)
         };
         let result = confirmed.await;

@@ -7,12 +7,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, epoch::StoreSpec};
+use cranny_format::{Name, StoreId, epoch::StoreSpec, manifest::Job};
 
-use super::leeway::Leeway;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
-    reach::{Cover, Reach},
+    blobs::Ground,
+    reach::{Cover, Named, Object, Reach, leeway::Leeway},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -32,7 +32,11 @@ const CONTENT_AGE_MAX: Duration = Duration::from_secs(900);
 const STILL_SERVED: Error =
     Error::Waiting("a store still serves an object that it confirmed deleting");
 
-type Copies = Vec<(StoreId, Name)>;
+type Copies = Vec<(StoreId, Object)>;
+
+fn copies(named: Vec<(StoreId, impl Named)>) -> Copies {
+    named.into_iter().map(|(store, name)| (store, name.into())).collect()
+}
 
 /// Is told of a store that has proved staler than its bound, with the new bound.
 type Raised<'a> = &'a (dyn Fn(StoreSpec) -> Result<()> + Sync);
@@ -43,26 +47,40 @@ impl Space {
     /// If a store proves staler than its bound, this raises the bound and fails, so that the caller
     /// starts again with the longer wait.
     #[boxed]
-    pub(crate) async fn confirm_gone(&self, deleted: Copies, traffic: Traffic) -> Result<()> {
+    pub(crate) async fn confirm_gone(
+        &self,
+        deleted: Vec<(StoreId, impl Named)>,
+        traffic: Traffic,
+    ) -> Result<()> {
         self.read_back(deleted, traffic).await.map(drop)
     }
 
     /// [`Self::confirm_gone`], which also says whether anything had to be deleted again.
     #[boxed]
-    pub(super) async fn read_back(&self, deleted: Copies, traffic: Traffic) -> Result<bool> {
+    pub(super) async fn read_back(
+        &self,
+        deleted: Vec<(StoreId, impl Named)>,
+        traffic: Traffic,
+    ) -> Result<bool> {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(false);
         }
-        self.reach.read_back(deleted, traffic, &|store| self.share_staleness(store)).await
+        let deleted = copies(deleted);
+        if deleted.iter().any(|(_, object)| object.blob().is_some()) {
+            self.release_ripe_deposits().await?;
+        }
+        let present = self.reach.served_again(deleted, traffic).await?;
+        let was_back = !present.is_empty();
+        self.delete_again(present, Ground::Replaced, traffic).await.map(|()| was_back)
     }
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
-    /// `if_back` runs before anything is deleted again.
+    #[boxed]
     pub(super) async fn confirm_moved(
         &self,
         deleted: Copies,
         leeway: &Leeway,
-        if_back: impl Future<Output = Result<()>>,
+        job: &Job,
     ) -> Result<()> {
         if !self.keeps(Safeguard::StalenessWait) {
             return Ok(());
@@ -73,10 +91,22 @@ impl Space {
         });
         let present = try_concurrently(REQUESTS_AT_ONCE, looks).await?;
         let present = BTreeSet::from_iter(present.into_iter().flatten());
-        if !present.is_empty() {
-            if_back.await?;
-        }
-        self.reach.delete_again(present, Traffic::Move, &|store| self.share_staleness(store)).await
+        self.delete_again(present, Ground::Moved(job), Traffic::Move).await
+    }
+
+    /// A blob that is back may be from a backup, and so the only copy. It needs a new proof.
+    #[boxed]
+    async fn delete_again(
+        &self,
+        present: BTreeSet<(StoreId, Object)>,
+        ground: Ground<'_>,
+        traffic: Traffic,
+    ) -> Result<()> {
+        let pieces = Vec::from_iter(present.iter().filter_map(|(at, it)| Some((*at, it.blob()?))));
+        let has_blobs = !pieces.is_empty();
+        self.dispose(pieces, ground).await?;
+        self.reach.delete_again(present, traffic, &|store| self.share_staleness(store)).await?;
+        if has_blobs { self.release_left_deposits().await } else { Ok(()) }
     }
 
     /// An admin gives a store's raised bound to everyone, with a rotation.
@@ -90,14 +120,25 @@ impl Space {
 }
 
 impl Reach {
-    /// [`Space::read_back`], which needs no open space.
+    /// [`Space::read_back`], for records, which needs no open space.
     #[boxed]
     pub(crate) async fn read_back(
         &self,
-        deleted: Copies,
+        deleted: Vec<(StoreId, Name)>,
         traffic: Traffic,
         raised: Raised<'_>,
     ) -> Result<bool> {
+        let present = self.served_again(copies(deleted), traffic).await?;
+        let was_back = !present.is_empty();
+        self.delete_again(present, traffic, raised).await.map(|()| was_back)
+    }
+
+    #[boxed]
+    async fn served_again(
+        &self,
+        deleted: Copies,
+        traffic: Traffic,
+    ) -> Result<BTreeSet<(StoreId, Object)>> {
         // A move has answers enough, over all its pieces.
         let wanted = if traffic == Traffic::Move { 0 } else { ANSWERS_MIN };
         // Asking again is only a precaution, so a request that fails there holds nothing up.
@@ -106,15 +147,13 @@ impl Reach {
         let repeats = concurrently(ANSWERS_MIN, Vec::from_iter(repeats));
         let (present, repeats) = tokio::join!(biased; self.still_served(deleted, traffic), repeats);
         let present = repeats.into_iter().flatten().chain([present?]).flatten();
-        let present = BTreeSet::from_iter(present);
-        let was_back = !present.is_empty();
-        self.delete_again(present, traffic, raised).await.map(|()| was_back)
+        Ok(present.collect())
     }
 
     /// Finds out, store by store, whether these copies were put back or are only stale.
     async fn delete_again(
         &self,
-        present: BTreeSet<(StoreId, Name)>,
+        present: BTreeSet<(StoreId, Object)>,
         traffic: Traffic,
         raised: Raised<'_>,
     ) -> Result<()> {
@@ -130,7 +169,7 @@ impl Reach {
         try_concurrently(REQUESTS_AT_ONCE, trials).await.map(drop)
     }
 
-    /// Deletes objects a second time, beside fresh names that no thief knows.
+    /// Deletes records a second time, beside fresh names that no thief knows. The caller has deleted the blobs.
     async fn try_deleting(
         &self,
         store: StoreSpec,
@@ -140,7 +179,7 @@ impl Reach {
     ) -> Result<()> {
         let mut rng = self.runtime().rng();
         let canaries: Copies =
-            (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng))).collect();
+            (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng).into())).collect();
         let (cover, bytes) = (Cover::READ_LEASE, Bytes::from_static(&[0]));
         let puts = canaries
             .iter()
@@ -148,8 +187,11 @@ impl Reach {
         try_concurrently(REQUESTS_AT_ONCE, puts).await?;
         // Reading them also puts them in any cache that stands before the store.
         let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;
-        let deletions =
-            again.iter().chain(&canaries).map(|(store, name)| self.delete(*store, *name, traffic));
+        let deletions = again
+            .iter()
+            .chain(&canaries)
+            .filter_map(|(store, it)| Some(self.delete(*store, it.record()?, traffic)));
+        let deletions = Vec::from_iter(deletions);
         try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
         let staleness = shown?.max(self.time_until_served(&store, &canaries, 0, traffic).await?);
         if staleness == store.staleness {

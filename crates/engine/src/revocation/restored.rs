@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Name, StoreId,
+    DeviceId, StoreId,
     document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
     limits::UNFINISHED_BLOBS_MAX,
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::pieces::piece_of;
 use crate::{
     Result, Space, Traffic,
+    reach::Object,
     state::{State, uploads},
     tasks::try_concurrently,
 };
@@ -122,9 +123,11 @@ impl Space {
         if is_begun || !is_closed || !stratum.stores.contains(&store) {
             return Ok(is_begun);
         }
-        let mut signs = vec![stratum.key.marker().name];
+        let mut signs = vec![Object::from(stratum.key.marker().name)];
         // A move cannot wait for the commit of a rotation whose signer fell silent.
-        signs.extend(stratum.homes.contains(&store).then(|| stratum.key.commit().name));
+        signs.extend(
+            stratum.homes.contains(&store).then(|| Object::from(stratum.key.commit().name)),
+        );
         if search > Search::Markers {
             signs.extend(self.names_on(stratum, store)?);
         }
@@ -183,22 +186,19 @@ impl Space {
         self.sweep_batches(&[stratum.id].into(), &[store]).await?;
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
-        loop {
-            self.rescue_unmoved(stratum, store, leaving).await?;
+        let absent = loop {
+            let absent = self.rescue_unmoved(stratum, store, leaving).await?;
             let rescued = BTreeSet::from_iter(names);
             names = self.names_on(stratum, store)?;
             if names.iter().all(|name| rescued.contains(name)) {
-                break;
+                break absent;
             }
-        }
-        names.push(stratum.key.marker().name);
-        for batch in names.chunks(16 * REQUESTS_AT_ONCE) {
-            try_concurrently(
-                REQUESTS_AT_ONCE,
-                batch.iter().map(|name| self.reach.delete(store, *name, Traffic::Move)),
-            )
-            .await?;
-        }
+        };
+        // To delete those, each would have to be downloaded from its new place. They are only read back.
+        let due = names.iter().filter(|it| it.blob().is_none_or(|it| !absent.contains(&it.blob)));
+        self.delete_objects(&Vec::from_iter(due.map(|name| (store, *name)))).await?;
+        self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await?;
+        names.push(stratum.key.marker().name.into());
         let staleness = self.with(|state| state.staleness_of([stratum.id]));
         let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
         self.clock().sleep_until(self.now() + staleness.max(own)).await;
@@ -208,7 +208,7 @@ impl Space {
     }
 
     /// Every name that an epoch may have had on a store, but for its marker and its batches.
-    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Name>> {
+    fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Object>> {
         Ok(self.names_by_store(stratum, |_| true)?.remove(&store).unwrap_or_default())
     }
 
@@ -217,16 +217,19 @@ impl Space {
         &self,
         stratum: &Stratum,
         is_wanted: impl Fn(u16) -> bool,
-    ) -> Result<BTreeMap<StoreId, Vec<Name>>> {
+    ) -> Result<BTreeMap<StoreId, Vec<Object>>> {
         let mut control = self.unarchived_log_names(stratum)?;
         control.extend(stratum.key.commits().map(|it| it.name));
         control.retain(|name| is_wanted(piece_of(name)));
+        let control = Vec::from_iter(control.into_iter().map(Object::from));
         let mut names =
             BTreeMap::from_iter(stratum.homes.iter().map(|home| (*home, control.clone())));
         for blob in self.blobs_tried_in(stratum.id)? {
             if is_wanted(piece_of(&blob)) {
                 let (name, stores) = self.blob_sites(stratum, blob);
-                stores.into_iter().for_each(|store| names.entry(store).or_default().push(name));
+                stores
+                    .into_iter()
+                    .for_each(|store| names.entry(store).or_default().push(name.into()));
             }
         }
         Ok(names)

@@ -9,7 +9,6 @@ use cranny_format::{DeviceId, Name, StoreId, epoch::StoreState, pickup::Ticket};
 
 use crate::{
     Error, Power, Result, Space, Traffic,
-    blobs::Site,
     reach::Needed,
     state::{
         State,
@@ -91,7 +90,10 @@ impl Space {
     /// Has the vacated stores count that serve one of `signs`. That is for deleting: one that holds nothing
     /// may refuse to, as a read-only one does.
     #[boxed]
-    pub(crate) async fn need_vacated_that_serve(&self, mut signs: Vec<Site>) -> Vec<Needed<'_>> {
+    pub(crate) async fn need_vacated_that_serve(
+        &self,
+        mut signs: Vec<(StoreId, Name)>,
+    ) -> Vec<Needed<'_>> {
         let vacated = self.with(State::vacated_stores);
         signs.retain(|(store, _)| vacated.contains(store));
         let looks = signs.into_iter().map(|(store, name)| async move {

@@ -285,6 +285,7 @@ impl State {
         }
         self.forget_archived(update, closing)?;
         self.note_log_lengths(update, closing)?;
+        self.judge_unarchived_again(update)?;
         self.archive.discard_replaced(update, closing);
         self.archive.note_if_concurrent(update, hash, closing);
         // A sleeper's closing is replaced too, though by one that it never saw.

@@ -3,7 +3,10 @@
 //! A member's row leaves [`Table::Upload`], so that no move, check or compaction spends anything on it.
 //! The bundles of one epoch are a *round*, whose former names are looked for together.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     Format, Hash, Signed,
@@ -171,6 +174,28 @@ impl State {
             former.map_or(Ok(()), |former| note_edit(update, former.epoch))?;
         }
         Ok(())
+    }
+
+    /// Undoes [`Self::apply_bundle`]. Each member goes back to another bundle, or to its own name.
+    pub(super) fn retract_bundle(&mut self, update: &mut Update, bundle: &Bundle) -> Result<()> {
+        let key_of = |it: &Bundle| Table::Bundle.key((it.epoch, Hash::of(&encode(it))));
+        if update.tx.get::<Bundle>(&key_of(bundle))?.is_none() {
+            return Ok(());
+        }
+        update.tx.remove(key_of(bundle));
+        let mut slots = BTreeMap::from_iter(bundle.slots().map(|(id, _)| (id, None)));
+        for other in update.tx.values::<Bundle>(Table::Bundle.key(()))?.values() {
+            for (id, slot) in other.slots() {
+                slots.entry(id).and_modify(|best| *best = Some(slot).max(*best));
+            }
+        }
+        for (id, slot) in slots {
+            self.edit_upload(update, id, |row| row.slot = slot)?;
+            if slot.is_none() {
+                update.tx.remove(Table::Member.key(id));
+            }
+        }
+        note_edit(update, bundle.epoch)
     }
 
     /// Whether a bundle that this device has yet to hear of could have replaced an upload.

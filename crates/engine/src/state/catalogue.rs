@@ -2,7 +2,7 @@
 //!
 //! A version is live until any other names it as a parent. That rule needs no order and no clock,
 //! so the same manifests give the same catalogue. Concurrent edits both stay live, and so does an
-//! edit that is concurrent with a deletion.
+//! edit that is concurrent with a deletion. Only a [repack](super::repacks) gives way to a concurrent change.
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -10,10 +10,15 @@ use cranny_format::{
     DeviceId, DocId, DocPath, Format, Hash, VersionId,
     document::{Body, Content, Node, Version},
     encode,
+    manifest::{Fact, Manifest},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Update, facts::Origin};
+use super::{
+    Update,
+    facts::Origin,
+    repacks::{self, Repacks},
+};
 use crate::{
     FileInfo, Result, VersionRef, superseded,
     tables::{self, Table},
@@ -121,27 +126,83 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
     } else {
         note_outlived(update, version.doc, &parents)?;
     }
+    let (mut is_crossing, is_late) = (false, row.superseded.is_some());
     for parent in &parents {
         let parent = VersionRef { doc: version.doc, id: *parent };
-        let mut row = read(update, parent)?;
+        let row = read(update, parent)?;
         if row.is_live() {
-            unlist(update, parent, &row);
-            // The history period runs on this device's own clocks, whatever an archive says.
-            row.superseded = Some(Origin { seen_at: update.wall, ..origin });
-            count_replaced(update, &row, u64::saturating_add)?;
-            update.tx.put(Table::Version.key(parent), &row);
-            superseded::note(&mut update.tx, parent, &row, version.node.as_ref());
+            supersede(update, parent, row, origin, version.node.as_ref())?;
             if update.is_caught_up
                 && update.tx.get::<(DocId, VersionId)>(&Table::EarlyDrop.key(parent))?.is_some()
             {
                 forget(update, parent)?;
             }
-        } else if row
-            .superseded
-            .is_some_and(|other| [other.author, origin.author].contains(&update.me))
+        } else if let Some(other) = row.superseded {
+            is_crossing = true;
+            if [other.author, origin.author].contains(&update.me) {
+                note_crossing(update, version.doc);
+            }
+            // Earlier releases show an overtaken repack until now, and may build on it.
+            if parent.is_repack() {
+                supersede(update, parent, row, origin, version.node.as_ref())?;
+            }
+        }
+    }
+    let follows_repack = parents.iter().any(|id| VersionRef { id: *id, ..this }.is_repack());
+    if is_crossing || is_late || follows_repack || this.is_repack() {
+        let repacks = update.tx.values::<VersionRow>(repacks::prefix(version.doc))?;
+        let is_repeated =
+            repacks.values().flat_map(|it| &it.body).any(|it| it.parents == [this.id]);
+        if repacks.values().any(VersionRow::is_live)
+            && (is_crossing || is_repeated || follows_repack || this.is_repack())
         {
-            update.tx.put(Table::Crossed.key(version.doc), &version.doc);
-            update.standing_changed = true;
+            end_overtaken_repacks(update, version.doc)?;
+        }
+    }
+    Ok(())
+}
+
+fn note_crossing(update: &mut Update, doc: DocId) {
+    update.tx.put(Table::Crossed.key(doc), &doc);
+    update.standing_changed = true;
+}
+
+fn supersede(
+    update: &mut Update,
+    version: VersionRef,
+    mut row: VersionRow,
+    by: Origin,
+    successor: Option<&Node>,
+) -> Result<()> {
+    if row.is_live() {
+        unlist(update, version, &row);
+    }
+    count_replaced(update, &row, u64::saturating_sub)?;
+    // The history period runs on this device's own clocks, whatever an archive says.
+    row.superseded = Some(Origin { seen_at: update.wall, ..by });
+    count_replaced(update, &row, u64::saturating_add)?;
+    update.tx.put(Table::Version.key(version), &row);
+    superseded::note(&mut update.tx, version, &row, successor);
+    Ok(())
+}
+
+/// Lets each change supersede the repacks that it has crossed. Whoever was shown both until the repack's
+/// withdrawal might delete the change, and be left with neither.
+fn end_overtaken_repacks(update: &mut Update, doc: DocId) -> Result<()> {
+    let rows = update.tx.values::<VersionRow>(Table::Version.key(doc))?;
+    let versions = Vec::from_iter(rows.into_iter().map(|(key, row)| (version_of(&key), row)));
+    let repacks = Repacks::verified(&versions);
+    for (change, row) in versions.iter().filter(|(it, _)| !it.is_repack()) {
+        let Some(VersionBody { parents, origin, node, .. }) = &row.body else { continue };
+        for id in parents.iter().flat_map(|parent| repacks.standing_for(*parent)) {
+            let repack = VersionRef { id, ..*change };
+            let row = read(update, repack)?;
+            if let Some(own) = row.body.as_ref().map(|it| it.origin).filter(|_| row.is_live()) {
+                supersede(update, repack, row, *origin, node.as_ref())?;
+                if [own.author, origin.author].contains(&update.me) {
+                    note_crossing(update, doc);
+                }
+            }
         }
     }
     Ok(())
@@ -207,6 +268,26 @@ fn settle_rivals(
 
 fn id_from(hash: Hash) -> VersionId {
     VersionId(std::array::from_fn(|at| hash.0[at]))
+}
+
+/// Begins the history period anew for what a manifest of this device's superseded, now that it is saved.
+/// While it was queued, every other device had those versions as the present ones.
+pub(crate) fn note_saved(update: &mut Update, manifest: &Manifest) -> Result<()> {
+    let is_early = |by: &Origin, now| {
+        (by.author, by.sequence) == (manifest.author, manifest.sequence) && by.seen_at < now
+    };
+    for fact in &manifest.facts {
+        let Fact::Version(Version { doc, parents, .. }) = fact else { continue };
+        for parent in parents.iter().map(|id| VersionRef { doc: *doc, id: *id }) {
+            let mut row = read(update, parent)?;
+            if let Some(by) = row.superseded.filter(|by| is_early(by, update.wall)) {
+                row.superseded = Some(Origin { seen_at: update.wall, ..by });
+                count_replaced(update, &row, |bytes, _| bytes)?;
+                update.tx.put(Table::Version.key(parent), &row);
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Drops a version once another supersedes it, as is true of all that an honest admin drops.

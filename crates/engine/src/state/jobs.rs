@@ -37,6 +37,8 @@ pub(crate) struct Jobs {
     pub all: BTreeMap<JobId, JobState>,
     /// Who has offered to help below each epoch, as heard in this run.
     pub volunteers: BTreeMap<EpochId, BTreeSet<DeviceId>>,
+    /// Whether moves get no helpers, since two puts of one name could spoil every copy of a blob.
+    pub is_solitary: bool,
     pub signs: Signs,
     /// What this admin does in the place of one that is silent.
     pub inherited: Vec<Legacy>,
@@ -245,7 +247,8 @@ impl State {
         let mut asked = BTreeSet::from([self.me]);
         let others = volunteers.flat_map(|(_, all)| all).copied();
         let others = others.filter(|id| !self.standing.revoked.contains(id) && asked.insert(*id));
-        let helpers = [self.me].into_iter().chain(others).take(HELPERS_MAX).collect();
+        let most = if self.jobs.is_solitary { 1 } else { HELPERS_MAX };
+        let helpers = [self.me].into_iter().chain(others).take(most).collect();
         (!from.is_empty()).then_some(Job { below, from, moves, helpers })
     }
 }

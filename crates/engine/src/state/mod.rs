@@ -29,6 +29,7 @@ pub(crate) mod remarks;
 pub(crate) mod repacks;
 pub(crate) mod roll;
 pub(crate) mod roster;
+pub(crate) mod shelves;
 pub(crate) mod snapshot;
 pub(crate) mod standing;
 mod statements;

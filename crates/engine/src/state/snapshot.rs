@@ -137,6 +137,13 @@ impl State {
         Ok(facts)
     }
 
+    /// The last record of a snapshot. Manifests arrive while one is taken, and it may hold the upload or
+    /// the view of one without its versions. So no reader may compact until it has read those too.
+    pub fn end_of_snapshot(&self) -> Record {
+        let origin = Origin { author: self.me, sequence: 0, time: 0, seen_at: 0 };
+        restated(origin, vec![Fact::Drop { versions: Vec::new(), seen: self.chains.vector() }])
+    }
+
     /// All but the versions. No row says which manifests these came from.
     ///
     /// Read them after the versions, so that they include the upload of every version.
@@ -197,17 +204,19 @@ impl State {
                 && row.hollow().is_none_or(|(_, _, born)| long_freed(&born))
                 && row.blobs().all(|blob| row.freed.get(&blob.index).is_some_and(long_freed))
         };
-        let mut remembered = BTreeSet::new();
+        // Any bundle that arrives during the pass is remembered.
+        let mut forgotten = BTreeSet::new();
         for bundle in tables::values::<Bundle>(db, Table::Bundle.key(())) {
-            let row = tables::get(&**db, &Table::Upload.key(bundle?.upload))?;
-            remembered.extend(row.filter(|row| !is_moot(row)).map(|row| row.id));
+            let upload = bundle?.upload;
+            let row = tables::get(&**db, &Table::Upload.key(upload))?;
+            forgotten.extend(row.is_none_or(|row| is_moot(&row)).then_some(upload));
         }
         let bundles = bundle_records(db, {
-            let remembered = remembered.clone();
-            move |row| remembered.contains(&row.id)
+            let forgotten = forgotten.clone();
+            move |row| !forgotten.contains(&row.id)
         });
         let is_forgotten =
-            move |row: &UploadRow| row.slot.is_some_and(|it| !remembered.contains(&it.upload));
+            move |row: &UploadRow| row.slot.is_some_and(|it| forgotten.contains(&it.upload));
         let members =
             bundles::members(db).filter(move |row| !row.as_ref().is_ok_and(&is_forgotten));
         let uploads = tables::values::<UploadRow>(db, Table::Upload.key(()))

@@ -16,6 +16,7 @@ use crate::{
     state::{
         catalogue::VersionRow,
         facts::{Origin, raise},
+        repacks::Repacks,
     },
 };
 
@@ -87,8 +88,11 @@ impl Census {
 fn history(versions: &Document, floor: &Vector, cutoff: u64) -> BTreeSet<VersionId> {
     let mut kept: BTreeSet<VersionId> = versions.iter().map(|(it, _)| it.id).collect();
     let seen_by_all = |by: &Origin| floor.get(&by.author).is_some_and(|seen| *seen >= by.sequence);
+    // Earlier releases may still build on these.
+    let has_repacks = versions.iter().any(|(it, _)| it.is_repack());
+    let shown = if has_repacks { Repacks::of(versions).overtaken() } else { Vec::new() };
     for (version, row) in versions {
-        let old = row.superseded.filter(|by| by.seen_at <= cutoff);
+        let old = row.superseded.filter(|by| by.seen_at <= cutoff && !shown.contains(&version.id));
         // An archive that had the parent and not this version would show the parent as live.
         let parents_gone =
             row.body.iter().flat_map(|body| &body.parents).all(|parent| !kept.contains(parent));

@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     Compaction, Error, Result, Safeguard, Space, Traffic,
+    blobs::Ground,
     logs::Draft,
     promise::PROMISE,
     reach::Need,
@@ -59,6 +60,8 @@ const UNFINISHED: u64 = 0;
 /// How soon that is tried again.
 const UNFINISHED_PAUSE: Duration = Duration::from_secs(15);
 
+const KEYS_CHANGED: Error = Error::Waiting("the keys changed during compaction");
+
 /// What one compaction has found out and done, over all its tries.
 #[derive(Default)]
 struct Run {
@@ -81,6 +84,23 @@ struct Survey {
     /// The uploads that nobody adds to, and that no archive needs.
     uploads: Vec<UploadRow>,
     census: Census,
+}
+
+/// A survey's word that some blobs are garbage, and what that rests on.
+pub(crate) struct Verdict {
+    top: EpochId,
+    /// How much of this device's chain must be saved. A full store loses garbage before the drops are.
+    sequence: u64,
+}
+
+impl Verdict {
+    /// Succeeds if the survey's drops count for every reader. Under later keys they might not.
+    pub fn check(&self, state: &State) -> Result<()> {
+        let counts = state.standing.top.id() == self.top
+            && state.role(state.me) == Role::Admin
+            && state.chains.saved >= self.sequence;
+        counts.then_some(()).ok_or(KEYS_CHANGED)
+    }
 }
 
 impl Survey {
@@ -210,6 +230,8 @@ impl Space {
     /// Says what goes before deleting it.
     async fn compact_in_order(&self, run: &mut Run) -> Result<()> {
         self.settle().await?;
+        let closings = || self.with(|state| Vec::from_iter(state.archive.current.keys().copied()));
+        let mut followed = closings();
         self.refresh().await?;
         if self.with(|state| state.role(self.me)) < Role::Writer {
             return Err(Error::Forbidden("a read-only device cannot compact"));
@@ -225,6 +247,10 @@ impl Space {
             Err(error) if error.is_full() => {}
             closed => closed?,
         }
+        // An archive that an earlier release wrote anew can hold part of a manifest that came meanwhile.
+        while std::mem::replace(&mut followed, closings()) != followed {
+            self.refresh().await?;
+        }
         let survey = self.survey(self.view_of(self.me)?, &run.silenced)?;
         for (draft, versions) in survey.drops() {
             let count = |_: &mut _, _: &mut _| {
@@ -234,15 +260,18 @@ impl Space {
             self.publish_with(|_| Ok(draft), count).await?;
         }
         let unneeded = survey.unneeded_blobs();
+        let sequence = self.with(|state| state.chains.get(self.me).head.sequence);
+        let ground = Ground::Garbage(&Verdict { top: survey.top, sequence });
+        self.flush().await?;
         if !survey.is_still {
             self.edit_local(|local| {
                 local.compacted_at = UNFINISHED;
                 local.trim |= run.versions_dropped > 0;
             })?;
-            return self.delete_blobs(&unneeded, None, false, run).await;
+            return self.delete_blobs(&unneeded, (None, ground), false, run).await;
         }
         for batch in unneeded.chunks(BLOBS_PER_MANIFEST) {
-            self.delete_blobs(batch, None, true, run).await?;
+            self.delete_blobs(batch, (None, ground), true, run).await?;
             self.publish_freed(batch, survey.top).await?;
             let gone = batch.iter().filter(|(row, _)| !self.is_in_anothers_vault(row));
             let sizes = gone.map(|(row, blob)| Some((*blob, row.blob_size(blob.index)?)));
@@ -288,7 +317,7 @@ impl Space {
         // One may have been finished just as the list was read.
         abandoned.retain(|row| row.complete.is_none());
         let blobs = abandoned.iter().flat_map(|row| row.blobs().map(move |blob| (row, blob)));
-        self.delete_blobs(&Vec::from_iter(blobs), Some(store), false, run).await?;
+        self.delete_blobs(&Vec::from_iter(blobs), (Some(store), Ground::Vain), false, run).await?;
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
@@ -306,8 +335,9 @@ impl Space {
             run.versions_dropped += versions;
         }
         let garbage = survey.unneeded_blobs();
-        self.delete_blobs(&garbage, Some(store), survey.is_still, run).await?;
-        self.make_room_in_vaults(&garbage, store).await
+        let ground = Ground::Garbage(&Verdict { top: survey.top, sequence: 0 });
+        self.delete_blobs(&garbage, (Some(store), ground), survey.is_still, run).await?;
+        self.make_room_in_vaults(&garbage, store, ground).await
     }
 
     /// Finds the garbage, given this device's own view.
@@ -381,7 +411,7 @@ impl Space {
     async fn delete_blobs(
         &self,
         blobs: &[(&UploadRow, BlobId)],
-        only: Option<StoreId>,
+        (only, ground): (Option<StoreId>, Ground<'_>),
         is_still: bool,
         run: &mut Run,
     ) -> Result<()> {
@@ -392,7 +422,7 @@ impl Space {
             .flat_map(|(row, blob)| holders(row).into_iter().map(move |it| (*row, *blob, it)));
         let deletions = sites.map(|(row, blob, epoch)| async move {
             let layout = Layout::new(&self.stratum(epoch), blob);
-            let mut stores = layout.stores.clone();
+            let mut stores = self.reach.existing(&layout.stores);
             stores.retain(|store| row.complete.is_none() || only.is_none_or(|only| only == *store));
             let found = match row.complete.is_some() {
                 true if is_still => None,
@@ -400,7 +430,8 @@ impl Space {
                 true if !may_be_gone => row.blob_size(blob.index).map(|size| (blob, size)),
                 _ => self.stored_size(&layout, row, blob).await.map(|size| (blob, size)),
             };
-            self.reach.delete_all(&stores, layout.name(), Traffic::Move).await.map(|()| found)
+            let pieces = stores.into_iter().map(|store| (store, layout.name())).collect();
+            self.retire(pieces, ground).await.map(|is_gone| found.filter(|_| is_gone))
         });
         let found = try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
         run.deleted.extend(found.into_iter().flatten());
@@ -436,7 +467,7 @@ impl Space {
             true => Ok(Draft::from(Vec::from_iter(
                 freed.into_iter().map(|(upload, blobs)| Fact::Freed { upload, blobs, epoch }),
             ))),
-            false => Err(Error::Waiting("the keys changed during compaction")),
+            false => Err(KEYS_CHANGED),
         };
         self.publish_with(draft, |_, _| Ok(())).await
     }

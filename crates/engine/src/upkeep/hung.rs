@@ -3,10 +3,15 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cranny_format::{Name, StoreId, epoch::EpochId};
+use cranny_format::{StoreId, epoch::EpochId};
 use parking_lot::Mutex;
 
-use crate::{Space, Traffic, leases::EpochLease, tasks::concurrently};
+use crate::{
+    Space,
+    leases::EpochLease,
+    reach::{Named, Object},
+    tasks::concurrently,
+};
 
 /// A name is deleted again this long after its put failed, and then each time that age has doubled.
 const FIRST_AGE: Duration = Duration::from_secs(30);
@@ -16,7 +21,7 @@ const DELETIONS_AT_ONCE: usize = 32;
 
 /// The puts of this run that may still land. Their litter stays on record, so the next run deletes them once more.
 #[derive(Default)]
-pub(crate) struct HungPuts(Mutex<BTreeMap<(Name, Vec<StoreId>), HungPut>>);
+pub(crate) struct HungPuts(Mutex<BTreeMap<(Object, Vec<StoreId>), HungPut>>);
 
 /// One such put.
 struct HungPut {
@@ -30,12 +35,12 @@ struct HungPut {
 
 impl HungPuts {
     /// Whether a name has been deleted once, and is left to these sweeps for the rest of this run.
-    pub(super) fn is_swept(&self, name: Name) -> bool {
+    pub(super) fn is_swept(&self, name: Object) -> bool {
         self.0.lock().iter().any(|((other, _), put)| *other == name && put.is_swept)
     }
 
     /// Notes that a name has been deleted, and returns whether a put of it may still land.
-    pub(super) fn note_swept(&self, name: Name) -> bool {
+    pub(super) fn note_swept(&self, name: Object) -> bool {
         let mut puts = self.0.lock();
         let puts = puts.iter_mut().filter(|((other, _), _)| *other == name);
         puts.map(|(_, put)| put.is_swept = true).count() > 0
@@ -44,12 +49,17 @@ impl HungPuts {
 
 impl Space {
     /// Remembers a put that has failed, if it hung until its lease ran out.
-    pub(crate) fn note_failed_put(&self, lease: &EpochLease, name: Name, stores: Vec<StoreId>) {
+    pub(crate) fn note_failed_put(
+        &self,
+        lease: &EpochLease,
+        name: impl Named,
+        stores: Vec<StoreId>,
+    ) {
         let failed_at = self.now();
         if failed_at >= lease.until {
             let put =
                 HungPut { epoch: lease.epoch.id(), failed_at, age: FIRST_AGE, is_swept: false };
-            self.hung_puts.0.lock().insert((name, stores), put);
+            self.hung_puts.0.lock().insert((name.into(), stores), put);
             self.reach.wake_duties();
         }
     }
@@ -70,7 +80,7 @@ impl Space {
         self.with(|state| due.retain(|(epoch, _)| state.standing.emptied.contains(epoch)));
         // One that fails is made again at the next age.
         let deletions = due.into_iter().map(|(_, (name, stores))| async move {
-            self.reach.delete_all(&stores, name, Traffic::Move).await
+            self.delete_litter(name, &stores, false).await
         });
         concurrently(DELETIONS_AT_ONCE, deletions).await;
         let next = self.hung_puts.0.lock().values().map(|it| it.failed_at + it.age).min();

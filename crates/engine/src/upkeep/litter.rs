@@ -4,18 +4,20 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    Hash, Name, StoreId, encode,
     epoch::{EpochId, Stratum},
+    layout::BlobName,
 };
 use serde::{Deserialize, Serialize};
 
 use super::{Next, replenish::Shortfall};
 use crate::{
     Result, Space, Traffic,
+    blobs::Ground,
     leases::EpochLease,
-    reach::Rest,
+    reach::{Named, Object, Rest},
     state::{State, Update},
-    tables::{self, Table},
+    tables::{self, Key, Table, Tx},
     tasks::concurrently,
 };
 
@@ -25,8 +27,8 @@ const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_secs(30);
 
 /// An object to delete.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Litter {
-    pub name: Name,
+pub(crate) struct Litter<N = Name> {
+    pub name: N,
     pub stores: Vec<StoreId>,
     pub when: When,
 }
@@ -43,17 +45,35 @@ pub(crate) enum When {
 }
 
 /// Objects to delete once their new copies are on record, each with the stores that may hold it.
-pub(crate) type OldCopies = Vec<(Name, Vec<StoreId>)>;
+pub(crate) type OldCopies = Vec<(Object, Vec<StoreId>)>;
 
 /// Litter, and how many times it has been recorded.
-type Row = (Litter, u64);
+type Row<N> = (Litter<N>, u64);
 
-impl Litter {
+fn key_of(object: Object) -> Key {
+    match object {
+        Object::Record(name) => Table::Litter.key(name),
+        Object::Blob(name) => Table::BlobLitter.key(Hash::of(&encode(&name))),
+    }
+}
+
+fn read_row(tx: &Tx, object: Object) -> Result<Option<Row<Object>>> {
+    Ok(match object {
+        Object::Record(_) => tx.get::<Row<Name>>(&key_of(object))?.map(widen),
+        Object::Blob(_) => tx.get::<Row<BlobName>>(&key_of(object))?.map(widen),
+    })
+}
+
+fn widen((Litter { name, stores, when }, times): Row<impl Named>) -> Row<Object> {
+    (Litter { name: name.into(), stores, when }, times)
+}
+
+impl<N: Named> Litter<N> {
     pub fn record(mut self, update: &mut Update) {
-        let key = Table::Litter.key(self.name);
+        let object = self.name.into();
         // An unreadable row is replaced, which is all that could be done with it.
         let mut times = 1;
-        if let Ok(Some((old, before))) = update.tx.get::<Row>(&key) {
+        if let Ok(Some((old, before))) = read_row(&update.tx, object) {
             times += before;
             // That a put was late says nothing new of an object that is already known to be unneeded.
             if matches!(self.when, When::Emptied(_)) && matches!(old.when, When::Saved(_)) {
@@ -63,7 +83,11 @@ impl Litter {
             self.stores.sort();
             self.stores.dedup();
         }
-        update.tx.put(key, &(self, times));
+        let (key, Self { stores, when, .. }) = (key_of(object), self);
+        match object {
+            Object::Record(name) => update.tx.put(key, &(Litter { name, stores, when }, times)),
+            Object::Blob(name) => update.tx.put(key, &(Litter { name, stores, when }, times)),
+        }
         update.standing_changed = true;
     }
 }
@@ -78,7 +102,7 @@ impl State {
     }
 
     /// Arranges to delete objects once all that this device has written so far is saved.
-    pub fn discard_once_saved(&self, update: &mut Update, copies: OldCopies) {
+    pub fn discard_once_saved(&self, update: &mut Update, copies: Vec<(impl Named, Vec<StoreId>)>) {
         let when = When::Saved(self.chains.get(self.me).head.sequence);
         copies.into_iter().for_each(|(name, stores)| Litter { name, stores, when }.record(update));
     }
@@ -91,7 +115,7 @@ impl Space {
     pub(crate) async fn sweep_if_late(
         &self,
         lease: &EpochLease,
-        name: Name,
+        name: impl Named,
         stores: Vec<StoreId>,
     ) -> Result<()> {
         if self.leases.is_still_leased(lease).await == Ok(true) {
@@ -197,7 +221,9 @@ impl Space {
         if self.departures.load(Relaxed) > 0 {
             return Ok(Next::Idle);
         }
-        let rows = tables::values::<Row>(&self.db, Table::Litter.key(()));
+        let records = tables::values::<Row<Name>>(&self.db, Table::Litter.key(()));
+        let blobs = tables::values::<Row<BlobName>>(&self.db, Table::BlobLitter.key(()));
+        let rows = records.map(|row| row.map(widen)).chain(blobs.map(|row| row.map(widen)));
         let mut due = rows.collect::<Result<Vec<_>>>()?;
         let mut waits_for_save = false;
         self.with(|state| {
@@ -213,25 +239,29 @@ impl Space {
                 }
             });
         });
+        let has_blobs = due.iter().any(|(litter, _)| litter.name.blob().is_some());
         let deletions = due.into_iter().map(|(litter, times)| async move {
-            let deleted = self.reach.delete_all(&litter.stores, litter.name, Traffic::Move).await;
+            let is_rescued = matches!(litter.when, When::Saved(1..));
+            let deleted = self.delete_litter(litter.name, &litter.stores, is_rescued).await;
             let may_land = |()| {
                 matches!(litter.when, When::Emptied(_)) && self.hung_puts.note_swept(litter.name)
             };
-            deleted
-                .map(may_land)
-                .map(|may_land| (!may_land).then(|| (Table::Litter.key(litter.name), times)))
+            deleted.map(may_land).map(|may_land| (!may_land).then_some((litter.name, times)))
         });
         let results = concurrently(DELETIONS_AT_ONCE, deletions).await;
         self.update(|_, update| {
-            for (key, times) in results.iter().flatten().flatten() {
+            for (object, times) in results.iter().flatten().flatten() {
                 // One that was recorded again meanwhile may have landed after the deletion.
-                if update.tx.get::<Row>(key)?.is_some_and(|(_, now)| now == *times) {
-                    update.tx.remove(key.clone());
+                if read_row(&update.tx, *object)?.is_some_and(|(_, now)| now == *times) {
+                    update.tx.remove(key_of(*object));
                 }
             }
             Ok(())
         })?;
+        if has_blobs {
+            // The run may end now. What fails stays in escrow.
+            let _ = self.release_left_deposits().await;
+        }
         let retry = match (waits_for_save, results.iter().all(Result::is_ok)) {
             (true, _) => Some(self.reach.lease_length()),
             (false, true) => None,
@@ -239,5 +269,26 @@ impl Space {
         };
         let pauses = [retry, self.sweep_hung_puts().await];
         Ok(pauses.into_iter().flatten().min().map_or(Next::Idle, Next::After))
+    }
+
+    /// Deletes an object. A blob was put in vain, unless it `is_rescued` from there.
+    #[boxed]
+    pub(super) async fn delete_litter(
+        &self,
+        object: Object,
+        stores: &[StoreId],
+        is_rescued: bool,
+    ) -> Result<()> {
+        match object {
+            Object::Record(name) => self.reach.delete_all(stores, name, Traffic::Move).await,
+            Object::Blob(name) => {
+                // A rescue copies nothing that a vault holds.
+                let is_copied =
+                    is_rescued && self.upload_row(name.blob.upload)?.vaulted().is_none();
+                let pieces = self.reach.existing(stores).into_iter().map(|store| (store, name));
+                let ground = if is_copied { Ground::Replaced } else { Ground::Vain };
+                self.dispose(pieces.collect(), ground).await
+            }
+        }
     }
 }

@@ -19,6 +19,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::epoch::StoreState;
 use parking_lot::Mutex;
 
+pub(crate) use self::compact::Verdict;
 use crate::{Error, Obstacle, Result, Space, Urgency, state::State, tasks::Signal, trace};
 
 /// The first and the longest pause after a duty fails.
@@ -53,6 +54,7 @@ pub(crate) enum Duty {
     Audit,
     Trail,
     Litter,
+    Escrow,
     Links,
     LinkAudit,
     Pickup,
@@ -110,7 +112,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 38] = [
+    const ALL: [Self; 39] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -131,6 +133,7 @@ impl Duty {
         Self::Audit,
         Self::Trail,
         Self::Litter,
+        Self::Escrow,
         Self::Links,
         Self::LinkAudit,
         Self::Pickup,
@@ -168,6 +171,7 @@ impl Duty {
             | Self::Clear
             | Self::FinishJob
             | Self::Heirs
+            | Self::Escrow
             | Self::Recall => Urgency::Move,
             Self::Audit
             | Self::Forgotten
@@ -230,6 +234,9 @@ impl Duty {
             Self::Audit => Box::pin(space.audit_own_log()),
             Self::Trail => Box::pin(space.guard_revocation_trail()),
             Self::Litter => Box::pin(space.sweep_litter()),
+            Self::Escrow => {
+                Box::pin(async { Ok(space.tend_escrow().await.map_or(Next::Idle, Next::After)) })
+            }
             Self::Links => Box::pin(space.keep_links()),
             Self::LinkAudit => Box::pin(space.audit_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),

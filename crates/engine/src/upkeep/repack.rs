@@ -104,7 +104,8 @@ impl Space {
             let mut facts = Vec::new();
             for &doc in &crossed {
                 // A parting deletes the version that it repeats.
-                if !self.history(doc)?.iter().any(|it| is_live_repack(it) || it.path.is_none()) {
+                if !self.history(doc)?.iter().any(|it| it.version.is_repack() || it.path.is_none())
+                {
                     continue;
                 }
                 let versions = self.document(doc)?;
@@ -147,9 +148,9 @@ impl Space {
         let manifest =
             |row: &VersionRow| row.body.as_ref().map(|it| (it.origin.author, it.origin.sequence));
         let mut children = BTreeMap::<_, Vec<_>>::new();
-        for (_, row) in versions.iter().filter(|(version, _)| !version.is_repack()) {
-            for parent in row.body.iter().flat_map(|body| &body.parents) {
-                children.entry(*parent).or_default().push(manifest(row));
+        for child in versions.iter().filter(|(version, _)| !version.is_repack()) {
+            for parent in child.1.body.iter().flat_map(|body| &body.parents) {
+                children.entry(*parent).or_default().push(child);
             }
         }
         let mut overtaken = Vec::new();
@@ -160,7 +161,12 @@ impl Space {
             let (starts, rows): (Vec<_>, Vec<_>) =
                 self.repeating_offshoots(*version, row)?.into_iter().unzip();
             // A parting starts the offshoot and ends the version in one manifest.
-            if children.iter().all(|child| rows.iter().any(|start| manifest(start) == *child)) {
+            let is_parting = |child| rows.iter().any(|start| manifest(start) == manifest(child));
+            // Whoever has deleted a change since may have seen both, and kept the offshoot.
+            let is_gone = |(id, row): &(VersionRef, VersionRow)| {
+                row.content().is_some() && !lives_on(versions, id.id)
+            };
+            if children.iter().all(|child| is_parting(&child.1) || is_gone(child)) {
                 continue;
             }
             let mut live = Vec::new();
@@ -308,6 +314,17 @@ impl Space {
         self.reach.rare("files were repacked");
         Ok(count)
     }
+}
+
+/// Whether a version, or one that descends from it, is a live file.
+fn lives_on(versions: &Document, id: VersionId) -> bool {
+    let mut line = BTreeSet::from([id]);
+    for (version, row) in versions {
+        if row.body.iter().flat_map(|body| &body.parents).any(|parent| line.contains(parent)) {
+            line.insert(version.id);
+        }
+    }
+    live_files(versions).any(|(version, _)| line.contains(&version.id))
 }
 
 fn is_live_repack(revision: &crate::Revision) -> bool {

@@ -13,9 +13,9 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
+pub(super) use crate::state::shelves::Kept;
 use crate::{
     Db, Result, Space,
-    state::State,
     tables::{self, Key, KeyPart, Table},
 };
 
@@ -133,30 +133,6 @@ impl Custody {
 /// The keys of the vaults that a lender's database holds.
 pub fn vault_keys(db: &dyn Db) -> Result<BTreeMap<VaultId, VaultKey>> {
     Ok(Custody::load(db)?.held.into_iter().map(|(id, held)| (id, held.key)).collect())
-}
-
-/// A vault with its key.
-#[derive(Clone)]
-pub(super) struct Kept {
-    pub id: VaultId,
-    pub key: VaultKey,
-}
-
-impl State {
-    /// The vaults that this device lends from and has the key to, emptied or not.
-    pub(super) fn kept_vaults(&self) -> Vec<Kept> {
-        let held = self.vaults.custody.held.iter();
-        let kept = held.filter(|(id, _)| self.lenders(**id).contains(&self.me));
-        let kept = kept.filter(|_| !self.local.cloned);
-        kept.map(|(id, held)| Kept { id: *id, key: held.key.clone() }).collect()
-    }
-
-    /// Those that may hold something.
-    pub(super) fn live_kept_vaults(&self) -> Vec<Kept> {
-        let mut kept = self.kept_vaults();
-        kept.retain(|vault| self.live_vaults().any(|(id, _)| id == vault.id));
-        kept
-    }
 }
 
 impl Space {

@@ -9,7 +9,7 @@ use cranny_format::{document::UploadId, manifest::Fact, vault::Recall};
 
 use super::{
     custody::{Kept, Part},
-    places::{Deposits, Item, is_batch_full, size_of},
+    places::{Item, is_batch_full, size_of},
     recall::Recalls,
 };
 use crate::{
@@ -86,13 +86,12 @@ impl Space {
     async fn empty_rows(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Result<()> {
         let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
         let all = Vec::from_iter(all);
-        let deposits = &Deposits::default();
-        self.make_common(vault, rows, &all, deposits).await?;
+        self.make_common(vault, rows, &all).await?;
         let sites = all.iter().flat_map(|(row, blob)| {
             let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
             shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
         });
-        self.destroy_moved(vault, sites.collect(), deposits).await?;
+        self.destroy(vault, sites.collect()).await?;
         let mut settled = Batch::new();
         for row in rows.iter().filter(|row| row.complete.is_some()) {
             let is_same = self.upload_row(row.id)?.vaulting == row.vaulting;
@@ -126,13 +125,7 @@ impl Space {
     }
 
     /// Gives each of these blobs that is kept a common copy.
-    async fn make_common(
-        &self,
-        vault: &Kept,
-        rows: &[Arc<UploadRow>],
-        all: &[Item],
-        deposits: &Deposits,
-    ) -> Result<()> {
+    async fn make_common(&self, vault: &Kept, rows: &[Arc<UploadRow>], all: &[Item]) -> Result<()> {
         let is_here = |row: &UploadRow| row.vaulting.mark.is_none_or(|(_, id)| id == vault.id);
         let draft = |state: &State| {
             state.check_writable()?;
@@ -144,13 +137,10 @@ impl Space {
         let kept = all.iter().filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
         let kept = Vec::from_iter(kept.cloned());
         let look = |items: Vec<Item>| async move {
-            let left =
-                self.for_each_blob(&items, |space, item| {
-                    let (vault, deposits) = (vault.clone(), deposits.clone());
-                    async move {
-                        Ok((!space.copy_out(&vault, &item, &deposits).await?).then_some(item.1))
-                    }
-                });
+            let left = self.for_each_blob(&items, |space, item| {
+                let vault = vault.clone();
+                async move { Ok((!space.copy_out(&vault, &item).await?).then_some(item.1)) }
+            });
             // A lost lender's thief can delete any of it.
             let mut left = left.await?.into_iter().flatten().collect();
             self.restore_blobs(&mut left).await?;
@@ -162,14 +152,12 @@ impl Space {
     }
 
     /// Gives a vaulted blob a common copy, and says whether it has one now.
-    async fn copy_out(&self, vault: &Kept, item: &Item, deposits: &Deposits) -> Result<bool> {
+    async fn copy_out(&self, vault: &Kept, item: &Item) -> Result<bool> {
         let shelves = self.with(|state| state.shelves(vault.id, &item.0, item.1));
         let Some(plain) = self.read_shelves(vault, &shelves, item, Traffic::Move).await? else {
             return self.stays_common(&*self.upload_row(item.1.upload)?, item.1, &[]).await;
         };
-        self.copy_blob(item.1, plain.clone(), None).await?;
-        let (name, _) = self.blob_sites(&self.top().stratum, item.1);
-        self.deposit_if_sole((item.1, plain), name, deposits).await?;
+        self.copy_blob(item.1, plain, None).await?;
         self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(item) });
         Ok(true)
     }

@@ -6,14 +6,14 @@ use cranny_format::{StoreId, content_only::Size, document::BlobId, encode, manif
 
 use super::{
     custody::{Kept, Part},
-    places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full},
+    places::{Item, KEYS_CHANGED, is_batch_full},
     shelve::Passes,
 };
 use crate::{
-    Batch, Check, Result, Space, Traffic,
+    Batch, Check, Result, Space,
+    blobs::Ground,
     state::{State, uploads, uploads::UploadRow},
     tables,
-    tasks::try_concurrently,
 };
 
 const INSPECTION_PAUSE: Duration = Duration::from_secs(300);
@@ -97,15 +97,14 @@ impl Space {
         &self,
         garbage: &[(&UploadRow, BlobId)],
         store: StoreId,
+        ground: Ground<'_>,
     ) -> Result<()> {
         for vault in &self.with(State::live_kept_vaults) {
             let sites = garbage.iter().flat_map(|(row, blob)| {
                 let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
                 shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
             });
-            let names = Vec::from_iter(sites.filter(|it| it.0 == store).map(|it| it.1));
-            let deletions = names.into_iter().map(|it| self.reach.delete(store, it, Traffic::Move));
-            try_concurrently(BLOBS_AT_ONCE, deletions).await?;
+            self.dispose(sites.filter(|it| it.0 == store).collect(), ground).await?;
         }
         Ok(())
     }
@@ -128,10 +127,8 @@ impl Space {
                 }
             }
             if is_batch_full(deleted.len(), 0) || rows.peek().is_none() && !deleted.is_empty() {
-                let deletions = std::mem::take(&mut sites)
-                    .into_iter()
-                    .map(|(store, name)| self.reach.delete(store, name, Traffic::Move));
-                try_concurrently(BLOBS_AT_ONCE, deletions).await?;
+                let pieces = Vec::from_iter(std::mem::take(&mut sites));
+                self.dispose(pieces, Ground::Replaced).await?;
                 self.db.write(std::mem::take(&mut deleted), false)?;
             }
         }

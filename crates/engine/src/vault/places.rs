@@ -4,27 +4,25 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId, VaultId,
-    content_only::Size,
+    StoreId, VaultId,
     document::{BlobId, UploadId},
     encode,
     epoch::EpochId,
     layout::Layout,
     manifest::Fact,
-    vault::{Places, Recall, Statement},
+    vault::{Places, Statement},
 };
 
 use super::custody::{Kept, Part};
 use crate::{
     Batch, Error, Result, Safeguard, Space, Traffic,
-    blobs::Deposit,
-    blobs::Recipes,
+    blobs::{Deposit, Piece, Recipes},
     content::offload,
     leases::EpochLease,
     logs::Draft,
+    reach::Named,
     state::{
         State,
-        epochs::must_leave,
         uploads::{self, UploadRow},
     },
     tasks::{concurrently, try_concurrently},
@@ -32,7 +30,6 @@ use crate::{
 
 /// The most blobs that a lender works on at once. Memory sets a lower limit for large ones.
 pub(super) const BLOBS_AT_ONCE: usize = 64;
-const DELETIONS_AT_ONCE: usize = 256;
 /// The most work that is announced, or read back, in one step.
 const BATCH_BLOBS_MAX: usize = 4096;
 const BATCH_BYTES_MAX: u64 = 2 << 30;
@@ -57,9 +54,6 @@ pub(super) fn take_batch<T>(
     batch
 }
 
-/// The blobs of one batch that are kept on the disk until their old places are gone.
-pub(super) type Deposits = Arc<parking_lot::Mutex<Vec<Deposit>>>;
-
 pub(super) fn is_batch_full(blobs: usize, bytes: u64) -> bool {
     blobs >= BATCH_BLOBS_MAX || bytes >= BATCH_BYTES_MAX
 }
@@ -69,35 +63,11 @@ pub(super) fn size_of((row, blob): &Item) -> u64 {
 }
 
 impl State {
-    /// The epochs in which a vault may have a blob, newest first. Those on stores that have been left
-    /// are not among them once a lender has moved everything off.
-    pub(super) fn shelves(&self, vault: VaultId, row: &UploadRow, blob: BlobId) -> Vec<EpochId> {
-        let mut epochs = row.vaulting.places(vault, blob.index);
-        epochs.retain(|epoch| self.is_shelf_in_use(vault, *epoch));
-        epochs
-    }
-
-    pub(super) fn is_shelf_in_use(&self, vault: VaultId, epoch: EpochId) -> bool {
-        let Some(stratum) = self.epochs.strata.get(&epoch) else { return false };
-        let has_left = |below| epoch < below && must_leave(stratum, &self.epochs.strata[&below]);
-        !self.moved_below(vault).is_some_and(has_left)
-    }
-
     /// The stores that may hold ledgers: every home since a lender last finished a recall.
     pub(super) fn ledger_stores(&self, vault: VaultId) -> Vec<StoreId> {
         let since = self.epochs.strata.range(self.moved_below(vault).unwrap_or_default()..);
         let since = since.filter(|(id, _)| self.vaults.all[&vault].predates(**id));
         BTreeSet::from_iter(since.flat_map(|(_, it)| it.homes.clone())).into_iter().collect()
-    }
-
-    /// The latest epoch whose recall a lender that is still in has finished.
-    pub(super) fn moved_below(&self, vault: VaultId) -> Option<EpochId> {
-        let moved = self.vaults.all.get(&vault)?.words().find(|it| {
-            it.recall == Recall::Moved
-                && self.authority.roster().is_in(it.lender)
-                && !self.is_astray(it.below)
-        });
-        moved.map(|word| word.below)
     }
 }
 
@@ -119,7 +89,7 @@ impl Space {
     }
 
     pub(super) fn vault_layout(&self, vault: &Kept, epoch: EpochId, blob: BlobId) -> Arc<Layout> {
-        Arc::new(Layout::at(vault.key.blob(epoch, blob), &self.stratum(epoch), blob))
+        vault.layout(&self.stratum(epoch), blob)
     }
 
     /// The name of a blob's place, on every store that may hold a piece.
@@ -128,7 +98,7 @@ impl Space {
         vault: &Kept,
         epoch: EpochId,
         blob: BlobId,
-    ) -> impl Iterator<Item = (StoreId, Name)> + use<> {
+    ) -> impl Iterator<Item = Piece> + use<> {
         let layout = self.vault_layout(vault, epoch, blob);
         self.reach.existing(&layout.stores).into_iter().map(move |store| (store, layout.name()))
     }
@@ -224,6 +194,7 @@ impl Space {
         let wanted = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);
         let (mut lacking, spare) = (wanted, wanted.saturating_sub(layout.scheme.quorum));
         let mut failure = Error::Waiting("too many stores are destroyed");
+        let insurance = self.insure_put(blob, &plain).await?;
         while lacking > 0 {
             if ranks.len() + spare < lacking {
                 return Err(failure);
@@ -239,36 +210,8 @@ impl Space {
                 put.map_or_else(|error| failure = error, |()| lacking -= 1);
             }
         }
+        insurance.into_iter().for_each(Deposit::settle);
         self.note_found(blob)
-    }
-
-    /// The same for a blob whose old places are about to go.
-    #[boxed]
-    pub(super) async fn shelve_moved(
-        &self,
-        vault: &Kept,
-        epoch: EpochId,
-        (blob, plain): (BlobId, Bytes),
-        deposits: &Deposits,
-    ) -> Result<()> {
-        self.shelve_blob(vault, epoch, blob, plain.clone()).await?;
-        let name = self.vault_layout(vault, epoch, blob).name();
-        self.deposit_if_sole((blob, plain), name, deposits).await
-    }
-
-    /// Keeps a blob on the disk too, if its new copy at `name` lies on a sole store.
-    #[boxed]
-    pub(super) async fn deposit_if_sole(
-        &self,
-        (blob, plain): (BlobId, Bytes),
-        name: Name,
-        deposits: &Deposits,
-    ) -> Result<()> {
-        if let Some(store) = self.sole_store_for(Size::of(blob.upload)) {
-            let deposit = self.deposit(blob, (store, name), plain).await?;
-            deposits.lock().push(deposit);
-        }
-        Ok(())
     }
 
     /// Puts a vaulted blob in the newest epoch. Returns false unless this device keeps its vault, and that is open.
@@ -327,36 +270,20 @@ impl Space {
     pub(super) async fn destroy(
         &self,
         vault: &Kept,
-        sites: BTreeSet<(StoreId, Name)>,
-    ) -> Result<()> {
-        self.destroy_moved(vault, sites, &Deposits::default()).await
-    }
-
-    /// The same for the old places of blobs that have moved.
-    #[boxed]
-    pub(super) async fn destroy_moved(
-        &self,
-        vault: &Kept,
-        sites: BTreeSet<(StoreId, Name)>,
-        deposits: &Deposits,
+        sites: BTreeSet<(StoreId, impl Named)>,
     ) -> Result<()> {
         if sites.is_empty() {
             return Ok(());
         }
-        let deletions =
-            sites.iter().map(|(store, name)| self.reach.delete(*store, *name, Traffic::Move));
-        try_concurrently(DELETIONS_AT_ONCE, deletions).await?;
-        let has_deposits = !std::mem::take(&mut *deposits.lock()).is_empty();
+        let sites = Vec::from_iter(sites.into_iter().map(|(store, name)| (store, name.into())));
+        self.delete_objects(&sites).await?;
         // A backup from before now shows in the read-back or, if it is restored later, by its marker.
         self.raise_markers(vault, sites.iter().map(|(store, _)| *store).collect()).await?;
         if self.keeps(Safeguard::StalenessWait) {
             let stores = BTreeSet::from_iter(sites.iter().map(|(store, _)| *store));
             self.clock().sleep_until(self.now() + self.staleness_on(&stores)).await;
         }
-        if has_deposits {
-            self.release_ripe_deposits().await?;
-        }
-        self.confirm_gone(sites.into_iter().collect(), Traffic::Move).await
+        self.confirm_gone(sites, Traffic::Move).await
     }
 
     pub(super) fn staleness_on(&self, stores: &BTreeSet<StoreId>) -> Duration {

@@ -21,7 +21,7 @@ use cranny_format::{
 use super::{
     custody::Kept,
     lend::ABANDONED_SECONDS,
-    places::{Deposits, Item, is_batch_full, size_of, take_batch},
+    places::{Item, is_batch_full, size_of, take_batch},
 };
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
@@ -374,21 +374,20 @@ impl Space {
     async fn vacate(&self, vault: &Kept, vacancies: Vacancies) -> Result<()> {
         let mut items = self.items(vacancies.keys().copied())?;
         items.retain(|(row, blob)| row.is_kept(blob.index) && !vacancies[blob].is_empty());
-        let deposits = &Deposits::default();
         if !items.is_empty() {
             let epoch = self.announce_shelving(vault, &items).await?;
             let from = |blob: &BlobId| Vec::from_iter(vacancies[blob].iter().rev().copied());
             let look = |items: Vec<Item>| async move {
                 let moves = self.for_each_blob(&items, |space, item| {
-                    let (vault, from, deposits) = (vault.clone(), from(&item.1), deposits.clone());
-                    async move { space.move_within(&vault, &from, epoch, item, &deposits).await }
+                    let (vault, from) = (vault.clone(), from(&item.1));
+                    async move { space.move_within(&vault, &from, epoch, item).await }
                 });
                 // A thief can delete what it has borrowed.
                 let missing = Vec::from_iter(moves.await?.into_iter().flatten());
                 let (recipes, mut left) = (self.recipes_of(&missing).await?, Vec::new());
                 for item in missing {
                     if let Some(plain) = self.rebuild(&recipes, &item.0, item.1).await {
-                        self.shelve_moved(vault, epoch, (item.1, plain), deposits).await?;
+                        self.shelve_blob(vault, epoch, item.1, plain).await?;
                     } else if !self.stays_vaulted(vault, &from(&item.1), &item).await? {
                         left.push(item);
                     }
@@ -404,7 +403,7 @@ impl Space {
         let places =
             vacancies.iter().flat_map(|(blob, all)| all.iter().map(move |it| (*it, *blob)));
         let sites = places.flat_map(|(epoch, blob)| self.vault_sites(vault, epoch, blob));
-        self.destroy_moved(vault, sites.collect(), deposits).await
+        self.destroy(vault, sites.collect()).await
     }
 
     /// Copies a blob to its place in `to`. Returns it if none of `from` has it: it is lost, or has moved.
@@ -414,13 +413,12 @@ impl Space {
         from: &[EpochId],
         to: EpochId,
         item: Item,
-        deposits: &Deposits,
     ) -> Result<Option<Item>> {
         assert!(!from.contains(&to), "a place that is given up is in an epoch that has ended");
         let Some(plain) = self.read_shelves(vault, from, &item, Traffic::Move).await? else {
             return Ok(Some(item));
         };
-        self.shelve_moved(vault, to, (item.1, plain), deposits).await?;
+        self.shelve_blob(vault, to, item.1, plain).await?;
         self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(&item) });
         Ok(None)
     }

@@ -10,7 +10,6 @@ use cranny_format::{
     document::BlobId,
     epoch::EpochId,
     manifest::{Fact, Job},
-    vault::Recall,
 };
 
 use super::{
@@ -21,33 +20,12 @@ use super::{
 use crate::{
     Result, Space, Traffic,
     logs::Draft,
-    state::{State, uploads, uploads::UploadRow},
+    state::{State, uploads},
     tasks::concurrently,
 };
 
 /// How long a move waits for a lender's word, beyond a turn and 3S.
 const WORD_PATIENCE: Duration = Duration::from_secs(10);
-
-impl State {
-    /// Whether one of these epochs may hold the common copy from which an upload was vaulted.
-    pub(super) fn has_first_copy(
-        &self,
-        row: &UploadRow,
-        epochs: impl IntoIterator<Item = EpochId>,
-    ) -> bool {
-        let Some((since, _)) = row.vaulted() else { return false };
-        epochs.into_iter().any(|it| !self.epochs.follows(it, since) && self.may_hold(row, it))
-    }
-
-    /// Whether a lender has looked at the stores of an upload's vault since a job's closing.
-    fn is_vouched_for(&self, row: &UploadRow, job: &Job) -> bool {
-        let Some((_, id)) = row.vaulted() else { return true };
-        let mut words = self.vaults.all.get(&id).into_iter().flat_map(|it| it.words());
-        words.any(|it| {
-            it.below >= job.below && (it.recall != Recall::Waiting || self.is_vault_open(id))
-        })
-    }
-}
 
 impl Space {
     /// Makes uploads common again whose first copies a job would delete with no lender's word that the
@@ -74,13 +52,7 @@ impl Space {
         if doubted.is_empty() {
             return Ok(());
         }
-        let sites = |blob| {
-            let all = job.from.iter().map(|epoch| self.blob_sites(&self.stratum(*epoch), blob));
-            let spread = |(name, at): (_, Vec<_>)| {
-                self.reach.existing(&at).into_iter().map(move |it| (it, name))
-            };
-            Vec::from_iter(all.flat_map(spread))
-        };
+        let sites = |blob| Vec::from_iter(job.from.iter().flat_map(|it| self.pieces_in(*it, blob)));
         let looks = doubted.into_iter().map(|(row, blob)| (row.id, sites(blob)));
         let left = self.present(looks.collect(), &self.stores_of(job.from.clone())).await?;
         if left.is_empty() {
@@ -184,8 +156,10 @@ impl Space {
         };
         let mut kept = self.items(doomed.keys().copied())?;
         kept.retain(|(row, blob)| row.is_kept(blob.index));
+        let mut absent = BTreeSet::from_iter(kept.iter().map(|(_, blob)| *blob));
         let kept = kept.into_iter().map(|item| (item.clone(), sites(item.1)));
         let back = self.present(kept.filter(|it| !it.1.is_empty()).collect(), stores).await?;
+        back.iter().for_each(|(_, blob)| _ = absent.remove(blob));
         let doomed = &doomed;
         let look = |items: Vec<Item>| async move {
             let left = self.for_each_blob(&items, |space, item| {
@@ -196,7 +170,8 @@ impl Space {
         };
         let lost = self.insist(look(back).await?, stores, look).await?;
         self.note_lost(lost.iter().map(|(_, blob)| *blob))?;
-        self.destroy(vault, doomed.keys().flat_map(|blob| sites(*blob)).collect()).await
+        let due = doomed.keys().filter(|blob| !absent.contains(blob));
+        self.destroy(vault, due.flat_map(|blob| sites(*blob)).collect()).await
     }
 
     /// Sees to it that a blob has a copy beyond its places in `from`, and says whether it has.

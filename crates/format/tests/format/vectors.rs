@@ -274,7 +274,7 @@ fn shards() {
     let plain = &TEXT[..32];
     let fresh = layout.seal(plain, &[4, 5, 6, 7], &mut rng());
     let thaw = |(rank, fresh): (usize, Bytes)| {
-        let bytes = frozen_object(&format!("shard-{rank}"), layout.name(), &fresh);
+        let bytes = frozen_object(&format!("shard-{rank}"), layout.name().on_the_wire(), &fresh);
         (rank, open_intact(bytes, |bytes| layout.open(rank, bytes)))
     };
     let pieces = fresh.into_iter().map(thaw).collect();

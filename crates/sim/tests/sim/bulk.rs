@@ -162,7 +162,15 @@ fn move_downloads_only_what_local_files_no_longer_hold() {
             lend(&admin, local);
             admin.revoke(&lost).await.unwrap();
             admin.reach(&lost, Stage::Done).await;
-            assert_eq!(carried(&world, Verb::Get, Traffic::Move).len(), downloaded);
+            let puts = carried(&world, Verb::Put, Traffic::Move);
+            let new = BTreeSet::from_iter(puts.iter().map(|it| it.request.name));
+            let gets = carried(&world, Verb::Get, Traffic::Move).into_iter();
+            let (proofs, old): (Vec<_>, Vec<_>) =
+                gets.partition(|it| new.contains(&it.request.name));
+            assert_eq!(old.len(), downloaded);
+            // Each new copy is read before the deletion, and after it.
+            let needed = if stores == 8 { 4 } else { 1 };
+            assert_eq!(proofs.len(), 2 * needed * new.len());
             assert!(admin.read(FILM).await.unwrap() == film());
         });
     }

@@ -68,7 +68,8 @@ fn a_drive_slows_only_the_move() {
             });
             assert!(news.await < secs(20));
             let done = timed(cluster, admin.reach(&lost, Stage::Done)).await;
-            assert!(done < secs(80), "{done:?}");
+            // The drive's 60 s pass once before the new copy shows, and once before the old is seen gone.
+            assert!(done < secs(2 * 60 + 20), "{done:?}");
             reads(cluster, &reader, "film", &film()).await;
         });
     }

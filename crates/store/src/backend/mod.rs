@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{Lease, Power, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Overwrite, Power, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
 use cranny_format::epoch::StoreSpec;
 use futures::future::BoxFuture;
@@ -79,6 +79,10 @@ pub(crate) trait Backend: Send + Sync {
     /// What answers that have come so far show to be wrong with the store.
     fn flaws(&self) -> Vec<Flaw> {
         Vec::new()
+    }
+
+    fn overwrite(&self) -> Overwrite {
+        Flaw::overwrite(&self.flaws(), Overwrite::Whole)
     }
 
     /// The store as a web server, if it is one.
@@ -145,6 +149,13 @@ pub enum Flaw {
     WritesInPlace,
     /// Two puts of one name at once can leave two objects.
     KeepsNamesakes,
+}
+
+impl Flaw {
+    /// What a put can do on a store with these flaws, whose kind does `otherwise`.
+    fn overwrite(flaws: &[Self], otherwise: Overwrite) -> Overwrite {
+        if flaws.contains(&Self::WritesInPlace) { Overwrite::InPlace } else { otherwise }
+    }
 }
 
 pub(crate) enum Verb {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cranny_env::{StoreError, Traffic};
+use cranny_env::{Overwrite, StoreError, Traffic};
 use data_encoding::BASE64;
 use hyper::header::HeaderValue;
 use url::Url;
@@ -97,6 +97,11 @@ impl Backend for WebDav {
 
     async fn begin_put(&self, key: &str) -> bool {
         web::begin_put(&self.endpoint.client, self.endpoint.request_for(key, &Verb::probe())).await
+    }
+
+    /// Many servers write in place, and only a probe tells which.
+    fn overwrite(&self) -> Overwrite {
+        Overwrite::InPlace
     }
 
     fn flaws(&self) -> Vec<Flaw> {

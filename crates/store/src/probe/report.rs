@@ -34,7 +34,7 @@ pub struct Report {
     /// How long this device's mount of it keeps answers.
     pub(super) cached: Duration,
     /// Whether its provider or its server says that it is never stale.
-    pub(super) is_consistent: bool,
+    pub is_consistent: bool,
     pub(super) declared_staleness: Option<Duration>,
     pub(super) provider: Provider,
     /// The same for stores that fail together.

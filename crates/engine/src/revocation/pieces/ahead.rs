@@ -1,35 +1,34 @@
 //! Copying large blobs during the drain, on an admin that will have no helper. Nothing is deleted before
 //! the closing, but the link would stand idle until then.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
-
-use cranny_format::{
-    content_only::Size, document::BlobId, layout::SHARDED_SHIFT_MIN, manifest::Job,
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
 };
+
+use cranny_format::{document::BlobId, layout::SHARDED_SHIFT_MIN, manifest::Job};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
 use super::{Leeway, Pass, Round, piece_of};
 use crate::{
     Result, Space,
-    blobs::Deposit,
     state::{State, epochs::must_leave, uploads},
     tasks::concurrently,
 };
 
-/// Less is not worth a second pass, and a sole store's mover keeps no more on its disk.
+/// Less is not worth a second pass, and the stores must hold this much twice.
 const BYTES: [u64; 2] = [16 << 20, 1 << 30];
 const BLOBS_AT_ONCE: usize = 48;
 /// How long the copies that are on their way may keep the job waiting.
 const GRACE: Duration = Duration::from_secs(2);
-/// An older copy is made again, since the stores may have gone back meanwhile.
-const AGE_MAX: Duration = Duration::from_secs(30);
 
 /// What the job takes over.
 #[derive(Default)]
 pub(in crate::revocation) struct Ahead {
-    /// The blobs that are copied already: when, and with what a sole store needs kept.
-    blobs: Mutex<BTreeMap<BlobId, (Duration, Option<Deposit>)>>,
+    /// The blobs that may need no further copy. That is only a hint, on which no deletion rests.
+    blobs: Mutex<BTreeSet<BlobId>>,
     /// How wide the link has proved.
     leeway: Mutex<Option<Arc<Leeway>>>,
 }
@@ -39,15 +38,8 @@ impl Ahead {
         self.leeway.lock().take()
     }
 
-    pub(super) fn note(&self, space: &Space, blob: BlobId, deposit: Option<Deposit>) {
-        self.blobs.lock().insert(blob, (space.now(), deposit));
-    }
-
-    /// Returns something if a blob's old copies may be deleted while that lives.
-    pub(super) fn take(&self, space: &Space, blob: BlobId) -> Option<Option<Deposit>> {
-        let (at, deposit) = self.blobs.lock().remove(&blob)?;
-        let is_safe = deposit.is_some() || space.sole_store_for(Size::Large).is_none();
-        (is_safe && space.now() < at + AGE_MAX).then_some(deposit)
+    pub(super) fn take(&self, blob: BlobId) -> bool {
+        self.blobs.lock().remove(&blob)
     }
 }
 
@@ -92,6 +84,7 @@ impl Space {
             let recipes = self.recipes(move |it| wanted.binary_search(&it).ok().map(|_| 0)).await?;
             let leeway = ahead.leeway.lock().insert(Leeway::new(1, &self.reach).into()).clone();
             let round = &Round::new(self, job, recipes, (Pass::Ahead, leeway), ahead.clone());
+            let copied = &ahead.blobs;
             let copies = blobs.into_iter().map(|(blob, (row, size))| async move {
                 let _room = round.admit(size).await;
                 let (round, mut from) = (round.clone(), job.from.clone());
@@ -99,7 +92,9 @@ impl Space {
                 if is_coming() && !from.is_empty() {
                     let copy =
                         async move { round.move_blob(piece_of(&blob), &row, blob, &from).await };
-                    let _ = self.reach.apart(copy).await;
+                    if self.reach.apart(copy).await == Ok(true) {
+                        copied.lock().insert(blob);
+                    }
                 }
             });
             concurrently(BLOBS_AT_ONCE, copies).boxed().await;

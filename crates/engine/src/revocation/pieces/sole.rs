@@ -1,7 +1,7 @@
 //! A move onto a sole store, which may go back to a backup at any time and take the new copies with it.
 //!
-//! A mover keeps each blob on its disk while it deletes an old copy. The stores that are being left keep
-//! all of theirs until every piece is moved, and the job's admin then empties them.
+//! The stores that are being left keep all their copies until every piece is moved,
+//! and the job's admin then empties them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,19 +11,17 @@ use std::{
 use cranny_format::{
     StoreId,
     content_only::Size,
-    document::BlobId,
     encode,
-    layout::Layout,
     manifest::{JOB_PIECES, Job},
 };
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::{Deleted, Pass, Round, Task};
+use super::{Pass, Round};
 use crate::{
-    Batch, Result, Space, Traffic,
+    Batch, Result, Space,
     blobs::Recipes,
-    state::{State, uploads::UploadRow},
+    state::State,
     tables::{self, Table},
     tasks::concurrently,
 };
@@ -80,26 +78,5 @@ impl Space {
             .into_iter()
             .collect::<Result<()>>()?;
         self.secure_way_in(job).await
-    }
-}
-
-impl Round {
-    /// Deletes the old copies of a blob that was moved earlier, if its new one on `store` can be read.
-    #[boxed]
-    pub(super) async fn replace_moved(
-        &self,
-        store: StoreId,
-        row: &Arc<UploadRow>,
-        blob: BlobId,
-    ) -> Result<Option<Deleted>> {
-        let (space, room) = (&self.space, self.window.admit_blob(blob).await);
-        let mut staying = space.with(|state| state.holders(row));
-        staying.retain(|epoch| !self.job.from.contains(epoch));
-        let read = space.read_first(staying, row, blob, Traffic::Move).await?;
-        let Some((epoch, plain)) = read else { return Ok(None) };
-        let name = Layout::new(&space.stratum(epoch), blob).name();
-        let _deposit = space.deposit(blob, (store, name), plain).await?;
-        drop(room);
-        self.erase(&Task::Blob(row.clone(), blob)).await.map(Some)
     }
 }

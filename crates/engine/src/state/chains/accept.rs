@@ -151,7 +151,7 @@ impl State {
             if !update.keeps_high_water {
                 self.chains.raise(update, id.0, Head { sequence: id.1, hash: id.2 }, row.seen_at);
             }
-            return Ok(());
+            return self.judge_again(update, &row, manifest);
         }
         let late = self.standing.revoked.contains(&id.0);
         let row =

@@ -2,6 +2,7 @@
 
 mod accept;
 mod backdating;
+mod second_thoughts;
 mod verified;
 
 use std::{

@@ -7,6 +7,7 @@ use cranny_api::{
     Progress, Text,
     stores::{CheckStores, Job, ListStores, Listed, Reply},
 };
+use cranny_engine::Space;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::{
     Connector,
@@ -18,11 +19,16 @@ use super::{Age, carry_out, try_stores, typed_store};
 use crate::{context::Context, describe, failure::Failure, words};
 
 pub async fn check(args: CheckStores, cx: &Context) -> Result<()> {
-    let stores = args.urls.iter().map(|url| Ok((typed_store(url, cx)?, args.staleness)));
+    let mut others = Vec::from_iter(&args.urls);
+    for folder in args.folders.iter().filter(|_| !args.urls.is_empty()) {
+        let stores = active_stores(&cx.session(folder).await?.space);
+        others.retain(|url| stores.iter().all(|store| store.url != **url));
+    }
+    let stores = others.into_iter().map(|url| Ok((typed_store(url, cx)?, args.staleness)));
     let outcomes = try_fully(stores.collect::<Result<Vec<_>>>()?, Age::MayBeNew, cx).await?;
     let mut failures: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
     for folder in &args.folders {
-        failures.extend(check_space(folder, args.staleness, cx).await?);
+        failures.extend(check_space(folder, &args.urls, args.staleness, cx).await?);
     }
     let Some(worst) = Failure::worst(failures.clone()) else { return Ok(()) };
     for other in failures.iter().filter(|other| other.message != worst.message) {
@@ -47,8 +53,35 @@ async fn try_fully(
     Ok(outcomes)
 }
 
+fn active_stores(space: &Space) -> Vec<StoreSpec> {
+    space.stores().into_iter().filter(|store| store.state == StoreState::Active).collect()
+}
+
+/// Refuses a bound that was given for a whole space, and would lower that of a store unlike the others.
+/// A probe cannot show that safe, since some stores are late only now and then.
+fn refuse_one_bound_for_all(tried: &[(&StoreSpec, Option<&Report>)]) -> Result<()> {
+    let is_fresh = |report: &Option<&Report>| report.is_some_and(|it| it.is_consistent);
+    // The bound may be meant for one that could not be tried.
+    let has_fresh = tried.iter().any(|(_, report)| report.is_none() || is_fresh(report));
+    let doubtful = tried.iter().find(|(old, report)| {
+        report.is_some_and(|it| it.spec.staleness < old.staleness)
+            && !is_fresh(report)
+            && (old.content_only || has_fresh)
+    });
+    let Some((store, _)) = doubtful else { return Ok(()) };
+    let (url, bound) = (words::safe(&store.url), store.staleness.as_secs());
+    let message = format!(
+        "--staleness would also lower the bound of {url}, which may be up to {bound} s late. Nothing was changed"
+    );
+    let hint = "Name the stores that it is meant for, as `cranny store list` shows them: \
+                `cranny store check FOLDER URL --staleness T`.";
+    Err(Failure::error(message).hint(hint).into())
+}
+
+/// Tries a space's stores. A `staleness` is for those that are `named`, or for all if none is.
 async fn check_space(
     folder: &std::path::Path,
+    named: &[String],
     staleness: Option<Duration>,
     cx: &Context,
 ) -> Result<Vec<Failure>> {
@@ -59,11 +92,17 @@ async fn check_space(
     }
     cx.look_around(&session).await?;
     let own = cx.device().own_credentials()?;
-    let mut stores = session.space.stores();
-    stores.retain(|store| store.state == StoreState::Active);
-    let trials =
-        stores.iter().map(|store| (store.with_own(&own), staleness.or(Some(store.staleness))));
+    let stores = active_stores(&session.space);
+    let is_for_all = stores.iter().all(|store| !named.contains(&store.url));
+    let trials = stores.iter().map(|store| {
+        let given = staleness.filter(|_| is_for_all || named.contains(&store.url));
+        (store.with_own(&own), given.or(Some(store.staleness)))
+    });
     let outcomes = try_fully(trials.collect::<Vec<_>>(), Age::InUse, cx).await?;
+    if is_for_all {
+        let reports = outcomes.iter().map(|outcome| outcome.as_ref().ok());
+        refuse_one_bound_for_all(&Vec::from_iter(stores.iter().zip(reports)))?;
+    }
     let (mut failures, mut has_changed) = (Vec::new(), false);
     for (old, outcome) in stores.into_iter().zip(outcomes) {
         let Ok(found) = outcome.map(|report| report.spec).map_err(|failure| failures.push(failure))

@@ -16,7 +16,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Overwrite, StoreError, StoreErrorKind, Traffic};
 use http_body_util::Full;
 use hyper::{
     Method,
@@ -259,6 +259,11 @@ impl Backend for Rclone {
     /// rclone cannot show that a drive keeps no trash or versions, and the common ones all do.
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
         foregone(matches!(power, Power::List | Power::Undelete))
+    }
+
+    /// Several of rclone's clients delete the name of a put that has failed.
+    fn overwrite(&self) -> Overwrite {
+        Flaw::overwrite(&self.flaws(), Overwrite::Deletes)
     }
 
     fn flaws(&self) -> Vec<Flaw> {

@@ -26,7 +26,7 @@ const WEIGHT_MIN: f64 = 1.0 / 16.0;
 const PERMITS: u32 = 1 << 20;
 
 /// One helper's share.
-pub(super) struct Leeway {
+pub(crate) struct Leeway {
     permits: Semaphore,
     /// Held by the first in the queue, so that the others are weighed when their turn comes.
     share: Mutex<Share>,

@@ -1,0 +1,63 @@
+//! The two kinds of name. Either can be fetched or put, but a blob's is deleted only with a proof.
+
+use cranny_format::{Name, layout::BlobName};
+
+use super::Reach;
+use crate::{
+    Result, Traffic,
+    blobs::{Piece, Proof},
+};
+
+/// What a request is about.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Object {
+    Record(Name),
+    Blob(BlobName),
+}
+
+/// A name of either kind.
+pub(crate) trait Named: Into<Object> + Copy + Send + Sync + 'static {}
+
+impl<T: Into<Object> + Copy + Send + Sync + 'static> Named for T {}
+
+impl From<Name> for Object {
+    fn from(name: Name) -> Self {
+        Self::Record(name)
+    }
+}
+
+impl From<BlobName> for Object {
+    fn from(name: BlobName) -> Self {
+        Self::Blob(name)
+    }
+}
+
+impl Object {
+    pub fn record(self) -> Option<Name> {
+        if let Self::Record(name) = self { Some(name) } else { None }
+    }
+
+    pub fn blob(self) -> Option<BlobName> {
+        if let Self::Blob(name) = self { Some(name) } else { None }
+    }
+
+    pub(super) fn name(self) -> Name {
+        match self {
+            Self::Record(name) => name,
+            Self::Blob(name) => name.on_the_wire(),
+        }
+    }
+}
+
+impl Reach {
+    /// Deletes a piece of a blob. It [erases](Self::erase) one whose deletion `is_final`.
+    #[boxed]
+    pub async fn delete_piece(&self, proof: &Proof, piece: Piece, is_final: bool) -> Result<()> {
+        assert!(proof.covers(piece.1), "a blob's name is deleted only with a proof for it");
+        let (store, name) = (piece.0, piece.1.on_the_wire());
+        match is_final {
+            true => self.erase(store, name, Traffic::Move).await,
+            false => self.delete(store, name, Traffic::Move).await,
+        }
+    }
+}
