@@ -61,7 +61,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     }
     // Only now: what lies in the staging directory shows how far those jobs had come.
     if !loaded {
-        tree.discard_leftovers(&shared.space.content_key())
+        tree.discard_leftovers(Some(&shared.space.content_key()))
             .map_err(|trouble| shared.disk_error(trouble))?;
     }
     // The watcher says nothing of rules that are behind a link.

@@ -107,7 +107,8 @@ impl Folder {
     /// One that its user has written to comes back into sight.
     pub fn discard_hidden(root: &Path) -> Result<()> {
         let tree = Tree::open(root, None, u128::MAX)?;
-        let discarded = tree.discard_leftovers().and_then(|()| tree.discard_partials(|_| false));
+        let discarded =
+            tree.discard_leftovers(None).and_then(|()| tree.discard_partials(|_| false));
         discarded.map_err(|_| Error::Paused("the folder's hidden files cannot be removed".into()))
     }
 

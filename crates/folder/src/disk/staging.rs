@@ -92,12 +92,12 @@ impl Tree {
     }
 
     /// Clears out what earlier runs left in the staging directory.
-    pub fn discard_leftovers(&self, key: &ContentKey) -> Result<(), Trouble> {
+    pub fn discard_leftovers(&self, key: Option<&ContentKey>) -> Result<(), Trouble> {
         let mut has_changed = false;
         for entry in self.staging.entries()? {
             let name = entry?.name.to_string_lossy().into_owned();
             if !name.contains(&format!("{:x}.", self.run)) {
-                self.discard_leftover(&name, Some(key))?;
+                self.discard_leftover(&name, key)?;
                 has_changed = true;
             }
         }
