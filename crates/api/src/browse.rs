@@ -14,7 +14,7 @@ pub struct Children {
     pub limit: usize,
 }
 
-/// Finds the files whose paths hold all of these words, in any case.
+/// Finds the files whose paths hold all of these words, in any case and with any accents.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Search {
     pub folder: LocalPath,
@@ -29,6 +29,9 @@ pub struct ListDeleted {
     /// As in [`Search`].
     pub words: String,
     pub limit: Option<usize>,
+    /// Whether to include those whose name another file has had since.
+    #[serde(default)]
+    pub all: bool,
 }
 
 /// Reads a small file as it is saved, or an earlier version. It leaves nothing on the disk.
@@ -91,6 +94,8 @@ pub struct Deleted {
     pub version: String,
     pub time: u64,
     pub by: Text,
+    /// Whether something else has its path now.
+    pub is_name_taken: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -31,7 +31,7 @@ pub struct UseCard {
 pub enum Which {
     /// This one. It needs no device.
     Code(String),
-    /// All that this device holds for `MEMBER` or `MEMBER/DEVICE`.
+    /// All that this device holds for `MEMBER` or `MEMBER/DEVICE`, or the one with this [`Held::id`].
     Held(String),
 }
 
@@ -45,7 +45,7 @@ pub struct HoldCard {
     pub check_in: Option<Duration>,
 }
 
-/// Lets go of the cards that are held for `MEMBER` or `MEMBER/DEVICE`.
+/// Lets go of the cards that are held for `MEMBER` or `MEMBER/DEVICE`, or of the one with a [`Held::id`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DropCards {
     pub name: String,
@@ -139,6 +139,8 @@ pub enum Told {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Held {
+    /// It opens nothing.
+    pub id: String,
     pub device: Text,
     /// How long until it is used, unless a check-in comes.
     pub time_left: Option<Duration>,

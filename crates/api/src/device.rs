@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::LocalPath;
 
 /// Names fit a line of a listing, and every enrolment carries them.
-const NAME_BYTES_MAX: usize = 64;
+const NAME_CHARACTERS_MAX: usize = 64;
 
 /// Names this device and its owner.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,8 +62,8 @@ impl TryFrom<String> for Name {
 
     fn try_from(text: String) -> Result<Self, String> {
         let text = text.trim();
-        if text.is_empty() || text.len() > NAME_BYTES_MAX {
-            return Err(format!("a name has 1 to {NAME_BYTES_MAX} bytes"));
+        if text.is_empty() || text.chars().count() > NAME_CHARACTERS_MAX {
+            return Err(format!("a name has 1 to {NAME_CHARACTERS_MAX} characters"));
         }
         if text.contains('/') || cranny_words::safe(text) != text {
             return Err("a name has no \"/\" and no control characters".to_owned());

@@ -20,6 +20,9 @@ pub struct Restore {
     pub at: Option<When>,
     /// Whether to delete the files that were added since that moment.
     pub remove_newer: bool,
+    /// The versions that the user saw as current. If another is at the path by now, it is refused.
+    #[serde(default)]
+    pub over: Option<Vec<String>>,
 }
 
 /// Reports what a lost device could have held, and what it has changed since a moment.

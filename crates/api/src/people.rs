@@ -44,6 +44,8 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Device {
     pub id: String,
+    /// The same for all entries of one device, in every space. The device states it.
+    pub tag: String,
     pub device: Text,
     pub member: Text,
     /// Its owner's id. Two people may go by one name.

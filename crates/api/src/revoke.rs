@@ -10,6 +10,7 @@ use crate::{LocalPath, Stage, Text, When, people::Device, steps::Step};
 pub struct Revoke {
     pub devices: Vec<String>,
     pub members: Vec<String>,
+    pub picked: Vec<Picked>,
     /// When they went missing. Devices that they let in since then go too.
     pub since: Option<When>,
     pub until: Goal,
@@ -19,6 +20,26 @@ pub struct Revoke {
     pub without: Vec<String>,
     /// Whether to go ahead even if that leaves a space with no admin.
     pub last_admin: bool,
+    /// Whether to go on following it however long nothing advances.
+    pub is_patient: bool,
+}
+
+/// Someone whom the user chose from a list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Picked {
+    /// What the list called them. It selects nobody.
+    pub name: Text,
+    pub pick: Pick,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Pick {
+    /// The entry with this [`Device::id`].
+    Entry(String),
+    /// Every entry with this [`Device::tag`], even in a space that cannot be read now.
+    Device(String),
+    /// Every device of whoever owns the entry with this id.
+    Owner(String),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -130,6 +130,8 @@ pub struct Revocation {
     /// The id of its entry in the space.
     pub id: String,
     pub stage: Stage,
+    /// Whether the device has another entry in the space, which is not revoked.
+    pub has_other_entry: bool,
     /// Whether lenders have nothing left to move.
     pub is_moved: bool,
     pub waiting_for: Option<Text>,

@@ -73,7 +73,7 @@ pub struct Children {
 /// A file that is gone, and whose last version is still kept.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DeletedFile {
-    /// Where it was. Nothing is there now.
+    /// Where it was. Another file may be there now.
     pub path: DocPath,
     /// That version.
     pub last: VersionRef,

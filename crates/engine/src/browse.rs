@@ -92,12 +92,16 @@ impl Space {
         listing::search(&self.db, under, is_wanted)
     }
 
-    /// The deleted files, in no order. Some items are empty, as in [`Self::search`].
-    pub fn deleted_files(&self) -> impl Iterator<Item = Result<Option<DeletedFile>>> {
-        superseded::ever_deleted(&self.db).map(|doc| self.as_deleted(doc?))
+    /// The deleted files, in no order. Those whose path is in use again count only `with_reused`. Some items
+    /// are empty, as in [`Self::search`].
+    pub fn deleted_files(
+        &self,
+        with_reused: bool,
+    ) -> impl Iterator<Item = Result<Option<DeletedFile>>> {
+        superseded::ever_deleted(&self.db).map(move |doc| self.as_deleted(doc?, with_reused))
     }
 
-    fn as_deleted(&self, doc: DocId) -> Result<Option<DeletedFile>> {
+    fn as_deleted(&self, doc: DocId, with_reused: bool) -> Result<Option<DeletedFile>> {
         let history = self.history(doc)?;
         if history.iter().any(|it| it.live && it.path.is_some()) {
             return Ok(None);
@@ -108,8 +112,8 @@ impl Space {
         else {
             return Ok(None);
         };
-        let is_free = self.entry(&path)?.is_none();
-        Ok(is_free.then_some(DeletedFile { path, last, size, by: end.author, time: end.time }))
+        let counts = with_reused || self.entry(&path)?.is_none();
+        Ok(counts.then_some(DeletedFile { path, last, size, by: end.author, time: end.time }))
     }
 
     /// A document's kept versions. Each comes before those that it descends from.

@@ -38,7 +38,7 @@ test("a space is made, joined, and recovered with its kit", async (t) => {
   const kit = await desk.code();
   await desk.sees(desk.page.locator(".qr path"));
   await desk.inspect("kit");
-  await desk.press("OK");
+  await desk.press("Stop waiting");
   for (const _ of [1, 2, 3]) await desk.page.keyboard.press("Escape");
   await ana.json("lock");
   await desk.sees("Cranny is locked");

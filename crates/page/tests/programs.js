@@ -169,3 +169,16 @@ export const admit = async (scope, inviter, member, device, ...options) => {
   await joiner.json("sync");
   return joiner;
 };
+
+/**
+ * Has a device join one more of its inviter's spaces, or the same again.
+ * @type {(inviter: Computer, joiner: Computer, space: string, ...options: string[]) => Promise<void>}
+ */
+export const letIn = async (inviter, joiner, space, ...options) => {
+  await joiner.json("join", `${(await inviter.json("invite", space, ...options))[0].invite}`, space);
+  await joiner.json("sync");
+};
+
+/** @type {(computer: Computer, store: Store, space: string) => Promise<string>} Gives its kit. */
+export const create = async (computer, store, space) =>
+  `${(await computer.json("create", space, "--store", store.url, "--staleness", "0s"))[0].recovery_kit}`;

@@ -70,6 +70,7 @@ test("a store that refuses its key gets a new one, and a second store is added",
   await tab.press("Add a store…");
   await tab.enter({ Store: "A folder on a disk or a network drive", "The store’s folder": "~/spare disk" });
   await tab.press("Add it");
+  await tab.enter({ "I have printed the signpost": true });
   await tab.finish("is part of the space");
   assert.notDeepEqual(fs.readdirSync(`${ana.dir}/spare disk`), []);
 });

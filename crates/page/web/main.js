@@ -29,6 +29,8 @@ observe(() => {
   else fill(app, shown());
 });
 
+// What could not be shown again has held that up.
+addEventListener("close", () => shown === locked && hasSeenNames && closeDialogs() && location.reload(), true);
 addEventListener("hashchange", () => takeToken() && location.reload());
 addEventListener("beforeunload", (event) => document.querySelector(".shown-once :invalid") && event.preventDefault());
 addEventListener("keydown", (event) => {

@@ -23,6 +23,7 @@ pub fn name_in(roster: &[DeviceInfo], id: DeviceId) -> Text {
 pub fn device(device: &DeviceInfo) -> people::Device {
     people::Device {
         id: device.id.to_string(),
+        tag: device.profile.tag.to_string(),
         device: Text::of(&device.profile.device),
         member: Text::of(&device.profile.member),
         person: device.member.to_string(),

@@ -43,8 +43,9 @@ impl Failure {
             .hint("`cranny devices` lists everyone.")
     }
 
-    /// Adds the next step.
-    pub fn hint(self, hint: impl Into<String>) -> Self {
+    /// Sets the next step. A cure stands for the earlier one, and would hide this.
+    pub fn hint(mut self, hint: impl Into<String>) -> Self {
+        self.0.cure.take_if(|cure| *cure != Cure::Unneeded);
         Self(self.0.hint(hint))
     }
 

@@ -94,7 +94,10 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
     });
     let revocations = status.revocations.iter().map(|it| {
         let absent = space.absent_witnesses(it.device);
+        let tag = roster.iter().find(|entry| entry.id == it.device).map(|entry| entry.profile.tag);
+        let mut staying = roster.iter().filter(|entry| !entry.revoked);
         Revocation {
+            has_other_entry: staying.any(|entry| Some(entry.profile.tag) == tag),
             device: name(it.device),
             id: it.device.to_string(),
             stage: describe::stage(it.stage),

@@ -16,7 +16,12 @@ impl Args {
     pub fn request(self) -> Request {
         let folder = self.folder.into();
         match self.deleted {
-            true => Request::ListDeleted(ListDeleted { folder, words: String::new(), limit: None }),
+            true => Request::ListDeleted(ListDeleted {
+                folder,
+                words: String::new(),
+                limit: None,
+                all: false,
+            }),
             false => Request::Ls(Ls { folder }),
         }
     }

@@ -27,6 +27,6 @@ pub struct Args {
 impl Args {
     pub fn request(self) -> Request {
         let Self { path, version, at, remove_newer } = self;
-        Request::Restore(Restore { path: path.into(), version, at, remove_newer })
+        Request::Restore(Restore { path: path.into(), version, at, remove_newer, over: None })
     }
 }

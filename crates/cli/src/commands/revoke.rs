@@ -50,7 +50,16 @@ impl Args {
             Until::Moved => Goal::Moved,
         };
         let spaces = spaces.into_iter().map(Into::into).collect();
-        Request::Revoke(Revoke { devices, members, since, until, spaces, without, last_admin })
+        Request::Revoke(Revoke {
+            devices,
+            members,
+            since,
+            until,
+            spaces,
+            without,
+            last_admin,
+            ..Revoke::default()
+        })
     }
 }
 

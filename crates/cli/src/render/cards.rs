@@ -110,7 +110,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
     }
 }
 
-fn show_held(Held { device, time_left, is_overdue }: Held, out: &mut Printer) {
+fn show_held(Held { device, time_left, is_overdue, .. }: Held, out: &mut Printer) {
     let state = match time_left {
         _ if is_overdue => {
             ": USED, after a missed check-in. `cranny card use --member` shows the outcome"

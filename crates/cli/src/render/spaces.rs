@@ -61,7 +61,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
                 json!({"folder": folder.to_string_lossy(), "role": "admin"}),
                 format!("{folder} is {how}, and this device is an admin."),
             );
-            out.explain("The old devices are still in it: see `cranny devices`, and revoke those that are lost.");
+            out.explain("Any old device that is not revoked is still in it: see `cranny devices`, and revoke those that are lost.");
         }
         Reply::CarryingOnRevocation => out.explain(
             "A revocation was waiting, and this carries it on. You need not wait for that: \

@@ -27,6 +27,17 @@ impl Folder {
     /// last was. Local changes are saved first, so history keeps them.
     #[boxed]
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
+        self.restore_over(path, version, None).await
+    }
+
+    /// [`Self::restore`], which with `seen` refuses to replace a version whose id is not among those.
+    #[boxed]
+    pub async fn restore_over(
+        &self,
+        path: &DocPath,
+        version: Option<&str>,
+        seen: Option<&[String]>,
+    ) -> Result<Restored> {
         let _driver = self.0.driver();
         let undeleted = self.clear_way(Some(path)).await?;
         if version.is_none() && !undeleted.restored.is_empty() {
@@ -36,6 +47,14 @@ impl Folder {
         let version = version.map(str::to_owned);
         let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
         let rewrite = offload(&*self.0.runtime, plan).await?;
+        // Whatever arrives after this is not in the plan, and so becomes a conflict.
+        if let Some((seen, present)) = seen.zip(self.0.space.entry(path)?)
+            && !seen.contains(&present.version.id.to_string())
+        {
+            return Err(Error::Invalid(format!(
+                "nothing was restored, since {path} has changed; look at it again"
+            )));
+        }
         let done = self.rewrite(vec![rewrite], Restored::default()).await?;
         if done.failed.is_empty() && !self.ignores(path)? {
             self.get(path).await.map_err(|error| match error {

@@ -23,7 +23,7 @@ impl Desk {
     }
 
     fn deleted(&self) -> Vec<String> {
-        let found = self.space().deleted_files().filter_map(Result::unwrap);
+        let found = self.space().deleted_files(false).filter_map(Result::unwrap);
         found.map(|it| it.path.to_string()).collect()
     }
 

@@ -31,6 +31,12 @@ export const codeToKeep = (code, name, ...about) =>
     tick(`I have printed the ${name} or written it down`, { required: true }).element,
   );
 
+/**
+ * Words beside such a code that go when the device locks.
+ * @type {(text: string) => HTMLElement}
+ */
+export const named = (text) => h("span", { class: "named" }, text);
+
 /** @type {(code: string) => string} */
 const inGroups = (code) => code.replace(/[^-]*$/, (body) => body.replace(/.{1,5}/g, " $&"));
 

@@ -57,9 +57,19 @@ export const toast = (text) => {
 export const closeDialogs = () => {
   document.getElementById("toasts")?.replaceChildren();
   for (const it of document.querySelectorAll("dialog")) {
-    if (it.querySelector(".shown-once")) continue;
+    if (it.querySelector(".shown-once")) {
+      dropNames(it);
+      continue;
+    }
     it.close();
     it.remove();
   }
   return !document.querySelector("dialog[open]");
+};
+
+/** @type {(element: HTMLDialogElement) => void} */
+const dropNames = (element) => {
+  for (const it of element.querySelectorAll("[role=log] > :not(.shown-once), .named")) it.remove();
+  element.ariaLabel = "This is not shown again";
+  element.querySelector("h2")?.replaceChildren(element.ariaLabel);
 };

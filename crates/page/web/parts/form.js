@@ -93,3 +93,9 @@ export const momentField = (label, hint) => {
   };
   return { element: field(label, choice, hint, exact), value };
 };
+
+/**
+ * The same moment, for a request that is sent later or again.
+ * @type {(when: When) => When}
+ */
+export const pinned = (when) => (when === "Now" ? { At: now() } : when);

@@ -15,6 +15,7 @@ const OUTDATED_MS = 200;
  * @typedef {object} Query
  * @property {HTMLElement} element
  * @property {() => Promise<void>} reload Asks again, and gives up any earlier call.
+ * @property {() => Promise<void>} redraw The same, and draws even an answer that has not changed.
  * @property {() => unknown} freshen Asks again, unless it is still asking.
  */
 
@@ -47,6 +48,10 @@ export const query = (request, draw) => {
     const trouble = failure && [showFailure(failure), actions(button("Try again", reload))];
     fill(element, trouble, (!failure || replies.length > 0) && draw(replies));
   };
+  const redraw = () => {
+    drawn = "";
+    return reload();
+  };
   reload();
-  return { element, reload, freshen: () => element.ariaBusy === "true" || reload() };
+  return { element, reload, redraw, freshen: () => element.ariaBusy === "true" || reload() };
 };

@@ -1,6 +1,8 @@
 // How far a revocation has come.
 
 import { h } from "../lib/dom.js";
+import { baseName } from "../lib/format.js";
+import { p, warning } from "./blocks.js";
 import { icon } from "./icons.js";
 
 /** @import { Stage } from "#api" */
@@ -22,8 +24,18 @@ export const STAGES = {
   },
 };
 
-/** @type {(stage: Stage) => HTMLElement} */
-export const stages = (stage) => {
+/** @type {(folders: string[]) => string} */
+const names = (folders) => new Intl.ListFormat("en").format([...new Set(folders)].map(baseName));
+
+/**
+ * @param {Stage} stage
+ * @param {string[]} folders The spaces that have come this far. Nothing is claimed of any other.
+ * @param {string[]} staysIn Those in which the device has another entry.
+ */
+export const stages = (stage, folders, staysIn) => {
+  const { tone, means } = STAGES[stage];
+  const [isPartial, scope] =
+    stage === "Pending" ? [false, ""] : [staysIn.length > 0, `This covers ${names(folders)}. `];
   const reached = Object.keys(STAGES).indexOf(stage);
   const steps = Object.values(STAGES).map(({ name }, index) =>
     h(
@@ -35,8 +47,10 @@ export const stages = (stage) => {
   );
   return h(
     "div",
-    { class: `stack ${STAGES[stage].tone}` },
+    { class: `stack ${isPartial ? "warn" : tone}` },
     h("ol", { class: "stages" }, steps),
-    h("p", {}, STAGES[stage].means),
+    isPartial
+      ? warning(`This covers only one entry of the device. It can still fetch from ${names(staysIn)} by another.`)
+      : p(scope, means),
   );
 };

@@ -10,7 +10,7 @@ import { actions, bullets, button, p, spinner } from "./blocks.js";
 import { dialog, toast } from "./dialog.js";
 import { putQuestion } from "./question.js";
 
-/** @import { Reply, Request } from "#api" */
+/** @import { Failure, Reply, Request } from "#api" */
 
 /** What ends sooner than this, with only a line to say, opens no dialog. */
 const QUIET_MS = 500;
@@ -23,21 +23,37 @@ const LINES_MAX = 20;
  * @property {string} [file] The text of the one file that the request names.
  * @property {Node} [head] It stands above the replies.
  * @property {(reply: Reply) => boolean} [takes] Sees each reply first, and says whether that is enough.
+ * @property {(failure: Failure) => void} [onFailure] Hears of it before the user does.
+ * @property {boolean} [comesBack] Whether it goes on when it is dismissed, and shows its result all the same.
  */
 
 /** Whether a task has begun that no dialog shields yet from a second click. */
 let isStarting = false;
 
+/** Whether the second half of a double click is being handled. The first may have put another row under it. */
+let isEcho = false;
+addEventListener(
+  "click",
+  (event) => {
+    isEcho = event.detail > 1;
+    setTimeout(() => {
+      isEcho = false;
+    });
+  },
+  { capture: true },
+);
+
 /**
  * Runs a request in front of the user. It says whether that finished, once the user has seen the end.
  * @type {(title: string, request: Request, options?: Options) => Promise<boolean>}
  */
-export const task = async (title, request, { env, file, head, takes } = {}) => {
-  if (isStarting) return false;
+export const task = async (title, request, { env, file, head, takes, onFailure, comesBack } = {}) => {
+  if (isStarting || isEcho) return false;
   const sheet = new Sheet(title, head);
   const { failure } = await call(request, {
     env,
-    signal: sheet.dismissed.signal,
+    signal: comesBack ? undefined : sheet.dismissed.signal,
+    taken: () => sheet.ticked(),
     onReply: (reply) => takes?.(reply) || sheet.add(showReply(reply)),
     onProgress: (progress) => fill(sheet.state, spinner(progressWords(progress))),
     ask: async (question) => {
@@ -46,6 +62,8 @@ export const task = async (title, request, { env, file, head, takes } = {}) => {
       return putQuestion(question, sheet.question);
     },
   });
+  if (failure) onFailure?.(failure);
+  if (comesBack && failure !== BROKEN_OFF) sheet.reopen();
   await refresh();
   if (failure?.cure === "Unneeded") sheet.element?.close();
   // A lock replaces the program, and so breaks its own call off.
@@ -86,6 +104,17 @@ class Sheet {
       (event) => event.key !== "Escape" || this.mayClose() || event.preventDefault(),
     );
     this.element.addEventListener("close", () => this.dismissed.abort());
+  }
+
+  reopen() {
+    if (!this.element || this.element.open) return;
+    this.element = undefined;
+    this.open();
+  }
+
+  async ticked() {
+    while (this.log.querySelector("input:invalid"))
+      await new Promise((changed) => this.log.addEventListener("change", changed, { once: true }));
   }
 
   /** A reply may hold a box that has to be ticked first. */

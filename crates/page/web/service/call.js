@@ -12,6 +12,7 @@ import { openLine } from "./connection.js";
  * @property {(reply: Reply) => void} [onReply] With this, the outcome lists none.
  * @property {(progress: Progress) => void} [onProgress]
  * @property {(question: Exclude<Question, "CaughtUp">) => Promise<Answer>} [ask] Without this, nobody is there.
+ * @property {() => Promise<unknown>} [taken] Ends once the user has all that was replied so far.
  */
 /** @typedef {{ replies: Reply[], failure: Failure | null }} Outcome */
 
@@ -38,7 +39,7 @@ for (const kind of ["pointermove", "pointerdown", "keydown", "wheel", "focus"]) 
 }
 
 /** @type {(request: Request, options?: Options) => Promise<Outcome>} */
-export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {}) =>
+export const call = (request, { env = {}, signal, onReply, onProgress, ask, taken } = {}) =>
   new Promise((resolve) => {
     /** @type {Reply[]} */
     const replies = [];
@@ -53,8 +54,10 @@ export const call = (request, { env = {}, signal, onReply, onProgress, ask } = {
         Started: () => {},
         Reply: (reply) => (onReply ? onReply(reply) : replies.push(reply)),
         Progress: (progress) => onProgress?.(progress),
-        Ask: async (question) =>
-          line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") }),
+        Ask: async (question) => {
+          if (question === "CaughtUp") await taken?.();
+          line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") });
+        },
         End: (outcome) => end("Err" in outcome ? outcome.Err : null),
       });
     });

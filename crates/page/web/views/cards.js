@@ -2,7 +2,7 @@
 
 import { duration, safe, span } from "../lib/format.js";
 import { only } from "../lib/variants.js";
-import { aside, button, list, longList, row, section } from "../parts/blocks.js";
+import { aside, badge, button, list, longList, row, section } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
 import { codeInput, field, momentField, select } from "../parts/form.js";
 import { query } from "../parts/query.js";
@@ -20,7 +20,12 @@ export const cards = () => {
     (replies) => {
       const all = only(only(replies, "Cards"), "Held").flat();
       return all.length > 0
-        ? longList(all, (it) => heldRow(it))
+        ? longList(all, (it) =>
+            heldRow(
+              it,
+              all.filter((other) => other.device === it.device),
+            ),
+          )
         : aside("Hold a colleague’s card, and you can cut their device off while they travel.");
     },
   );
@@ -87,18 +92,18 @@ const own = (replies) => {
   ];
 };
 
-/** @type {(held: api.cards.Held) => HTMLElement} */
-const heldRow = ({ device, time_left, is_overdue }) =>
+/** @type {(held: api.cards.Held, namesakes: api.cards.Held[]) => HTMLElement} */
+const heldRow = ({ id, device, time_left, is_overdue }, namesakes) =>
   row(
     is_overdue ? "alert" : "card",
-    device,
+    [device, namesakes.length > 1 && badge(namesakes.at(-1)?.id === id ? "Given to you last" : "Given to you earlier")],
     is_overdue
       ? "It was used, after a missed check-in. Use it again to see the outcome."
       : time_left && `It is used in ${span(time_left.secs)}, unless a check-in comes.`,
-    button("Let go", () => task("Letting go", { DropCards: { name: device } }), {
+    button("Let go", () => task("Letting go", { DropCards: { name: id } }), {
       "aria-label": `Let go: ${safe(device)}`,
     }),
-    button("Use it…", () => use(`Use the card of ${device}`, null, () => ({ Held: device }))),
+    button("Use it…", () => use(`Use the card of ${device}`, null, () => ({ Held: id }))),
   );
 
 /** @type {() => void} */

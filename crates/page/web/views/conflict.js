@@ -11,10 +11,16 @@ import { call } from "../service/call.js";
 import { showFailure } from "../words/failure.js";
 
 /** @type {(folder: string, original: string, duplicate: string) => Promise<void>} */
-export const compare = async (folder, original, duplicate) => {
-  const body = stack(spinner());
+export const compare = (folder, original, duplicate) => {
+  const body = stack();
   const element = dialog(`Two versions of ${baseName(original)}`, body, "wide");
   const paths = [original, duplicate].map((path) => join(folder, path));
+  return showSides(paths, body, () => element.close());
+};
+
+/** @type {(paths: string[], body: HTMLElement, close: () => void) => Promise<void>} */
+const showSides = async (paths, body, close) => {
+  fill(body, spinner());
   const outcomes = await Promise.all(paths.map((file) => call({ Preview: { file, version: null } })));
   const failure = outcomes.find((it) => it.failure)?.failure;
   if (failure) return fill(body, showFailure(failure));
@@ -23,7 +29,9 @@ export const compare = async (folder, original, duplicate) => {
   const [file, copy] = sides.map(({ version }, index) => ({ path: paths[index], version }));
   /** @type {(keeps_copy: boolean) => Promise<unknown>} */
   const keep = async (keeps_copy) =>
-    (await task("Settling the conflict", { Settle: { file, copy, keeps_copy } })) && element.close();
+    (await task("Settling the conflict", { Settle: { file, copy, keeps_copy } }))
+      ? close()
+      : showSides(paths, body, close);
   const heads = sides.map((it, index) =>
     h(
       "div",

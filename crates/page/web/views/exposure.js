@@ -5,32 +5,36 @@ import { baseName, count, moment, size } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { actions, aside, bullets, button, p, stack } from "../parts/blocks.js";
 import { dialog } from "../parts/dialog.js";
-import { folded, form, momentField, tick } from "../parts/form.js";
+import { folded, form, momentField, pinned, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { task } from "../parts/task.js";
 import { changeWords } from "../words/files.js";
 import { showReply } from "../words/replies.js";
 
 /** @import { When, past } from "#api" */
+/** @typedef {{ id: string, folder: string }} Entry One of a device's, in one space. */
 
-/** @type {(device: string, spaces: string[], since: When | null) => void} */
-export const exposure = (device, spaces, firstSince) => {
+/** @type {(entries: Entry[], since: When | null) => void} */
+export const exposure = (entries, firstSince) => {
   let since = firstSince;
-  const report = query(
-    () => ({ Exposure: { lost: { device, spaces, trust_its_clock: false }, since } }),
-    (replies) =>
-      replies.map(
-        (reply) =>
-          only(only([reply], "Past"), "Exposed").map((it) => stack(held(it), changed(device, it, report.reload)))[0] ??
-          showReply(reply),
-      ),
-  );
+  const reports = entries.map(({ id, folder }) => {
+    const report = query(
+      () => ({ Exposure: { lost: { device: id, spaces: [folder], trust_its_clock: false }, since } }),
+      (replies) =>
+        replies.map(
+          (reply) =>
+            only(only([reply], "Past"), "Exposed").map((it) => stack(held(it), changed(id, it, report.reload)))[0] ??
+            showReply(reply),
+        ),
+    );
+    return report;
+  });
   const when = momentField("What did it change since it went missing?", "Those changes can then be taken back.");
   const ask = () => {
-    since = when.value();
-    report.reload();
+    since = pinned(when.value());
+    for (const report of reports) report.reload();
   };
-  dialog("What was exposed", [report.element, form(when.element, "Show its changes", ask)], "wide");
+  dialog("What was exposed", [reports.map((it) => it.element), form(when.element, "Show its changes", ask)], "wide");
 };
 
 /** @type {(it: past.Exposed) => import("../lib/dom.js").Child} */

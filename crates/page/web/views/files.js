@@ -15,6 +15,8 @@ import { share } from "./links.js";
 /** @import { Request, browse } from "#api" */
 
 const PAGE_ROWS = 200;
+/** A folder with more is listed in the service's order, which holds from one page to the next. */
+const SORTED_MAX = 10 * PAGE_ROWS;
 const FINDS_MAX = 100;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
@@ -22,20 +24,26 @@ const collator = new Intl.Collator(undefined, { numeric: true });
 /** @type {(folder: string) => HTMLElement} */
 export const files = (folder) => {
   const here = join(folder, route().path);
-  /** @type {Array<string | null>} Where each page so far begins. */
-  const starts = [null];
+  /** @type {Array<{ after: string | null, skip: number }>} Where each earlier page begins. */
+  const earlier = [];
+  /** @type {(typeof earlier)[number]} */
+  let start = { after: null, skip: 0 };
   const search = searchBox(route().path ? "Search this folder" : "Search this space", () => listing.reload());
   const words = () => search.value.trim();
 
   /** @type {(step: () => unknown) => () => void} */
   const turn = (step) => () => {
     step();
-    listing.reload().then(() => scrollTo(0, 0));
+    listing.redraw().then(() => scrollTo(0, 0));
   };
   /** @type {(replies: browse.Reply[]) => import("../lib/dom.js").Child} */
   const draw = (replies) => {
-    const [entries, [more]] = [only(replies, "Entry"), only(replies, "More")];
-    entries.sort((a, b) => Number(!b.file) - Number(!a.file) || collator.compare(a.path, b.path));
+    const [all, [more]] = [only(replies, "Entry"), only(replies, "More")];
+    if (words() || (!more && start.after === null))
+      all.sort((a, b) => Number(!b.file) - Number(!a.file) || collator.compare(a.path, b.path));
+    const end = start.skip + PAGE_ROWS;
+    const entries = words() ? all : all.slice(start.skip, end);
+    const next = end < all.length ? { ...start, skip: end } : more && { after: more.after, skip: 0 };
     const rows =
       entries.length > 0 &&
       list(entries.map((it) => entryRow(folder, it, words() ? it.path : baseName(it.path), listing.reload)));
@@ -47,15 +55,20 @@ export const files = (folder) => {
     return [
       rows || empty("folder", "Nothing here yet", "Put files in the folder, and they show here once they are saved."),
       actions(
-        starts.length > 1 &&
+        earlier.length > 0 &&
           button(
             "Previous page",
-            turn(() => starts.pop()),
+            turn(() => {
+              start = earlier.pop() ?? start;
+            }),
           ),
-        more &&
+        next &&
           button(
             "Next page",
-            turn(() => starts.push(more.after)),
+            turn(() => {
+              earlier.push(start);
+              start = next;
+            }),
           ),
       ),
     ];
@@ -64,7 +77,7 @@ export const files = (folder) => {
     () =>
       words()
         ? { Search: { folder: here, words: words(), limit: FINDS_MAX } }
-        : { Children: { folder: here, after: starts.at(-1) ?? null, limit: PAGE_ROWS } },
+        : { Children: { folder: here, after: start.after, limit: SORTED_MAX } },
     (replies) => draw(only(replies, "Browse")),
   );
   whileShown(listing.element, () => words() || listing.freshen());

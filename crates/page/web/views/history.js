@@ -20,11 +20,11 @@ export const preview = (file, version) => {
 /** @type {(folder: string, path: string) => void} */
 export const history = (folder, path) => {
   const file = join(folder, path);
-  /** @type {(it: import("#api").past.Version) => HTMLElement} */
-  const draw = (it) => {
+  /** @type {(it: import("#api").past.Version, over: string[]) => HTMLElement} */
+  const draw = (it, over) => {
     if (it.path === null) return row("close", moment(it.time), `Deleted by ${it.author}`);
     const restore = () =>
-      task("Restoring", { Restore: { path: file, version: it.id, at: null, remove_newer: false } }).then(
+      task("Restoring", { Restore: { path: file, version: it.id, at: null, remove_newer: false, over } }).then(
         versions.reload,
       );
     return row(
@@ -36,8 +36,12 @@ export const history = (folder, path) => {
     );
   };
   const versions = query(
-    () => ({ History: { file, all: false } }),
-    (replies) => longList(only(only(replies, "Past"), "Version"), draw),
+    () => ({ History: { file, all: true } }),
+    (replies) => {
+      const all = only(only(replies, "Past"), "Version");
+      const current = all.filter((it) => it.is_current).map((it) => it.id);
+      return longList(all, (it) => draw(it, current));
+    },
   );
   dialog(`History of ${baseName(path)}`, versions.element);
 };

@@ -44,7 +44,7 @@ export const share = (folder, path, isFolder) => {
       forProgram,
     ],
     "Make the link",
-    () => task("Sharing", request()),
+    () => task("Sharing", request(), { comesBack: true }),
   );
 };
 

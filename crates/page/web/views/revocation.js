@@ -4,45 +4,70 @@ import { fill, h } from "../lib/dom.js";
 import { baseName, deviceName } from "../lib/format.js";
 import { go } from "../lib/route.js";
 import { only } from "../lib/variants.js";
-import { actions, aside, badge, button, longList, p, prose, row, warning } from "../parts/blocks.js";
+import { actions, aside, badge, button, longList, p, prose, row, stack, warning } from "../parts/blocks.js";
 import { closeDialogs, formDialog } from "../parts/dialog.js";
-import { tick } from "../parts/form.js";
+import { pinned, tick } from "../parts/form.js";
 import { STAGES, stages } from "../parts/stages.js";
 import { task } from "../parts/task.js";
+import { showReply } from "../words/replies.js";
 import { MATTERS } from "../words/revoke.js";
 import { exposure } from "./exposure.js";
 
-/** @import { When, people, revoke as api, status } from "#api" */
+/** @import { Failure, Reply, When, people, revoke as api, status } from "#api" */
 
 /** @type {(asked: Partial<api.Revoke>) => Promise<boolean>} */
 export const revoke = (asked) => {
-  const head = h("div", { class: "stack", role: "status" });
   /** @type {api.Revoke} */
   const request = {
     devices: [],
     members: [],
+    picked: [],
     since: null,
     until: "Done",
     spaces: [],
     without: [],
     last_admin: false,
+    is_patient: true,
     ...asked,
   };
+  const since = request.since && pinned(request.since);
+  const [stand, delays, steps] = [h("div", { class: "stack", role: "status" }), stack(), stack()];
+  /** @type {string[]} */
+  const staysIn = [];
   /** @type {(milestone: api.Milestone) => void} */
-  const show = ({ stage }) => {
-    const next = request.devices.slice(0, 1).map((device) => exposureButton(device, request.spaces, request.since));
+  const show = ({ stage, spaces, leavers }) => {
+    const entries = leavers.filter((it) => !it.let_in_by).map(({ device, folder }) => ({ id: device.id, folder }));
     fill(
-      head,
-      stages(stage),
-      stage === "Done" ? actions(next) : aside("This goes on by itself, even if you close the page."),
+      stand,
+      stages(
+        stage,
+        spaces.map((it) => it.folder),
+        staysIn,
+      ),
+      request.spaces.length > 0 && aside("This does nothing in any other space that it is in."),
+      stage === "Done"
+        ? actions(exposureButton(entries, since))
+        : aside("This goes on by itself, even if you close the page."),
       stage === "CutOff" && actions(button("See what it waits for", seeWaits)),
     );
+    fill(delays);
+    if (stage === "Done") fill(steps);
   };
-  return task(
-    "Revoking",
-    { Revoke: request },
-    { head, takes: (reply) => only(only([reply], "Revoke"), "Reached").map(show).length > 0 },
-  );
+  /** @type {(reply: Reply) => boolean} */
+  const takes = (reply) => {
+    const [it] = only([reply], "Revoke");
+    if (!it) return false;
+    if ("EntryStays" in it) staysIn.push(it.EntryStays[0]);
+    if ("Reached" in it) show(it.Reached);
+    else if ("HeldUp" in it) delays.append(showReply(reply) ?? "");
+    else if ("Step" in it || "SavesStop" in it) steps.append(showReply(reply) ?? "");
+    else return false;
+    return true;
+  };
+  /** @type {(failure: Failure) => void} */
+  const onFailure = ({ kind }) =>
+    fill(stand, kind === "Unfinished" && actions(button("See what it waits for", seeWaits)));
+  return task("Revoking", { Revoke: request }, { head: stack(stand, delays, steps), takes, onFailure });
 };
 
 const seeWaits = () => {
@@ -57,9 +82,18 @@ export const revokeFrom = (folder, device) => {
     `This revokes it from ${baseName(folder)} alone. If it is lost, choose “A device was taken”, which covers every space.`,
   );
   formDialog(`Remove ${deviceName(device)}`, [text, all.element], "Continue", () =>
-    revoke({ [all.box.checked ? "members" : "devices"]: [device.id], spaces: [folder] }),
+    all.box.checked
+      ? revoke({
+          picked: [{ name: `the owner of ${deviceName(device)}`, pick: { Owner: device.id } }],
+          spaces: [folder],
+        })
+      : revokeEntry(folder, deviceName(device), device.id),
   );
 };
+
+/** @type {(folder: string, name: string, id: string, without?: string[]) => Promise<boolean>} */
+const revokeEntry = (folder, name, id, without = []) =>
+  revoke({ picked: [{ name, pick: { Entry: id } }], spaces: [folder], without });
 
 /**
  * One revocation in one space, as the status has it.
@@ -75,7 +109,7 @@ export const revocationCard = (folder, it) =>
       h("h3", {}, `${it.device} in ${baseName(folder)}`),
       badge(STAGES[it.stage].name, STAGES[it.stage].tone),
     ),
-    stages(it.stage),
+    stages(it.stage, [folder], it.has_other_entry ? [folder] : []),
     it.waiting_for && aside(prose(`Waiting for ${it.waiting_for}.`)),
     it.stage === "Done" && !it.is_moved && aside("A lender has yet to move what it had fetched."),
     it.absent.length > 0 &&
@@ -86,21 +120,21 @@ export const revocationCard = (folder, it) =>
             "clock",
             `Waiting for ${witness.name}`,
             MATTERS[witness.matter],
-            button("Go on without…", () => doWithout(folder, it.id, witness)),
+            button("Go on without…", () => doWithout(folder, it, witness)),
           ),
         5,
       ),
     actions(
-      it.stage !== "Done" && button("What does it need?", () => revoke({ devices: [it.id], spaces: [folder] })),
-      exposureButton(it.id, [folder], null),
+      it.stage !== "Done" && button("What does it need?", () => revokeEntry(folder, it.device, it.id)),
+      exposureButton([{ id: it.id, folder }], null),
     ),
   );
 
-/** @type {(device: string, spaces: string[], since: When | null) => HTMLElement} */
-const exposureButton = (device, spaces, since) => button("See what was exposed", () => exposure(device, spaces, since));
+/** @type {(entries: import("./exposure.js").Entry[], since: When | null) => HTMLElement} */
+const exposureButton = (entries, since) => button("See what was exposed", () => exposure(entries, since));
 
-/** @type {(folder: string, device: string, witness: api.Witness) => void} */
-const doWithout = (folder, device, witness) =>
+/** @type {(folder: string, revocation: status.Revocation, witness: api.Witness) => void} */
+const doWithout = (folder, { device, id }, witness) =>
   formDialog(
     `Go on without ${witness.name}?`,
     [
@@ -108,6 +142,6 @@ const doWithout = (folder, device, witness) =>
       p("It is safer to bring that device online, to revoke it too, or to cancel that invite."),
     ],
     "Go on without it",
-    () => revoke({ devices: [device], spaces: [folder], without: [witness.id] }),
+    () => revokeEntry(folder, device, id, [witness.id]),
     "danger",
   );

@@ -4,7 +4,7 @@ import { duration, size } from "../lib/format.js";
 import { aside, bullets, button, list, p, row, section } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
 import { folderField } from "../parts/folder-field.js";
-import { codeInput, field, momentField, select } from "../parts/form.js";
+import { codeInput, field, momentField, select, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { task } from "../parts/task.js";
 import { detailsOf, watch } from "../service/live.js";
@@ -150,16 +150,21 @@ const lending = (folder, { after, lenders, vaulted_bytes, common_bytes }) =>
 
 /** @type {(folder: string) => void} */
 const rewind = (folder) => {
-  const when = momentField("Back to when?", "Files that were added since then stay.");
+  const when = momentField("Back to when?", "Files that were deleted since then come back, as do conflict copies.");
+  const newer = tick("Also delete the files that were not there then");
   formDialog(
     "Go back in time",
     [
       p("This changes the space for everyone."),
       when.element,
-      aside("History keeps today’s versions, so this can itself be undone."),
+      newer.element,
+      aside("History keeps today’s version of each file. What comes back stays until it is deleted again."),
     ],
     "Go back",
-    () => task("Going back", { Restore: { path: folder, version: null, at: when.value(), remove_newer: false } }),
+    () =>
+      task("Going back", {
+        Restore: { path: folder, version: null, at: when.value(), remove_newer: newer.box.checked, over: null },
+      }),
     "danger",
   );
 };

@@ -10,8 +10,8 @@ import { detailsOf, live, spaces, watch, whileShown } from "../service/live.js";
 import { showRemembered } from "../words/revoke.js";
 import { revocationCard, revoke } from "./revocation.js";
 
-/** @import { people, status } from "#api" */
-/** @typedef {{ name: string, target: string, isMine: boolean, seen: number, spaces: number }} Candidate */
+/** @import { people, revoke as api, status } from "#api" */
+/** @typedef {{ name: string, picks: api.Pick[], isMine: boolean, seen: number, spaces: number }} Candidate */
 
 const CANDIDATES_MAX = 5;
 
@@ -52,17 +52,20 @@ const revocations = (title, isWanted) =>
 const lossForm = () => {
   /** @type {Candidate[]} */
   let all = [];
+  /** @type {Candidate | undefined} */
+  let chosen;
   const choices = h("div", { class: "options", role: "group", "aria-label": "Devices" });
   /** @type {(it: Candidate) => HTMLElement} */
   const option = (it) => {
     const change = () => {
-      typed.value = it.target;
+      chosen = it;
+      typed.value = it.name;
     };
     const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${ago(it.seen)}`);
     return tick([it.name, it.isMine && badge("Yours", "good"), about], {
       type: "radio",
       name: "device",
-      checked: typed.value === it.target,
+      checked: JSON.stringify(chosen?.picks) === JSON.stringify(it.picks),
       change,
     }).element;
   };
@@ -75,7 +78,11 @@ const lossForm = () => {
     );
   };
   // A name can also be typed while no store answers, and the service then remembers it.
-  const typed = input({ placeholder: "Choose below, or type its name", input: draw });
+  const retype = () => {
+    chosen = undefined;
+    draw();
+  };
+  const typed = input({ placeholder: "Choose below, or type its name", input: retype });
   const rosters = query(
     () => ({ Devices: { folder: null, checked: false } }),
     (replies) => {
@@ -95,8 +102,10 @@ const lossForm = () => {
     h("code", {}, "--last-admin"),
   ]);
   const submit = async () => {
-    if (!(await revoke({ devices: [typed.value.trim()], since: since.value(), last_admin: lastAdmin.box.checked })))
-      return;
+    const { name = "", picks } = chosen ?? {};
+    const whom = picks ? { picked: picks.map((pick) => ({ name, pick })) } : { devices: namesIn(typed.value.trim()) };
+    if (!(await revoke({ ...whom, since: since.value(), last_admin: lastAdmin.box.checked }))) return;
+    chosen = undefined;
     typed.value = "";
     rosters.reload();
   };
@@ -109,25 +118,40 @@ const lossForm = () => {
 };
 
 /**
- * The other devices, the user's own first. A name stands for a device in every space, even one that cannot
- * be read now, so an id is used only where two people in a space have devices of one name.
+ * One name, or the several ids by which a refusal says to name a device.
+ * @type {(typed: string) => string[]}
+ */
+const namesIn = (typed) => (/^[\da-f]{8,}( +[\da-f]{8,})+$/.test(typed) ? typed.split(/ +/) : [typed]);
+
+/**
+ * The other devices, the user's own first, each once however often it has joined.
  * @type {(rosters: people.Roster[]) => Candidate[]}
  */
 const candidates = (rosters) => {
-  const entries = rosters.flatMap(({ devices }) => {
+  const entries = rosters.flatMap(({ folder, devices }) => {
     const me = devices.find((it) => it.is_this_device)?.device.person;
     return devices
-      .filter((it) => !it.is_this_device && !it.stage)
-      .map(({ device, has_namesake }) => {
-        const name = deviceName(device);
-        const naming =
-          !has_namesake || !devices.some((it) => it.device.person !== device.person && deviceName(it.device) === name)
-            ? { name, target: name }
-            : { name: `${name} (${device.id.slice(0, 8)})`, target: device.id };
-        return { ...naming, isMine: device.person === me, seen: device.active_at ?? device.enrolled_at };
-      });
+      .filter((it) => !it.stage)
+      .map(({ device, is_this_device }) => ({ ...device, folder, is_this_device, isMine: device.person === me }));
   });
-  return [...Map.groupBy(entries, (it) => it.target).values()]
-    .map((same) => ({ ...same[0], seen: Math.max(...same.map((it) => it.seen)), spaces: same.length }))
+  const others = entries.filter((it) => !it.is_this_device);
+  const byTag = Map.groupBy(entries, (it) => it.tag);
+  const devices = [...Map.groupBy(others, (it) => `${it.tag} ${it.device}`).values()];
+  const byName = Map.groupBy(devices, ([first]) => deviceName(first).normalize("NFKC").toLowerCase());
+  return [...byName.values()]
+    .flatMap((namesakes) =>
+      namesakes.map((own) => {
+        const [first] = own;
+        // A device states its own tag, so one that another device has too stands for neither.
+        const isTagShared = byTag.get(first.tag)?.length !== own.length;
+        return {
+          name: deviceName(first) + (namesakes.length > 1 ? ` (${first.id.slice(0, 8)})` : ""),
+          picks: isTagShared ? own.map((it) => ({ Entry: it.id })) : [{ Device: first.tag }],
+          isMine: own.some((it) => it.isMine),
+          seen: Math.max(...own.map((it) => it.active_at ?? it.enrolled_at)),
+          spaces: new Set(own.map((it) => it.folder)).size,
+        };
+      }),
+    )
     .sort((a, b) => Number(b.isMine) - Number(a.isMine) || b.seen - a.seen);
 };

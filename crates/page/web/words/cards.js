@@ -4,7 +4,7 @@ import { h } from "../lib/dom.js";
 import { count, span } from "../lib/format.js";
 import { match } from "../lib/variants.js";
 import { aside, bullets, note, p, prose, warning } from "../parts/blocks.js";
-import { codeToKeep } from "../parts/code.js";
+import { codeToKeep, named } from "../parts/code.js";
 import { tick } from "../parts/form.js";
 import { cardUse } from "./card-use.js";
 
@@ -35,7 +35,7 @@ export const cards = {
     return h(
       "div",
       { class: "stack shown-once" },
-      p(`Give the owner of ${device} these words to learn by heart. They are not shown again.`),
+      p("Give the owner", named(` of ${device}`), " these words to learn by heart. They are not shown again."),
       h("p", { class: "words" }, words),
       p(`This device uses the card once ${span(period.secs)} pass without a check-in. Keep it awake and unlocked.`),
       tick("The owner has these words", { required: true }).element,
@@ -50,8 +50,8 @@ export const cards = {
         h("strong", {}, "never keep it with this device."),
         " It is not shown again.",
       ),
-      page && p(`On a phone, scan it, or enter it on ${page}`),
-      aside(`It carries the keys of ${stores.join(", ")}, and works while those do.`),
+      page && p("On a phone, scan it", named(`, or enter it on ${page}`)),
+      aside(named(`It carries the keys of ${stores.join(", ")}, and works while those do.`)),
     ),
   NoCard: () => "This device has no card.",
   Own: (health) => (health === "Works" ? null : warning(healthWords(health))),

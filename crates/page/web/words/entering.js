@@ -57,7 +57,7 @@ export const spaces = {
     "The space has other admins. If its stores went back to a backup, they may have forgotten that one was revoked.",
   Recovered: ({ folder, is_whole }) =>
     (is_whole ? p : warning)(
-      `${folder} is ${is_whole ? "restored" : "not fully restored yet"}, and this device is an admin. The old devices are still in it: revoke those that are lost.`,
+      `${folder} is ${is_whole ? "restored" : "not fully restored yet"}, and this device is an admin. Any old device that is not revoked is still in it: revoke those that are lost.`,
     ),
   Signpost: ({ code, is_owed }) =>
     codeToKeep(
@@ -82,6 +82,7 @@ export const invites = {
     stack(
       p(`This lets in one device (${roleName(it.role)}) within ${span(it.valid_for.secs)}. Send it privately.`),
       codeToSend(it.code),
+      p(`Under People it is listed as ${it.id}.`),
       aside(
         "They choose “Join with an invite”. This device must be online to let them in",
         it.needs_an_admin && ", and so must an admin’s",

@@ -15,6 +15,10 @@ use crate::{
 };
 
 pub async fn run(args: Invite, cx: &Context) -> Result<()> {
+    if args.mine && args.member.is_some() {
+        let why = "an invite is for a device of your own or for a member's, and not for both";
+        return Err(Failure::new(Kind::Usage, why).hint("Choose one. No invite was made.").into());
+    }
     let session = cx.whole_session(&args.folder).await?;
     // An invite ends with any revocation of its user that this device does not know of by now.
     cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;

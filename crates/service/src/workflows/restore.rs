@@ -27,7 +27,8 @@ pub async fn run(args: Restore, cx: &Context) -> Result<()> {
             cx.showing(working, cx.retry(|| folder.rewind(rewind.clone()))).await?
         }
         (None, Some(path)) => {
-            cx.showing(working, cx.retry(|| folder.restore(&path, args.version.as_deref()))).await?
+            let (version, over) = (args.version.as_deref(), args.over.as_deref());
+            cx.showing(working, cx.retry(|| folder.restore_over(&path, version, over))).await?
         }
         (None, None) => {
             return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());

@@ -12,6 +12,7 @@ use cranny_api::{
 use cranny_device::Session;
 use cranny_engine::Child;
 use tokio::task::coop::consume_budget;
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 use crate::{context::Context, describe};
 
@@ -57,15 +58,17 @@ pub async fn deleted(args: ListDeleted, cx: &Context) -> Result<()> {
         cx.catch_up(&session).await?;
     }
     let (is_wanted, mut all) = (has_all(&args.words), Vec::new());
-    for found in session.space.deleted_files() {
+    for found in session.space.deleted_files(args.all) {
         all.extend(found?.filter(|it| {
             is_wanted(it.path.as_str()) && under.as_ref().is_none_or(|up| it.path.is_within(up))
         }));
         consume_budget().await;
     }
-    // Of the files that have had one name, `restore` brings back the last.
     all.sort_by(|a, b| (&a.path, b.time).cmp(&(&b.path, a.time)));
-    all.dedup_by(|a, b| a.path == b.path);
+    if !args.all {
+        // Of the files that have had one name, `restore` brings back the last.
+        all.dedup_by(|a, b| a.path == b.path);
+    }
     all.sort_by_key(|it| Reverse(it.time));
     let (roster, limit) = (session.space.devices(), args.limit.unwrap_or(usize::MAX));
     for it in all.iter().take(limit) {
@@ -74,6 +77,7 @@ pub async fn deleted(args: ListDeleted, cx: &Context) -> Result<()> {
             size: it.size,
             version: it.last.id.to_string(),
             time: it.time,
+            is_name_taken: session.space.entry(&it.path)?.is_some(),
             by: describe::name_in(&roster, it.by),
         }));
     }
@@ -83,13 +87,18 @@ pub async fn deleted(args: ListDeleted, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// Whether a path holds each of the words, in any case.
+/// Whether a path holds each of the words, in any case and with any accents.
 fn has_all(words: &str) -> impl Fn(&str) -> bool + use<> {
-    let words = Vec::from_iter(words.split_whitespace().map(str::to_lowercase));
+    let words = Vec::from_iter(words.split_whitespace().map(bare));
     move |path| {
-        let path = path.to_lowercase();
+        let path = bare(path);
         words.iter().all(|word| path.contains(word))
     }
+}
+
+fn bare(text: &str) -> String {
+    // Capitals also bring "ı" and "i" together, and both forms of sigma.
+    text.nfkd().filter(|it| !is_combining_mark(*it)).flat_map(char::to_uppercase).collect()
 }
 
 fn describe_entry(session: &Session, entry: cranny_engine::Entry) -> Result<Entry> {

@@ -61,6 +61,7 @@ pub async fn hold(args: HoldCard, cx: &Context) -> Result<()> {
 pub async fn list(cx: &Context) -> Result<()> {
     let runtime = &*cx.device().options().runtime;
     let mut held = Vec::from_iter(cx.device().held_cards()?.iter().map(|held| Held {
+        id: id_of(held),
         device: name_of(held),
         time_left: held.vigil.as_ref().map(|vigil| vigil.time_left(runtime)),
         is_overdue: held.is_overdue,
@@ -78,9 +79,12 @@ pub async fn drop(args: DropCards, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// The cards that are held for `MEMBER` or `MEMBER/DEVICE`, of which there must be some.
+/// The card with an id, or else those that are held for `MEMBER` or `MEMBER/DEVICE`. There must be some.
 pub fn find(name: &str, cx: &Context) -> Result<Vec<HeldCard>> {
     let mut held = cx.device().held_cards()?;
+    if let Some(one) = held.iter().find(|it| id_of(it) == name) {
+        return Ok(vec![one.clone()]);
+    }
     held.retain(|it| {
         [&it.member, &name_of(it).0].iter().any(|it| it.to_lowercase() == name.to_lowercase())
     });
@@ -89,6 +93,10 @@ pub fn find(name: &str, cx: &Context) -> Result<Vec<HeldCard>> {
         return Err(failure.hint("`cranny card list` shows those that it holds.").into());
     }
     Ok(held)
+}
+
+fn id_of(held: &HeldCard) -> String {
+    held.card.keys().identity().id().to_string()
 }
 
 pub fn name_of(held: &HeldCard) -> Text {

@@ -12,13 +12,13 @@ use std::path::Path;
 use anyhow::Result;
 use cranny_api::{
     Text, When,
-    revoke::{Goal, Remembered, Reply, Revoke},
+    revoke::{Goal, Pick, Picked, Remembered, Reply, Revoke},
 };
 use cranny_device::{Request, Target};
 use cranny_engine::Stage;
 use cranny_format::DeviceId;
 
-use crate::{context::Context, failure::Failure, words};
+use crate::{context::Context, describe, failure::Failure, words};
 
 /// A moment as a space takes it, for which "now" is later than anything that it has seen.
 fn as_since(when: When) -> u64 {
@@ -58,16 +58,21 @@ pub async fn run(args: Revoke, cx: &Context) -> Result<()> {
 
 /// Revokes devices in one space as the command does, until they are cut off.
 pub async fn cut_off(devices: &[DeviceId], folder: &Path, cx: &Context) -> Result<()> {
-    let devices = devices.iter().map(DeviceId::to_string).collect();
+    let roster = cx.session(folder).await?.space.devices();
+    let pick = |id: &DeviceId| Picked {
+        name: describe::name_in(&roster, *id),
+        pick: Pick::Entry(id.to_string()),
+    };
+    let picked = devices.iter().map(pick).collect();
     let (until, spaces) = (Goal::CutOff, vec![folder.into()]);
-    run(Revoke { devices, until, spaces, ..Revoke::default() }, cx).await
+    run(Revoke { picked, until, spaces, ..Revoke::default() }, cx).await
 }
 
 /// Makes the plan, and has its requests on the disk. Where the user has said yes already, they are
 /// there before anything waits.
 async fn settle(args: &Revoke, cx: &Context) -> Result<plan::Plan> {
     let slots = cx.chosen_slots(&args.spaces)?;
-    let typed = plan::as_typed(args, &slots, cx);
+    let typed = plan::as_typed(args, &slots, cx)?;
     let _held = cx.device().hold_names(&typed);
     let record = |old: &[Request], new: &[Request]| {
         let who = words::safe(Vec::from_iter(typed.iter().map(|it| &it.label[..])).join(", "));

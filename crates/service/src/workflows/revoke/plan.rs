@@ -6,7 +6,7 @@ use anyhow::Result;
 use cranny_api::{
     Confirmation, LocalPath, Progress, Text,
     people::NAMESAKE,
-    revoke::{self, Going, Reply, Revoke},
+    revoke::{self, Going, Pick, Picked, Reply, Revoke},
 };
 use cranny_device::{Name, Request, Session, Slot, Target};
 use cranny_engine::DeviceInfo;
@@ -35,6 +35,8 @@ pub struct Plan {
     pub waited: Duration,
     /// The witnesses that `done` is not to wait for, as they were typed, each with the device that it means.
     pub without: Vec<(String, Option<Target>)>,
+    /// As [`Revoke::is_patient`].
+    pub is_patient: bool,
 }
 
 /// An enrolment that is to go.
@@ -80,20 +82,32 @@ struct Verdict {
     refusal: Option<cranny_engine::Error>,
 }
 
-/// A request for each name on the command line, as it was typed.
-pub fn as_typed(args: &Revoke, slots: &[Slot], cx: &Context) -> Vec<Request> {
+/// A request for each name as it was typed, and for each pick.
+pub fn as_typed(args: &Revoke, slots: &[Slot], cx: &Context) -> Result<Vec<Request>> {
     let asked_at = cx.device().options().runtime.wall();
-    let request = |(text, is_member): (&String, bool)| Request {
-        label: text.clone(),
-        target: Target::Named(Name { text: text.clone(), is_member, asked_at }),
+    let named =
+        |text: &String, is_member| Target::Named(Name { text: text.clone(), is_member, asked_at });
+    let request = |label: &String, target| Request {
+        label: label.clone(),
+        target,
         since: args.since.map(as_since),
         last_admin: args.last_admin,
         slots: slots.iter().filter(|slot| slot.anchor().is_some()).map(|slot| slot.id).collect(),
         found: false,
         refused: None,
     };
-    let devices = args.devices.iter().map(|text| (text, false));
-    devices.chain(args.members.iter().map(|text| (text, true))).map(request).collect()
+    let devices = args.devices.iter().map(|text| Ok(request(text, named(text, false))));
+    let members = args.members.iter().map(|text| Ok(request(text, named(text, true))));
+    let picked = args.picked.iter().map(|Picked { name, pick }| {
+        let target = match pick {
+            Pick::Entry(id) => id.parse().map(Target::Enrolment),
+            Pick::Device(tag) => tag.parse().map(Target::Device),
+            Pick::Owner(id) => Ok(named(id, true)),
+        };
+        let malformed = |_| Failure::new(Kind::Usage, format!("the id of {name} is malformed"));
+        Ok(request(&name.0, target.map_err(malformed)?))
+    });
+    devices.chain(members).chain(picked).collect()
 }
 
 /// Opens a space and reads its news, as far as either can be done soon.
@@ -166,7 +180,7 @@ pub async fn make(
     let without = find_witnesses(&args.without, &sessions, cx);
     confirm(args, &known, &requests, unopened, cx).await?;
     moment.date(&mut requests, &sessions);
-    Ok(Plan { requests, slots, known, waited, without })
+    Ok(Plan { requests, slots, known, waited, without, is_patient: args.is_patient })
 }
 
 /// Whom the names after `--without` mean. One that could mean two waives neither, and the revocation goes on.

@@ -147,7 +147,7 @@ async fn narrate(
             false if lacks_only_witnesses => WITNESS_PATIENCE,
             false => STALL_PATIENCE,
         };
-        if cx.timeout().is_none() && changed_at.elapsed() > patience {
+        if cx.timeout().is_none() && !plan.is_patient && changed_at.elapsed() > patience {
             return Ok(false);
         }
         if now != last {
