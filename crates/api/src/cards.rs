@@ -11,6 +11,9 @@ use crate::{LocalPath, Text, When};
 pub struct NewCard {
     /// Where it is kept. With none, on home stores of this device's spaces.
     pub stores: Vec<String>,
+    /// The user's word that this device is revoked from each space that it left with its keys in the stores.
+    #[serde(default)]
+    pub revoked: bool,
 }
 
 /// Lists the spaces that a card covers, and changes nothing. It needs no device.

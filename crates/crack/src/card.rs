@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cranny_engine::{Connector, Traffic};
 use cranny_format::{
     Name,
-    card::{Alarm, Card, Record, Sheet, Stub},
+    card::{Alarm, Card, Cursor, Record, Sheet, Stub},
     encode,
     epoch::StoreSpec,
     keys::{ContentKey, Secret},
@@ -28,7 +28,9 @@ pub async fn loot_of_card(card: &Card, connector: &dyn Connector) -> Vec<Loot> {
             break;
         };
         text.extend(encode(&record));
-        if let Record::Sheet(sheet) = record {
+        if let Record::Fork(keys) = &record {
+            cursor = Cursor::fork(cursor.position - 1, &card.keys().pair(keys));
+        } else if let Record::Sheet(sheet) = record {
             sheets.retain(|earlier| earlier.device != sheet.device);
             sheets.push(sheet);
         }
@@ -57,7 +59,9 @@ pub async fn loot_of_card(card: &Card, connector: &dyn Connector) -> Vec<Loot> {
 /// Deletes all of a card's objects that its device's disk and live keys can name.
 pub async fn spoil_card(stub: &Stub, loot: &[Loot], connector: &dyn Connector) {
     let mut cursor = stub.next.clone();
-    let receipts = (0..cursor.position + u64::from(NAMES_AHEAD)).map(|at| stub.tie.receipt(at));
+    let chain = cursor.position - cursor.count();
+    let receipts = (0..cursor.count() + u64::from(NAMES_AHEAD)).flat_map(|at| [at, chain + at]);
+    let receipts = receipts.map(|at| stub.tie.receipt(at));
     let own = (0..NAMES_AHEAD).map(|_| cursor.advance()).chain(receipts).chain([stub.tie.notice()]);
     erase(&stub.stores, own.map(|place| place.name).collect(), connector).await;
     for loot in loot {

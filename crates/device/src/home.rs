@@ -117,6 +117,12 @@ impl Home {
                 )));
             }
             file.profile = profile;
+            file.loose_ends.abandoned = file
+                .loose_ends
+                .abandoned
+                .iter()
+                .map(|_| crate::predecessors::UNTRACEABLE)
+                .collect();
             Ok(())
         })?
     }

@@ -7,15 +7,13 @@ use std::collections::BTreeMap;
 
 use cranny_engine::Space;
 use cranny_folder::Folder;
-use cranny_format::{DeviceId, Hash, SpaceId, encode};
+pub(crate) use cranny_format::card::trace_of;
+use cranny_format::{DeviceId, encode, keys::Identity};
 
 use crate::{Device, Result, Session, journey::is_marked_by, session::Note};
 
-/// Stands for a space that this device has left without destroying its keys. It is too short to show which.
-pub(crate) fn trace_of(space: SpaceId) -> u16 {
-    let Hash([high, low, ..]) = Hash::of(&encode(&("abandoned", space)));
-    u16::from_be_bytes([high, low])
-}
+/// Takes the place of every trace when the device is renamed, since it no longer knows those entries.
+pub(crate) const UNTRACEABLE: u16 = 0;
 
 /// Keeps the marker that a folder has, before attaching replaces it.
 pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
@@ -47,9 +45,7 @@ impl Session {
     /// This device's earlier entries that may still have keys. Only a revocation ends that.
     #[boxed]
     pub async fn earlier_entries(&self) -> Result<Vec<DeviceId>> {
-        self.note_predecessors()?;
-        let suspects =
-            self.note::<BTreeMap<DeviceId, u64>>(Note::Predecessors)?.unwrap_or_default();
+        let (suspects, tag) = (self.predecessors()?, self.me().map(|me| me.profile.tag));
         let mut entries = self.space.own_entries_with_keys().await?;
         for other in self.space.devices().into_iter().filter(|it| !it.revoked) {
             let is_silent = suspects.get(&other.id).is_some_and(|then| other.sequence <= *then);
@@ -57,11 +53,28 @@ impl Session {
                 entries.push(other.id);
             }
         }
-        if entries.is_empty() {
-            let trace = trace_of(self.space.id());
+        // One that finds no earlier entry at all cannot tell what has become of it.
+        let has_any = self.space.devices().iter().any(|it| {
+            it.id != self.space.device() && Some(it.profile.tag) == tag
+                || suspects.contains_key(&it.id)
+        });
+        let trace = trace_of(self.space.id());
+        if entries.is_empty() && has_any && trace != UNTRACEABLE {
             self.home().update(|file| file.loose_ends.abandoned.remove(&trace))?;
         }
         Ok(entries)
+    }
+
+    /// The cards of earlier entries that nothing has ended.
+    pub(crate) fn earlier_cards(&self) -> Result<Vec<Identity>> {
+        let (suspects, mut others) = (self.predecessors()?, self.space.devices());
+        others.retain(|it| suspects.get(&it.id).is_some_and(|then| it.sequence <= *then));
+        Ok(self.space.earlier_cards(&Vec::from_iter(others.iter().map(|it| it.id))))
+    }
+
+    fn predecessors(&self) -> Result<BTreeMap<DeviceId, u64>> {
+        self.note_predecessors()?;
+        Ok(self.note(Note::Predecessors)?.unwrap_or_default())
     }
 
     /// Notes how far each entry that may be this device's had come, at the first look that sees them all.

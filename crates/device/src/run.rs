@@ -55,7 +55,7 @@ impl Device {
                 Ok(slots) => slots,
             };
             let live: Vec<_> = slots.iter().filter(|slot| slot.anchor().is_some()).collect();
-            if live.is_empty() && !slots.is_empty() && running.is_empty() {
+            if live.is_empty() && !slots.is_empty() && running.is_empty() && !self.has_vigils() {
                 return cranny_engine::Error::Revoked.into();
             }
             for slot in live.into_iter().filter(|slot| running.insert(slot.id)) {

@@ -21,6 +21,9 @@ use crate::{
     remark::{Keep, Kind, Remark},
 };
 
+/// A position's bits above these tell the chains of one log apart.
+const COUNT_BITS: u32 = 16;
+
 /// What is printed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Card {
@@ -45,8 +48,25 @@ pub struct Stub {
     pub unsent: Option<(Name, Bytes)>,
     /// The position of an earlier receipt that did not show when the last record was added.
     pub missed: Option<u64>,
-    /// Each space's latest acknowledged [`Sheet`].
+    /// Each space's latest acknowledged [`Sheet`], and each [`Mark`] under an id that no space has.
     pub recorded: BTreeMap<SpaceId, Recorded>,
+}
+
+/// What a device notes of its card as a whole. An earlier release opens a [`Stub`] that has these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mark {
+    /// It was told at its making of all that it cannot reach, which earlier releases did not do.
+    Surveyed,
+    /// It may have been told of a [`Record::Unreached`] with this trace, and not yet of its end.
+    Unreached(u16),
+    /// The stores have acknowledged that record.
+    ToldUnreached(u16),
+    /// It was cancelled, and this disk is from before that.
+    Cancelled,
+    /// Its stores have lost records.
+    Broken,
+    /// A copy of this disk must not read on, so the next record is a [`Record::Fork`].
+    Copied,
 }
 
 /// What a device remembers of a [`Sheet`].
@@ -65,7 +85,7 @@ pub struct Tie(Secret);
 /// A position in a card's log. It names that record and all later ones, and no earlier one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
-    /// How many records come before it.
+    /// Its chain, and [how many](Self::count) records come before it.
     pub position: u64,
     key: Secret,
 }
@@ -86,6 +106,19 @@ pub enum Record {
     Left(SpaceId),
     /// The device tells this card nothing more.
     Cancelled,
+    /// The device or a backup may have keys that no sheet names. To a program that knows none of the
+    /// kinds from here on, each is a gap.
+    Unreached {
+        /// The [`trace_of`] their space.
+        trace: u16,
+        /// What to call it.
+        folder: String,
+    },
+    /// That is no longer so.
+    Reached(u16),
+    /// The device goes on in [a new chain](Cursor::fork), and has thrown away the secret of these keys.
+    /// A restored backup goes on in this one.
+    Fork(Identity),
 }
 
 /// What it takes to cut a device off from one space, and to tell that space's admins.
@@ -178,6 +211,10 @@ pub struct Issued {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withdrawn(pub Identity);
 
+/// An admin's word that it has stopped heeding a device's ended card.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lapsed(pub DeviceId, pub Identity);
+
 /// An admin's word that its user has said who goes along with a device whose card was used.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Answered(pub DeviceId);
@@ -213,6 +250,38 @@ impl Card {
     }
 }
 
+impl Stub {
+    /// All of its marks.
+    pub fn marks(&self) -> impl Iterator<Item = Mark> {
+        self.recorded.keys().filter_map(|id| Mark::of(*id))
+    }
+
+    /// Whether it has this one.
+    pub fn has(&self, mark: Mark) -> bool {
+        self.recorded.contains_key(&mark.id())
+    }
+
+    /// Gives it a mark, or takes that away.
+    pub fn set(&mut self, mark: Mark, holds: bool) {
+        let nothing = Recorded { hash: Hash::default(), withheld: Vec::new() };
+        self.recorded.remove(&mark.id());
+        self.recorded.extend(holds.then_some((mark.id(), nothing)));
+    }
+}
+
+impl Mark {
+    /// The one that an id stands for, if it is no space's.
+    pub fn of(id: SpaceId) -> Option<Self> {
+        postcard::from_bytes(&id.0).ok().filter(|mark: &Self| mark.id() == id)
+    }
+
+    /// Its encoding, and then zeros.
+    pub fn id(self) -> SpaceId {
+        let bytes = encode(&self);
+        SpaceId(std::array::from_fn(|at| bytes.get(at).copied().unwrap_or_default()))
+    }
+}
+
 impl Tie {
     /// Present once the card has been used.
     pub fn notice(&self) -> Place {
@@ -236,6 +305,20 @@ impl Cursor {
         let place = Place::derive(&self.key, "card record", &());
         *self = Self { position: self.position + 1, key: self.key.derive("next card record", &()) };
         place
+    }
+
+    /// How many records lead up to it.
+    pub fn count(&self) -> u64 {
+        self.position % (1 << COUNT_BITS)
+    }
+
+    /// The start of the chain that a [`Record::Fork`] at `position` begins. `pair` is between its keys
+    /// and the card's.
+    pub fn fork(position: u64, pair: &PairSecret) -> Self {
+        let [a, b, c, d, ..] = *pair.0.derive("card chain", &()).expose();
+        let chain = u64::from(u32::from_be_bytes([a, b, c, d])) + 1;
+        let count = position % (1 << COUNT_BITS) + 1;
+        Self { position: (chain << COUNT_BITS) + count, key: pair.0.derive("card log", &()) }
     }
 }
 
@@ -270,6 +353,11 @@ impl Alarm {
     pub fn place(&self) -> Place {
         Place::derive(&self.0, "alarm", &())
     }
+
+    /// Where a copy is that no other device's card replaces.
+    pub fn place_for(&self, device: DeviceId) -> Place {
+        Place::derive(&self.0, "alarm", &device)
+    }
 }
 
 impl PairSecret {
@@ -288,6 +376,12 @@ impl PairSecret {
 pub fn credential_hint(card: &Identity, credential: &str) -> [u8; 2] {
     let hash = Hash::of(&encode(&(card, credential)));
     [hash.0[0], hash.0[1]]
+}
+
+/// Stands for a space that a device has left without destroying its keys. It is too short to show which.
+pub fn trace_of(space: SpaceId) -> u16 {
+    let Hash([high, low, ..]) = Hash::of(&encode(&("abandoned", space)));
+    u16::from_be_bytes([high, low])
 }
 
 fn have_bounded_waits(stores: &[StoreSpec]) -> bool {
@@ -310,6 +404,15 @@ impl Remark for Withdrawn {
     type Subject = ();
 
     fn subject(&self) {}
+}
+
+impl Remark for Lapsed {
+    const KIND: Kind = Kind::new(240, Role::Admin, Keep::Signed);
+    type Subject = (DeviceId, Identity);
+
+    fn subject(&self) -> Self::Subject {
+        (self.0, self.1)
+    }
 }
 
 impl Remark for Answered {

@@ -38,7 +38,8 @@ pub async fn check(
     let mut entries = log.entries();
     entries.retain(|entry| !log.has_left(entry));
     let trials =
-        join_all(Vec::from_iter(entries.iter().map(|entry| outside.try_entry(card, entry)))).await;
+        join_all(Vec::from_iter(entries.iter().map(|entry| outside.try_entry(card, log, entry))))
+            .await;
     for (entry, trial) in entries.iter().zip(&trials) {
         let (doubt, audience) = (trial.as_ref().err().map(Text::of), entry.audience.as_ref());
         reply(Reply::Covers {
@@ -47,7 +48,15 @@ pub async fn check(
             admins: audience.map(|it| it.admins.len()),
         });
     }
-    match trials.iter().filter(|trial| trial.is_err()).count() {
+    let unknown = log.unknown_spaces();
+    for folder in unknown.values() {
+        reply(Reply::Covers {
+            space: Text::of(folder),
+            doubt: Some(Text::of(Doubt::Unreached)),
+            admins: None,
+        });
+    }
+    match unknown.len() + trials.iter().filter(|trial| trial.is_err()).count() {
         0 => Ok(()),
         count => Err(Failure::error(format!(
             "the card does not cover {}",

@@ -25,6 +25,9 @@ enum Action {
         /// A card works only while its stores take the credentials that are printed on it
         #[arg(long = "store", value_name = "URL")]
         stores: Vec<String>,
+        /// An admin has revoked this device from each space that it left with its keys in the stores
+        #[arg(long)]
+        revoked: bool,
     },
     /// Cut a card's device off from all its spaces. It works on any computer, with no `init`
     ///
@@ -71,7 +74,7 @@ enum Action {
 impl Args {
     pub fn request(self) -> Request {
         match self.action {
-            Action::New { stores } => Request::NewCard(NewCard { stores }),
+            Action::New { stores, revoked } => Request::NewCard(NewCard { stores, revoked }),
             Action::Use { card, member, since } => {
                 let which = member.map_or(Which::Code(card.unwrap_or_default()), Which::Held);
                 Request::UseCard(UseCard { which, since })

@@ -86,9 +86,14 @@ impl Device {
         self.home().update(|file| file.cards.held.retain(|held| held.card != *card))
     }
 
-    /// Keeps each held card's vigil, for as long as this is awaited.
+    /// Whether it waits for anyone's check-ins.
+    pub(crate) fn has_vigils(&self) -> bool {
+        self.held_cards().is_ok_and(|held| held.iter().any(|it| it.vigil.is_some()))
+    }
+
+    /// Keeps each held card's vigil, and looks after its own, for as long as this is awaited.
     pub(crate) async fn keep_vigils(self, observe: Observer) {
-        let mut kept = BTreeMap::new();
+        let (mut kept, _own) = (BTreeMap::new(), self.spawn(self.clone().watch_card()));
         loop {
             let mut earlier = std::mem::take(&mut kept);
             for held in self.held_cards().unwrap_or_default() {
@@ -112,8 +117,13 @@ impl Device {
         while !is_overdue {
             let left = vigil.time_left(runtime);
             // Silence counts only if the stores answer, and were asked after the time was up.
-            match check_ins.latest().await.map(|latest| latest.filter(|it| *it > vigil.last)) {
+            // An earlier release counts on from whatever a restored store shows.
+            let is_new = |it: &CheckIn| {
+                it.number > vigil.last.number || it.number > 0 && it.time > vigil.last.time
+            };
+            match check_ins.latest().await.map(|latest| latest.filter(is_new)) {
                 Ok(Some(last)) => {
+                    let last = CheckIn { number: last.number.max(vigil.last.number), ..last };
                     vigil = Vigil { last, seen_at: (runtime.wall(), runtime.boot()), ..vigil };
                     // If the disk refuses this, the next start sees the check-in anew.
                     let _ = edit(&|held| held.vigil = Some(vigil.clone()));
@@ -137,7 +147,7 @@ impl Device {
             if told.replace(outcomes.clone()).as_ref() != Some(&outcomes) {
                 observe(Event::CardUsed(&held, &outcomes));
             }
-            if !attempt.is_err_and(|error| error.is_transient()) {
+            if attempt.is_ok() {
                 let _ = edit(&|held| held.vigil = None);
                 return;
             }

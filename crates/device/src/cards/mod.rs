@@ -1,5 +1,6 @@
 //! This device's own card, and those of others that it holds.
 
+mod cover;
 mod held;
 mod words;
 
@@ -8,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_engine::{DiskError, Stubs, WalletDisk};
 use cranny_format::{
     SpaceId,
-    card::{Record, Stub},
+    card::{Mark, Record, Stub},
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,9 @@ impl Cards {
     /// Keeps no trace of the spaces that the device is no longer in.
     pub fn retain_spaces(&mut self, is_in: impl Fn(SpaceId) -> bool) {
         self.own.ending.retain(|space, _| is_in(*space));
-        self.own.live.iter_mut().for_each(|stub| stub.recorded.retain(|space, _| is_in(*space)));
+        if let Some(stub) = &mut self.own.live {
+            stub.recorded.retain(|id, _| is_in(*id) || Mark::of(*id).is_some());
+        }
     }
 }
 
@@ -50,9 +53,11 @@ impl Device {
     pub async fn replace_card(&self, new: Option<Stub>) -> Result<bool> {
         let mut spaces = BTreeMap::new();
         for slot in self.slots()? {
-            let known =
-                self.open_session(slot.id).map(|it| it.space.standing_cards()).transpose()?;
-            spaces.extend(slot.space().zip(Some(known.unwrap_or_default())));
+            let mut known = Vec::new();
+            if let Some(session) = self.open_session(slot.id) {
+                known = [session.space.standing_cards()?, session.earlier_cards()?].concat();
+            }
+            spaces.extend(slot.space().zip(Some(known)));
         }
         let had_any =
             self.wallet().stubs()?.live.is_some() || spaces.values().any(|it| !it.is_empty());
@@ -61,9 +66,11 @@ impl Device {
     }
 
     /// Ends the card if it has no keys left to destroy. Its stub names stores, and holds their credentials.
-    pub(crate) async fn end_unneeded_card(&self) -> Result<()> {
+    /// While those are out it stays, and covers later spaces.
+    #[boxed]
+    pub async fn end_unneeded_card(&self) -> Result<()> {
         if self.slots()?.is_empty() && !self.has_abandoned_keys()? {
-            self.replace_card(None).await?;
+            self.wallet().end().await?;
         }
         Ok(())
     }

@@ -9,7 +9,7 @@ use crate::Result;
 /// One check-in. A later one sorts higher, so an old one that is served again counts for nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CheckIn {
-    /// How many came before it.
+    /// It rises, and is at least the wall time in milliseconds, since the stores may have gone back.
     pub number: u64,
     /// Its writer's wall time, in seconds.
     pub time: u64,
@@ -37,8 +37,11 @@ impl CheckIns {
     /// Makes the one after `last`, or else the first.
     #[boxed]
     pub async fn add(&self, last: Option<CheckIn>) -> Result<CheckIn> {
-        let number = last.map_or(0, |last| last.number.saturating_add(1));
-        let next = CheckIn { number, time: self.homes.reach.runtime().wall().as_secs() };
+        let (wall, after) =
+            (self.homes.reach.runtime().wall(), last.map(|it| it.number.saturating_add(1)));
+        // The first is the holder's, whose clock may be ahead of hers.
+        let number = after.map_or(0, |after| after.max(wall.as_millis() as u64));
+        let next = CheckIn { number, time: wall.as_secs() };
         self.homes.write(&self.place, &next).await.map(|()| next)
     }
 }

@@ -12,6 +12,7 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 
 use super::{
+    CardLog,
     outside::{Homes, Outside},
     sheet::is_withheld,
 };
@@ -46,6 +47,14 @@ pub enum Doubt {
     /// A record is missing.
     #[error("the card's stores have lost some of what it knew")]
     Gap,
+    /// Its disk may hold an invite, and its admins know nothing of the card.
+    #[error(
+        "the device was still entering it, so its disk may get in again, and no admin knows the card"
+    )]
+    Entering,
+    /// The device has said that it, or a backup, may have keys that the card does not know.
+    #[error("the device or its backups may have keys that the card was never told of")]
+    Unreached,
     /// The device told the card something new meanwhile.
     #[error("the device was changing its keys")]
     Overtaken,
@@ -252,7 +261,9 @@ impl<'a> Cut<'a> {
 impl Outside {
     /// Fails if a card could not cut off this entry of its device. It changes nothing of the space.
     #[boxed]
-    pub async fn try_entry(&self, card: &Card, entry: &Sheet) -> Result<(), Doubt> {
+    pub async fn try_entry(&self, card: &Card, log: &CardLog, entry: &Sheet) -> Result<(), Doubt> {
+        log.doubt_of(entry).map_or(Ok(()), Err)?;
+        let entry = &log.refreshed(entry);
         let (reach, ticket) = (self.reach(&entry.stores), &entry.present);
         let is_withheld = is_withheld(ticket, |store| reach.spec(store).is_some());
         entry

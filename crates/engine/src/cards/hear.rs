@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Signed, StoreId,
-    card::{Alarm, Plea},
+    card::{Alarm, Issued, Plea},
     envelope::Place,
     keys::Identity,
 };
@@ -30,16 +30,25 @@ impl Space {
     #[boxed]
     pub(crate) async fn hear_pleas(&self) -> Result<()> {
         let (present, cards) = (&self.top().stratum.homes, self.others_cards()?);
-        let mut reads = Vec::new();
+        let (alarm, mut reads) = (Alarm::of(&self.top().settings.content_key), Vec::new());
+        let know_me = self.with(|state| {
+            let issued =
+                state.remarks.all::<Issued>().filter(|it| it.value.admins.contains(&self.me));
+            BTreeSet::from_iter(issued.map(|it| (it.author, it.value.card)))
+        });
         for card @ (device, identity) in &cards {
+            let is_newer = !know_me.contains(card);
             // A device that has been off since the homes changed has told its card only of former ones.
             let known = self.unretired_tickets(*device)?.into_iter().map(|ticket| ticket.homes);
             for homes in BTreeSet::from_iter(known.chain([present.clone()])) {
-                let place = self.reach.pair(&self.keys, identity).plea(*device);
-                reads.push(async move {
-                    let heard = self.hear_at(&homes, place, std::slice::from_ref(card)).await;
-                    if homes == *present { heard.map(drop) } else { Ok(()) }
-                });
+                let own = self.reach.pair(&self.keys, identity).plea(*device);
+                for place in [own].into_iter().chain(is_newer.then(|| alarm.place_for(*device))) {
+                    let homes = homes.clone();
+                    reads.push(async move {
+                        let heard = self.hear_at(&homes, place, std::slice::from_ref(card)).await;
+                        if homes == *present { heard.map(drop) } else { Ok(()) }
+                    });
+                }
             }
         }
         concurrently(PLEAS_AT_ONCE, reads).await.into_iter().collect()

@@ -26,6 +26,8 @@ pub enum CardGap {
     Behind,
     /// This disk knows nothing of a card that the device has made, so it is an older backup.
     Forgotten,
+    /// It was made by an earlier entry of the device, before that started anew.
+    Predecessors,
     /// It is kept on a store that the space has given up, and that will not last.
     StoreRemoved,
 }
@@ -33,7 +35,7 @@ pub enum CardGap {
 /// Tells the card of a first pickup.
 pub(crate) async fn record_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
     let Some(wallet) = &env.wallet else { return Ok(()) };
-    let Some(stub) = wallet.stubs()?.live else { return Ok(()) };
+    let Some(stub) = wallet.stubs()?.standing() else { return Ok(()) };
     wallet.append(&stub.card, Record::Sheet(sheet::of_entry(env, anchor, device).into())).await
 }
 
@@ -42,7 +44,7 @@ pub(crate) async fn record_entry(env: &Env, anchor: &Anchor, device: Identity) -
 #[boxed]
 pub(crate) async fn cover_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
     let Some(wallet) = &env.wallet else { return Ok(()) };
-    let Some(stub) = wallet.stubs()?.live else { return Ok(()) };
+    let Some(stub) = wallet.stubs()?.standing() else { return Ok(()) };
     let is_used = async {
         if wallet.is_used(&stub).await? {
             return Ok(true);
@@ -75,8 +77,13 @@ impl Space {
         }
         self.catch_up_once().await?;
         let _alone = self.pickup_turn.lock().await;
+        let is_withdrawn =
+            |it: &Stub| self.with(|state| state.is_card_withdrawn(self.me, &it.card));
+        if let Some(stub) = stubs.standing().filter(is_withdrawn) {
+            wallet.recall_cancellation(&stub.card).await?;
+        }
         let ended = self.end_cards(wallet).await;
-        if let Some(stub) = wallet.stubs()?.live {
+        if let Some(stub) = wallet.stubs()?.standing() {
             self.announce_card(&stub).await?;
             let homes = self.top().stratum.homes.clone().into_iter();
             let homes = Vec::from_iter(homes.filter_map(|home| self.reach.spec(home)));
@@ -119,7 +126,7 @@ impl Space {
         if self.own_cards(&stubs).into_iter().any(|(card, stands)| stands && Some(card) != live) {
             return Ok(Some(CardGap::Forgotten));
         }
-        let Some(stub) = stubs.live else { return Ok(None) };
+        let Some(stub) = stubs.standing() else { return Ok(None) };
         let mut stores = stub.stores.iter().filter_map(|it| self.reach.spec(it.id));
         if stores.any(|it| it.state != StoreState::Active) {
             return Ok(Some(CardGap::StoreRemoved));
@@ -134,6 +141,30 @@ impl Space {
     pub fn standing_cards(&self) -> Result<Vec<Identity>> {
         let cards = self.own_cards(&self.stubs()?).into_iter();
         Ok(cards.filter_map(|(card, stands)| stands.then_some(card)).collect())
+    }
+
+    /// The cards of this device's earlier entries that nothing has ended. `predecessors` are those from
+    /// before it started anew, and so forgot even a card that outlasted a journey.
+    pub fn earlier_cards(&self, predecessors: &[DeviceId]) -> Vec<Identity> {
+        self.with(|state| {
+            let tag = |id| state.roster.devices.get(&id).map(|it| it.profile.tag);
+            let is_own =
+                |id| id != self.me && tag(id) == tag(self.me) && !state.has_retired_all(id);
+            let cards = state.remarks.all::<Issued>().filter(|it| {
+                (predecessors.contains(&it.author) || is_own(it.author))
+                    && ![it.author, self.me]
+                        .iter()
+                        .any(|by| state.is_card_withdrawn(*by, &it.value.card))
+            });
+            cards.map(|it| it.value.card).collect()
+        })
+    }
+
+    /// Whether an entry has announced this card, and so has told it of itself.
+    pub fn has_announced(&self, entry: DeviceId, card: &Identity) -> bool {
+        self.with(|state| {
+            state.remarks.all::<Issued>().any(|it| (it.author, it.value.card) == (entry, *card))
+        })
     }
 
     /// The devices that are in, and whose cards probably have this credential printed on them.
@@ -191,10 +222,7 @@ impl Space {
     }
 
     async fn announce_card(&self, Stub { card, stores, .. }: &Stub) -> Result<()> {
-        let is_known = self.with(|state| {
-            state.remarks.all::<Issued>().any(|it| (it.author, it.value.card) == (self.me, *card))
-        });
-        if is_known || !self.has_remarks() {
+        if self.has_announced(self.me, card) || !self.has_remarks() {
             return Ok(());
         }
         let printed = stores.iter().map(|store| &store.credential).filter(|it| !it.is_empty());

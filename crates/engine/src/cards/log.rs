@@ -1,19 +1,25 @@
 //! A card's reading of its log.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    card::{Card, Record, Sheet},
+    card::{Card, Cursor, Record, Sheet, Tie, trace_of},
     keys::Identity,
 };
 
-use super::outside::{Homes, Outside};
+use super::{
+    Doubt,
+    outside::{Homes, Outside},
+};
 use crate::{Error, Result, tasks::try_concurrently};
 
 /// The most records that are read. A thief could add any number.
 pub(super) const RECORDS_MAX: u64 = 4096;
 
-/// A log has ended once this many names in a row are absent.
+/// The same for chains, which are read one after another.
+const CHAINS_MAX: usize = 256;
+
+/// A chain has ended once this many names in a row are absent.
 const ABSENT_AT_END: u64 = 8;
 
 /// How many names a reading begins with, and how much further each later step may go.
@@ -24,6 +30,14 @@ const RECORDS_AT_ONCE: usize = 128;
 /// The records of a card's log that have been read.
 #[derive(Clone, Default)]
 pub struct CardLog {
+    chains: Vec<Chain>,
+}
+
+#[derive(Clone)]
+struct Chain {
+    /// The record that began it, unless it is the first.
+    fork: Option<Record>,
+    start: Cursor,
     records: BTreeMap<u64, Record>,
     lacks_end: bool,
 }
@@ -40,7 +54,7 @@ impl CardLog {
 
     /// The names that the card's device gave: its owner's, and its own.
     pub fn owner(&self) -> Option<(&str, &str)> {
-        match self.records.get(&0)? {
+        match self.chains.first()?.records.get(&0)? {
             Record::Owner { member, device } => Some((member, device)),
             _ => None,
         }
@@ -48,47 +62,174 @@ impl CardLog {
 
     /// The latest sheet of each entry that the device has had, by folder and then oldest first.
     pub fn entries(&self) -> Vec<&Sheet> {
-        let latest = BTreeMap::from_iter(self.sheets().map(|(at, it)| (it.device, (at, it))));
-        let mut latest = Vec::from_iter(latest.into_values());
+        let latest = self.sheets().enumerate().map(|(at, it)| (it.device, (at, it)));
+        let mut latest = Vec::from_iter(BTreeMap::from_iter(latest).into_values());
         latest.sort_by_key(|(at, sheet)| (&sheet.folder, *at));
         latest.into_iter().map(|(_, sheet)| sheet).collect()
     }
 
     /// Whether the device has said that it tells this card nothing more.
     pub fn is_cancelled(&self) -> bool {
-        self.records.values().any(|record| *record == Record::Cancelled)
+        self.records().contains(&&Record::Cancelled)
     }
 
     /// Whether a record is missing.
     pub fn has_gap(&self) -> bool {
-        self.lacks_end || self.end() != self.records.len() as u64
+        let has_gap =
+            |it: &Chain| it.lacks_end || it.end() - it.start.position != it.records.len() as u64;
+        self.is_overlong() || self.chains.iter().any(has_gap)
     }
 
     /// Whether the device has destroyed an entry's pickups itself.
     pub fn has_left(&self, entry: &Sheet) -> bool {
-        let first = self.sheets().find(|(_, it)| it.device == entry.device).map_or(0, |it| it.0);
-        self.records.range(first..).any(|(_, record)| *record == Record::Left(entry.space))
+        // That word is about the entry that it had then.
+        let mut has_left = false;
+        for record in self.records().into_iter().rev() {
+            match record {
+                Record::Sheet(sheet) if sheet.device == entry.device => break,
+                Record::Sheet(sheet) if sheet.space == entry.space => has_left = false,
+                Record::Left(space) if *space == entry.space => has_left = true,
+                _ => {}
+            }
+        }
+        has_left
+    }
+
+    /// The spaces where the device may have keys that no sheet names, by their traces.
+    fn unreached(&self) -> BTreeMap<u16, &str> {
+        let mut unreached = BTreeMap::new();
+        for record in self.records() {
+            match record {
+                Record::Unreached { trace, folder } => _ = unreached.insert(*trace, &**folder),
+                Record::Reached(trace) => _ = unreached.remove(trace),
+                _ => {}
+            }
+        }
+        unreached
+    }
+
+    /// An entry's sheet, with its stores as the latest of that space describes them.
+    pub(super) fn refreshed(&self, entry: &Sheet) -> Sheet {
+        let mut sheet = entry.clone();
+        let latest = self.sheets().filter(|it| it.space == entry.space).last().unwrap_or(entry);
+        for store in &mut sheet.stores {
+            if let Some(newer) = latest.stores.iter().find(|it| it.id == store.id) {
+                store.clone_from(newer);
+            }
+        }
+        sheet
+    }
+
+    /// The spaces with unreached keys of which it has no sheet at all.
+    pub fn unknown_spaces(&self) -> BTreeMap<u16, &str> {
+        let mut unknown = self.unreached();
+        self.sheets().for_each(|sheet| _ = unknown.remove(&trace_of(sheet.space)));
+        unknown
+    }
+
+    /// Why destroying an entry's pickups would not cut the device off from its space.
+    pub(super) fn doubt_of(&self, entry: &Sheet) -> Option<Doubt> {
+        // A later entry ends the invite of an earlier one.
+        let latest = self.sheets().filter(|it| it.space == entry.space).last()?;
+        if latest.device == entry.device && latest.audience.is_none() && !self.has_left(entry) {
+            return Some(Doubt::Entering);
+        }
+        self.unreached().contains_key(&trace_of(entry.space)).then_some(Doubt::Unreached)
     }
 
     /// Every sheet of one entry, oldest first.
     pub(super) fn history_of(&self, device: &Identity) -> Vec<&Sheet> {
-        self.sheets().map(|(_, sheet)| sheet).filter(|it| it.device == *device).collect()
+        self.sheets().filter(|it| it.device == *device).collect()
     }
 
     pub(super) fn require_any(&self) -> Result<()> {
         let none = "this card's stores hold nothing of it, so it cannot work; an admin of each space \
                     must revoke the device";
-        if self.records.is_empty() { Err(Error::Invalid(none.into())) } else { Ok(()) }
+        if self.records().is_empty() { Err(Error::Invalid(none.into())) } else { Ok(()) }
     }
 
     /// Asks for every record that it lacks.
     #[boxed]
     pub(super) async fn read_on(&mut self, homes: &Homes, card: &Card) -> Result<()> {
-        let (mut cursor, mut until) = (card.log(), FIRST_STEP.max(self.end() + ABSENT_AT_END));
-        // Only a second reading can know where the log should end.
-        let (known, tie) = (self.end(), card.tie());
-        while cursor.position < RECORDS_MAX.min(self.end() + ABSENT_AT_END) {
-            let places = (cursor.position..until.min(RECORDS_MAX)).map(|at| (at, cursor.advance()));
+        if self.chains.is_empty() {
+            self.chains.push(Chain::new(None, card.log()));
+        }
+        let mut next = 0;
+        while next < self.chains.len() && !self.is_overlong() {
+            self.chains[next].read_on(homes, &card.tie()).await?;
+            for (at, record) in self.chains[next].records.clone() {
+                let Record::Fork(keys) = record else { continue };
+                if self.chains.iter().all(|it| it.fork.as_ref() != Some(&record)) {
+                    let start = Cursor::fork(at, &card.keys().pair(&keys));
+                    self.chains.push(Chain::new(Some(record), start));
+                }
+            }
+            next += 1;
+        }
+        Ok(())
+    }
+
+    fn is_overlong(&self) -> bool {
+        let records: usize = self.chains.iter().map(|it| it.records.len()).sum();
+        records as u64 >= RECORDS_MAX || self.chains.len() > CHAINS_MAX
+    }
+
+    /// All of them, oldest first. What follows a fork in its own chain is a restored disk's, and so later.
+    pub fn records(&self) -> Vec<&Record> {
+        let mut open = Vec::from_iter(self.chains.first().map(|it| it.records.values()));
+        let (mut all, mut entered) = (Vec::new(), BTreeSet::new());
+        while let Some(chain) = open.last_mut() {
+            let Some(record) = chain.next() else {
+                open.pop();
+                continue;
+            };
+            all.push(record);
+            let begun = self.chains.iter().position(|it| it.fork.as_ref() == Some(record));
+            let begun = begun.filter(|at| entered.insert(*at));
+            open.extend(begun.map(|at| self.chains[at].records.values()));
+        }
+        all
+    }
+
+    fn sheets(&self) -> impl Iterator<Item = &Sheet> {
+        self.records().into_iter().filter_map(|record| match record {
+            Record::Sheet(sheet) => Some(&**sheet),
+            _ => None,
+        })
+    }
+}
+
+impl Chain {
+    fn new(fork: Option<Record>, start: Cursor) -> Self {
+        Self { fork, start, records: BTreeMap::new(), lacks_end: false }
+    }
+
+    async fn read_on(&mut self, homes: &Homes, tie: &Tie) -> Result<()> {
+        let has_receipt =
+            async |at| Ok::<_, Error>(!homes.read::<()>(&tie.receipt(at)).await?.is_empty());
+        // Only a second reading can know where the first chain should end.
+        let has_end = !self.records.is_empty() || self.fork.is_some();
+        let mut cursor = self.start.clone();
+        self.read_from(&mut cursor, homes).await?;
+        let has_end = has_end || self.records.is_empty();
+        self.lacks_end = self.end() >= self.limit() || has_end && has_receipt(self.end()).await?;
+        // A device that finds records lost puts their receipts again, and its sheets after those.
+        while self.lacks_end
+            && cursor.position < self.limit()
+            && has_receipt(cursor.position).await?
+        {
+            self.read_from(&mut cursor, homes).await?;
+        }
+        Ok(())
+    }
+
+    /// Reads on until enough names in a row are absent.
+    async fn read_from(&mut self, cursor: &mut Cursor, homes: &Homes) -> Result<()> {
+        let first = cursor.position;
+        let mut span = FIRST_STEP.max((self.end() + ABSENT_AT_END).saturating_sub(first));
+        while cursor.position < self.limit().min(self.end().max(first) + ABSENT_AT_END) {
+            let places = cursor.position..self.limit().min(first + span);
+            let places = places.map(|at| (at, cursor.advance()));
             let places = places.filter(|(at, _)| !self.records.contains_key(at));
             let reads = Vec::from_iter(places.map(|(at, place)| async move {
                 let is_valid = |it: &Record| !matches!(it, Record::Sheet(it) if !it.is_valid());
@@ -96,21 +237,16 @@ impl CardLog {
             }));
             self.records
                 .extend(try_concurrently(RECORDS_AT_ONCE, reads).await?.into_iter().flatten());
-            until *= GROWTH;
+            span *= GROWTH;
         }
-        self.lacks_end = self.end() >= RECORDS_MAX
-            || known > 0 && !homes.read::<()>(&tie.receipt(self.end())).await?.is_empty();
         Ok(())
     }
 
     fn end(&self) -> u64 {
-        self.records.last_key_value().map_or(0, |(last, _)| last + 1)
+        self.records.last_key_value().map_or(self.start.position, |(last, _)| last + 1)
     }
 
-    fn sheets(&self) -> impl Iterator<Item = (u64, &Sheet)> {
-        self.records.iter().filter_map(|(at, record)| match record {
-            Record::Sheet(sheet) => Some((*at, &**sheet)),
-            _ => None,
-        })
+    fn limit(&self) -> u64 {
+        self.start.position - self.start.count() + RECORDS_MAX
     }
 }

@@ -4,6 +4,7 @@
 
 mod check_in;
 mod cut;
+mod health;
 mod hear;
 mod keep;
 mod log;
@@ -18,11 +19,12 @@ pub(crate) use self::keep::{cover_entry, record_entry};
 pub use self::{
     check_in::{CheckIn, CheckIns},
     cut::Doubt,
+    health::CardHealth,
     keep::CardGap,
     log::CardLog,
     outside::Outside,
     plead::Told,
     sheet::suits_cards,
     using::{CardOutcome, CardUse},
-    wallet::{CardHealth, Stubs, Wallet, WalletDisk},
+    wallet::{Stubs, Wallet, WalletDisk},
 };

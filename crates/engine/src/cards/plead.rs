@@ -88,7 +88,8 @@ impl<'a> Pleas<'a> {
             let puts = Vec::from_iter(places.iter().map(|place| homes.write(place, &plea)));
             Result::<()>::from_iter(concurrently(PLEAS_AT_ONCE, puts).await)
         };
-        let pleas = Vec::from_iter(readers.into_iter().map(|it| self.keys.pair(it).plea(device)));
+        let pleas = readers.into_iter().map(|it| self.keys.pair(it).plea(device));
+        let pleas = Vec::from_iter(pleas.chain(alarms.iter().map(|it| it.place_for(device))));
         let alarms = Vec::from_iter(alarms.into_iter().map(|alarm| alarm.place()));
         // Whoever sees an alarm looks for the pleas of cards whose alarms it has replaced.
         let left = put(pleas).await;

@@ -66,8 +66,12 @@ impl Space {
             (!self.has_remarks(), Flaw::OldFormat),
             (!is_announced, Flaw::Unannounced),
         ];
+        let can_hear = |id| {
+            id != self.me
+                && self.with(|it| !it.has_retired_all(id) && it.unheeded_pleas().all(|it| it != id))
+        };
         let audience = Audience {
-            admins: top.admins.iter().filter(|admin| admin.id() != self.me).copied().collect(),
+            admins: top.admins.iter().filter(|admin| can_hear(admin.id())).copied().collect(),
             kit: top.settings.kit.0,
             alarm: Alarm::of(&top.settings.content_key),
             knows_card: is_announced,

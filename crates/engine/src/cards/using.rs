@@ -7,7 +7,7 @@ use std::{
 
 use cranny_format::{
     Name, SpaceId,
-    card::{Card, Sheet},
+    card::{Card, Flaw, Mark, Sheet},
     keys::DeviceKeys,
     pickup::read_quorum,
 };
@@ -120,6 +120,13 @@ impl CardUse {
             join_all(Vec::from_iter(work)).await;
             log = later.await?;
             if by_space(&log) == spaces {
+                for (trace, folder) in log.unknown_spaces() {
+                    let (space, doubt) = (Mark::Unreached(trace).id(), Some(Doubt::Unreached));
+                    let outcome =
+                        CardOutcome { space, folder: folder.into(), doubt, told: Told::Nobody };
+                    tell(&outcome);
+                    self.outcomes.lock().insert(space, (Vec::new(), outcome));
+                }
                 return log.require_any();
             }
         }
@@ -149,7 +156,12 @@ impl CardUse {
             )
         }));
         let cuts = Vec::from_iter(entries.iter().map(|entry| self.cut(entry, log.has_left(entry))));
-        let told = Vec::from_iter(pleas.iter().map(|(pleas, entry)| pleas.leave(entry)));
+        let told = Vec::from_iter(pleas.iter().map(|(pleas, entry)| {
+            pleas.leave(entry).map(|told| match told {
+                Told::Failed(_) if log.has_left(entry) => Told::Nobody,
+                told => told,
+            })
+        }));
         let elsewhere = Vec::from_iter(pleas.iter().map(|(pleas, it)| pleas.leave_elsewhere(it)));
         let judged = async {
             let (cuts, told, later) = futures::join!(join_all(cuts), join_all(told), later);
@@ -157,7 +169,10 @@ impl CardUse {
                 Ok(log) if log.is_cancelled() => Some(Doubt::Cancelled),
                 Ok(log) if by_space(&log)[space] != entries => Some(Doubt::Overtaken),
                 Ok(log) if log.has_gap() => Some(Doubt::Gap),
-                Ok(_) => cuts.into_iter().find_map(Result::err),
+                Ok(log) => {
+                    let failed = cuts.into_iter().find_map(Result::err);
+                    failed.or_else(|| entries.iter().find_map(|entry| log.doubt_of(entry)))
+                }
                 Err(error) => Some(error.into()),
             };
             let failed = told.iter().find(|told| matches!(told, Told::Failed(_)));
@@ -178,11 +193,14 @@ impl CardUse {
         if !self.destroyed.lock().iter().any(is_alike) {
             match self.destroy(entry, has_left).await {
                 Ok(()) => self.destroyed.lock().push(entry.clone()),
+                // Only a restore could have brought its keys back, and nothing tells it of its stores.
+                Err(Doubt::Trouble(_) | Doubt::Flaw(Flaw::Withheld)) if has_left => {}
                 Err(trouble @ Doubt::Trouble(_)) => return Err(trouble),
                 Err(doubt) => return Err(entry.flaw.map_or(doubt, Doubt::Flaw)),
             }
         }
-        entry.flaw.map_or(Ok(()), |flaw| Err(Doubt::Flaw(flaw)))
+        let flaw = entry.flaw.filter(|flaw| !has_left || *flaw == Flaw::Undelete);
+        flaw.map_or(Ok(()), |flaw| Err(Doubt::Flaw(flaw)))
     }
 
     async fn destroy(&self, entry: &Sheet, has_left: bool) -> Result<(), Doubt> {
@@ -198,6 +216,8 @@ impl CardUse {
 
 fn by_space(log: &CardLog) -> BTreeMap<SpaceId, Vec<Sheet>> {
     let mut spaces = BTreeMap::<_, Vec<_>>::new();
-    log.entries().into_iter().for_each(|it| spaces.entry(it.space).or_default().push(it.clone()));
+    log.entries()
+        .into_iter()
+        .for_each(|it| spaces.entry(it.space).or_default().push(log.refreshed(it)));
     spaces
 }

@@ -7,22 +7,22 @@ use std::{
 
 use cranny_format::{
     Hash, SpaceId,
-    card::{Card, Record, Recorded, Sheet, Stub},
+    card::{Card, Cursor, Mark, Record, Recorded, Sheet, Stub},
     encode,
     enrolment::Profile,
     epoch::StoreSpec,
-    keys::Identity,
+    keys::{DeviceKeys, Identity, Secret},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    log::RECORDS_MAX,
+    health::missing_receipt,
     outside::{Homes, Outside},
     vetting::withhold,
 };
-use crate::{DiskError, Result, Traffic, reach::Need, tasks::try_concurrently};
+use crate::{DiskError, Result, tasks::try_concurrently};
 
-const RECORDS_AT_ONCE: usize = 32;
+pub(super) const RECORDS_AT_ONCE: usize = 32;
 
 /// What a device keeps of its own cards.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,22 @@ pub struct Stubs {
     pub live: Option<Stub>,
     /// The cancelled ones that each space has yet to be rid of.
     pub ending: BTreeMap<SpaceId, BTreeSet<Identity>>,
+}
+
+impl Stubs {
+    /// The live card, unless it has turned out to be cancelled.
+    pub fn standing(self) -> Option<Stub> {
+        self.live.filter(|stub| !stub.has(Mark::Cancelled))
+    }
+
+    /// Tells the live card nothing more, and has each space that it knows get rid of it.
+    pub(super) fn note_cancelled(&mut self) {
+        let Some(stub) = &mut self.live else { return };
+        for space in stub.recorded.keys().filter(|id| Mark::of(**id).is_none()) {
+            self.ending.entry(*space).or_default().insert(stub.card);
+        }
+        stub.set(Mark::Cancelled, true);
+    }
 }
 
 /// Where a device keeps its [`Stubs`].
@@ -46,20 +62,9 @@ pub trait WalletDisk: Send + Sync {
 #[derive(Clone)]
 pub struct Wallet {
     pub(super) outside: Outside,
-    disk: Arc<dyn WalletDisk>,
+    pub(super) disk: Arc<dyn WalletDisk>,
     /// Held from reading the stubs until saving them.
-    turn: Arc<tokio::sync::Mutex<()>>,
-}
-
-/// What a card's stores say of it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CardHealth {
-    /// They take its credentials, and have its log.
-    Works,
-    /// Somebody has used it.
-    Used,
-    /// They have lost some of its log, or that is too long.
-    Broken,
+    pub(super) turn: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Wallet {
@@ -75,17 +80,29 @@ impl Wallet {
 
     /// Puts a new card's first records, whose names never reach the disk. If this fails, draw another card.
     #[boxed]
-    pub async fn begin(&self, card: &Card, owner: Profile, mut sheets: Vec<Sheet>) -> Result<Stub> {
+    pub async fn begin(
+        &self,
+        card: &Card,
+        owner: Profile,
+        mut sheets: Vec<Sheet>,
+        unreached: BTreeMap<u16, String>,
+    ) -> Result<Stub> {
         let (homes, mut stub) = (&self.outside.homes(&card.stores), card.stub());
+        let marks =
+            unreached.keys().flat_map(|it| [Mark::Unreached(*it), Mark::ToldUnreached(*it)]);
+        marks.chain([Mark::Surveyed]).for_each(|mark| stub.set(mark, true));
         let stores = Vec::from_iter(sheets.iter().flat_map(|sheet| sheet.stores.clone()));
         let strong = self.outside.grown_strong(&stores, &card.stores, &[]).await;
         stub.recorded.extend(sheets.iter_mut().map(|it| (it.space, prepare(it, &strong))));
         let owner = Record::Owner { member: owner.member, device: owner.device };
         let sheets = sheets.into_iter().map(Box::new).map(Record::Sheet);
-        let puts = Vec::from_iter([owner].into_iter().chain(sheets).map(|record| {
-            let place = stub.next.advance();
-            async move { homes.write(&place, &record).await }
-        }));
+        let unreached =
+            unreached.into_iter().map(|(trace, folder)| Record::Unreached { trace, folder });
+        let puts =
+            Vec::from_iter([owner].into_iter().chain(sheets).chain(unreached).map(|record| {
+                let place = stub.next.advance();
+                async move { homes.write(&place, &record).await }
+            }));
         try_concurrently(RECORDS_AT_ONCE, puts).await?;
         homes.write(&stub.tie.receipt(stub.next.position - 1), &()).await?;
         Ok(stub)
@@ -108,16 +125,60 @@ impl Wallet {
             }
         }
         self.disk.save_stubs(&stubs)?;
-        if let Some(mut old) = old {
+        if let Some(old) = old {
             // The card's stores may be gone for good. Its trails then tell it.
-            let homes = self.outside.homes(&old.stores);
-            let last = async {
-                catch_up(&homes, &mut old).await?;
-                homes.write(&old.next.advance(), &Record::Cancelled).await
-            };
-            self.outside.runtime.timeout(2 * homes.reach.lease_length(), last).await;
+            self.put_cancellation(old).await;
         }
         Ok(())
+    }
+
+    /// Ends the live card only if it will know that. With no space left, no trail could tell it.
+    #[boxed]
+    pub async fn end(&self) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let mut stubs = self.stubs()?;
+        let Some(stub) = stubs.live.take() else { return Ok(()) };
+        if stub.has(Mark::Cancelled) || self.put_cancellation(stub).await {
+            self.disk.save_stubs(&stubs)?;
+        }
+        Ok(())
+    }
+
+    /// Takes a space's word that a card was cancelled, which this disk has forgotten.
+    pub(super) async fn recall_cancellation(&self, card: &Identity) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let mut stubs = self.stubs()?;
+        if let Some(stub) = stubs.clone().standing().filter(|it| it.card == *card) {
+            stubs.note_cancelled();
+            self.disk.save_stubs(&stubs)?;
+            self.put_cancellation(stub).await;
+        }
+        Ok(())
+    }
+
+    /// Says whether the stores have it.
+    async fn put_cancellation(&self, mut stub: Stub) -> bool {
+        let homes = self.outside.homes(&stub.stores);
+        let last = async {
+            if catch_up(&homes, &mut stub).await? {
+                homes.write(&stub.next.advance(), &Record::Cancelled).await?;
+            }
+            Result::<()>::Ok(())
+        };
+        self.outside.runtime.timeout(2 * homes.reach.lease_length(), last).await == Some(Ok(()))
+    }
+
+    /// Keeps every later record from the copies of this disk that are made before `seal` has run.
+    pub async fn outdate_copies<T>(&self, seal: impl FnOnce() -> T) -> Result<T> {
+        let _turn = self.turn.lock().await;
+        self.edit(|stub| stub.set(Mark::Copied, true)).map(|()| seal())
+    }
+
+    /// The caller holds the turn.
+    pub(super) fn edit(&self, edit: impl FnMut(&mut Stub)) -> Result<()> {
+        let mut stubs = self.stubs()?;
+        stubs.live.iter_mut().for_each(edit);
+        Ok(self.disk.save_stubs(&stubs)?)
     }
 
     pub(super) async fn forget_ended(
@@ -140,12 +201,13 @@ impl Wallet {
                 (Some(sheet.space), Some(prepare(sheet, &strong)))
             }
             Record::Left(space) => (Some(*space), None),
-            Record::Owner { .. } | Record::Cancelled => (None, None),
+            _ => (None, None),
         };
         let _turn = self.turn.lock().await;
         let Stubs { live: Some(mut stub), ending } = self.stubs()? else { return Ok(()) };
         let before = space.and_then(|space| stub.recorded.remove(&space));
-        if stub.card != *card || before.is_some() && before == recorded {
+        if stub.card != *card || stub.has(Mark::Cancelled) || before.is_some() && before == recorded
+        {
             return Ok(());
         }
         let save = |stub: &Stub| {
@@ -154,13 +216,41 @@ impl Wallet {
         let homes = self.outside.homes(&stub.stores);
         // The next receipt must not hide a loss. One that is only stale shows by the next look.
         stub.missed = missing_receipt(&homes, &stub).await?;
-        catch_up(&homes, &mut stub).await?;
-        // A put that fails may land later, so nothing else may ever be put under this name.
-        let place = stub.next.advance();
-        stub.unsent = Some((place.name, place.seal(&record, &mut self.outside.runtime.rng())));
+        if !catch_up(&homes, &mut stub).await? {
+            let mut stubs = self.stubs()?;
+            stubs.note_cancelled();
+            return Ok(self.disk.save_stubs(&stubs)?);
+        }
+        // A put that fails may land later, so nothing else may ever be put under its name.
+        let queue = |stub: &mut Stub, record: &Record| {
+            let place = stub.next.advance();
+            stub.unsent = Some((place.name, place.seal(record, &mut self.outside.runtime.rng())));
+        };
+        if stub.has(Mark::Copied) {
+            let keys = DeviceKeys::new(Secret::random(&mut self.outside.runtime.rng()));
+            let start = Cursor::fork(stub.next.position, &keys.pair(card));
+            // From the new chain, `send` could not name the one, and `missing_receipt` looks for the other.
+            let [fork, before] =
+                [stub.next.position, start.position - 2].map(|at| stub.tie.receipt(at));
+            futures::try_join!(homes.write(&fork, &()), homes.write(&before, &()))?;
+            queue(&mut stub, &Record::Fork(keys.identity()));
+            stub.next = start;
+            stub.set(Mark::Copied, false);
+            save(&stub)?;
+            send(&homes, &mut stub).await?;
+        }
+        queue(&mut stub, &record);
+        if let Record::Unreached { trace, .. } | Record::Reached(trace) = record {
+            stub.set(Mark::Unreached(trace), true);
+            stub.set(Mark::ToldUnreached(trace), false);
+        }
         save(&stub)?;
         send(&homes, &mut stub).await?;
-        stub.recorded.extend(space.zip(recorded));
+        match record {
+            Record::Unreached { trace, .. } => stub.set(Mark::ToldUnreached(trace), true),
+            Record::Reached(trace) => stub.set(Mark::Unreached(trace), false),
+            _ => stub.recorded.extend(space.zip(recorded)),
+        }
         Ok(save(&stub)?)
     }
 
@@ -174,31 +264,6 @@ impl Wallet {
         let (printed, before) = live.unwrap_or_default();
         let suspects = before.map(|it| it.withheld).unwrap_or_default();
         Ok(self.outside.grown_strong(stores, &printed, &suspects).await)
-    }
-
-    /// Asks a card's stores about it, with the credentials that are printed on it.
-    #[boxed]
-    pub async fn health(&self, stub: &Stub) -> Result<CardHealth> {
-        let homes = self.outside.homes(&stub.stores);
-        let (is_used, mut missing) =
-            futures::try_join!(self.is_used(stub), missing_receipt(&homes, stub))?;
-        if missing.is_some() {
-            homes.settle().await;
-            missing = missing_receipt(&homes, stub).await?;
-        }
-        Ok(match missing.is_some() || stub.next.position >= RECORDS_MAX {
-            _ if is_used => CardHealth::Used,
-            true => CardHealth::Broken,
-            false => CardHealth::Works,
-        })
-    }
-
-    /// A card with two stores needs only one of them, so its device asks both.
-    pub(super) async fn is_used(&self, stub: &Stub) -> Result<bool> {
-        let (Homes { reach, ids }, place) = (self.outside.homes(&stub.stores), stub.tie.notice());
-        let need = if ids.len() == 2 { Need::All } else { Need::Quorum };
-        let open = |bytes| place.open::<()>(bytes).ok();
-        Ok(!reach.find(&ids, place.name, need, Traffic::Control, open).await?.values.is_empty())
     }
 }
 
@@ -214,29 +279,19 @@ fn prepare(sheet: &mut Sheet, strong: &[StoreSpec]) -> Recorded {
     recorded
 }
 
-/// The receipt that was missed before, or else the latest, if the stores do not show it.
-async fn missing_receipt(homes: &Homes, stub: &Stub) -> Result<Option<u64>> {
-    let latest = stub.next.position - 1 - u64::from(stub.unsent.is_some());
-    for position in stub.missed.into_iter().chain([latest]) {
-        if homes.read::<()>(&stub.tie.receipt(position)).await?.is_empty() {
-            return Ok(Some(position));
-        }
-    }
-    Ok(None)
-}
-
-/// Moves to the end of the log, since this disk may be a backup.
-async fn catch_up(homes: &Homes, stub: &mut Stub) -> Result<()> {
+/// Moves to the end of the log, since this disk may be a backup. Says `false` if that is a cancellation.
+async fn catch_up(homes: &Homes, stub: &mut Stub) -> Result<bool> {
     loop {
         send(homes, stub).await?;
         let mut next = stub.next.clone();
         let place = next.advance();
         let mut copies = homes.copies(place.name).await?.into_iter();
-        let Some(copy) = copies.find(|copy| place.open::<Record>(copy.clone()).is_ok()) else {
-            return Ok(());
-        };
-        // It may have reached only one store.
-        (stub.next, stub.unsent) = (next, Some((place.name, copy)));
+        match copies.find_map(|copy| Some((place.open(copy.clone()).ok()?, copy))) {
+            None => return Ok(true),
+            Some((Record::Cancelled, _)) => return Ok(false),
+            // It may have reached only one store.
+            Some((_, copy)) => (stub.next, stub.unsent) = (next, Some((place.name, copy))),
+        }
     }
 }
 

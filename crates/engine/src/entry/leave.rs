@@ -355,14 +355,32 @@ impl Space {
 
 impl Reach {
     /// Asks every home store to delete its share, and succeeds if too few can be left to open it.
+    ///
+    /// A repair takes the first share that goes for a lost one. It puts another, waits S and looks for
+    /// the rest. This waits S after the last deletion and reads all back, so one of them sees the other.
     #[boxed]
     pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
         let existing = self.existing(&ticket.homes);
+        let staleness = existing.iter().filter_map(|home| Some(self.spec(*home)?.staleness)).max();
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
-        let deletions = shares
-            .map(|(index, home)| self.delete(*home, ticket.share_name(index), Traffic::Control));
-        let mut outcomes = concurrently(ticket.homes.len(), deletions).await;
-        outcomes.sort_by_key(Result::is_err);
-        outcomes.into_iter().take(write_quorum(ticket.homes.len())).collect()
+        let deletions = Vec::from_iter(shares.map(|(index, home)| async move {
+            let name = ticket.share_name(index);
+            self.delete(*home, name, Traffic::Control).await.map(|()| (*home, name))
+        }));
+        let enough = |mut outcomes: Vec<Result<()>>| {
+            outcomes.sort_by_key(Result::is_err);
+            outcomes.into_iter().take(write_quorum(ticket.homes.len())).collect::<Result<()>>()
+        };
+        let deleted = concurrently(ticket.homes.len(), deletions).await;
+        enough(deleted.iter().map(|it| it.clone().map(drop)).collect())?;
+        self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
+        let looks = Vec::from_iter(deleted.into_iter().map(|deleted| async move {
+            let (home, name) = deleted?;
+            match self.holds(home, name, Traffic::Control).await {
+                Ok(false) => Ok(()),
+                _ => self.delete(home, name, Traffic::Control).await,
+            }
+        }));
+        enough(concurrently(ticket.homes.len(), looks).await)
     }
 }

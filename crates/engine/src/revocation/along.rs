@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Space,
-    state::{State, calendar::Reading, local::Intent, roster::Device},
+    state::{State, calendar::Reading, local::Intent, pleas::PleaStage, roster::Device},
 };
 
 /// An enrolment this young may be a thief's, so the user is asked about it.
@@ -219,13 +219,16 @@ impl State {
             return self.strangers(lost);
         }
         let Some(intent) = self.local.intents.get(&lost) else { return Vec::new() };
-        let from = match (intent.since, self.pleas.heard.get(&lost).and_then(|it| it.since)) {
+        let (heard, lately) =
+            (self.pleas.heard.get(&lost), intent.asked_at.saturating_sub(RECENT_SECONDS));
+        // A thief can make a card too, so its moment spares nobody the question.
+        let is_a_cards =
+            heard.is_some_and(|it| it.stage == PleaStage::Heeded && it.since.is_some());
+        let from = match (intent.since.filter(|_| !is_a_cards), heard.and_then(|it| it.since)) {
             _ if self.is_plea_answered(lost) => return Vec::new(),
             // Its card gave a moment that reaches further than a card may.
             (Some(taken), Some(pleaded)) if pleaded < taken => pleaded,
-            (None, pleaded) => {
-                intent.asked_at.saturating_sub(RECENT_SECONDS).min(pleaded.unwrap_or(u64::MAX))
-            }
+            (None, pleaded) => lately.min(pleaded.unwrap_or(u64::MAX)),
             (Some(_), _) => return Vec::new(),
         };
         let forebears = self.forebears(self.me);

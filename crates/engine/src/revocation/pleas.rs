@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_format::{DeviceId, card::Answered, enrolment::Role, epoch::EpochId};
+use cranny_format::{DeviceId, card::Answered, enrolment::Role, epoch::EpochId, manifest::Fact};
 
 use crate::{
     Result, Space,
@@ -84,7 +84,13 @@ impl Space {
                 _ => {}
             }
         }
-        Ok(())
+        // Nothing may hold a revocation up.
+        let is_quiet = |it: &State| {
+            it.is_acting_admin() && it.standing.is_settled() && !it.has_a_request_to_make()
+        };
+        let lapses = self.with(|state| is_quiet(state).then(|| state.untold_lapses(self.wall())));
+        let facts = Vec::from_iter(lapses.iter().flatten().map(Fact::remark));
+        if facts.is_empty() { Ok(()) } else { self.publish(facts).await }
     }
 
     /// An admin's request reaches anyone, and a card must not borrow that.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cranny_format::{
     DeviceId,
-    card::{Answered, Issued, Plea, Withdrawn},
+    card::{Answered, Issued, Lapsed, Plea, Withdrawn},
     enrolment::Role,
     keys::Identity,
 };
@@ -16,12 +16,13 @@ use crate::{
     tables::{self, Table},
 };
 
-/// How long a card still counts once it is cancelled, or its device revoked. Otherwise a thief would just
+/// How long a card still counts once it is cancelled, or its device is out. Otherwise a thief would just
 /// cancel it. And a second use may say when the device went missing.
 const GRACE_SECONDS: u64 = 14 * 24 * 3600;
 
-/// How many of a device's cards count, oldest first. A thief could announce any number.
-const CARDS_MAX: usize = 8;
+/// How many of a device's standing cards count, oldest first, and how many of its ended ones. A thief
+/// could announce any number.
+const CARDS_MAX: usize = 64;
 
 /// The row of [`Table::Pleas`].
 #[derive(Default, Serialize, Deserialize)]
@@ -70,26 +71,66 @@ impl Pleas {
 impl State {
     /// The cards whose pleas count, each with its device.
     pub fn heeded_cards(&self, wall: u64) -> Vec<(DeviceId, Identity)> {
-        let mut cards = Vec::from_iter(self.remarks.all::<Issued>().filter(|it| {
-            let ended_at = self.pleas.ended_at.get(&(it.author, it.value.card));
-            ended_at.is_none_or(|at| wall < at.saturating_add(GRACE_SECONDS))
+        let mut cards = Vec::from_iter(self.remarks.all::<Issued>().filter_map(|it| {
+            let card = (it.author, it.value.card);
+            let has_ended = self.has_card_ended(&card);
+            let has_lapsed =
+                has_ended && (self.is_past_grace(&card, wall) || self.is_said_lapsed(&card));
+            (!has_lapsed).then_some(((it.author, has_ended), it.sequence, card))
         }));
-        cards.sort_by_key(|it| (it.author, it.sequence));
-        let oldest =
-            cards.chunk_by(|a, b| a.author == b.author).flat_map(|it| it.iter().take(CARDS_MAX));
-        oldest.map(|it| (it.author, it.value.card)).collect()
+        cards.sort();
+        let oldest = cards.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.iter().take(CARDS_MAX));
+        oldest.map(|(.., card)| *card).collect()
     }
 
+    /// The cards that have lapsed by this device's own count, which it has yet to tell later admins.
+    pub fn untold_lapses(&self, wall: u64) -> Vec<Lapsed> {
+        let untold = self.pleas.ended_at.keys().filter(|card| {
+            self.is_past_grace(card, wall)
+                && self.remarks.about::<Lapsed>(card).all(|it| it.author != self.me)
+                && !self.is_said_lapsed(card)
+                && self.has_card_ended(card)
+        });
+        untold.take(CARDS_MAX).map(|(device, card)| Lapsed(*device, *card)).collect()
+    }
+
+    /// Whether the device has given a card up, by this entry or another of its owner's under its name.
     pub fn is_card_withdrawn(&self, device: DeviceId, card: &Identity) -> bool {
-        self.remarks.all::<Withdrawn>().any(|it| (it.author, it.value.0) == (device, *card))
+        let name = |id| self.roster.devices.get(&id).map(|it| (it.member, &it.profile.device));
+        let mut words = self.remarks.all::<Withdrawn>().filter(|it| it.value.0 == *card);
+        words.any(|it| {
+            it.author == device || name(device).is_some() && name(it.author) == name(device)
+        })
     }
 
     pub fn undated_card_ends(&self) -> impl Iterator<Item = (DeviceId, Identity)> {
         let issued = self.remarks.all::<Issued>().map(|it| (it.author, it.value.card));
-        let spent =
-            issued.filter(|(device, _)| self.standing.top.stratum.excluded.contains(device));
-        let withdrawn = self.remarks.all::<Withdrawn>().map(|it| (it.author, it.value.0));
-        withdrawn.chain(spent).filter(|card| !self.pleas.ended_at.contains_key(card))
+        issued.filter(|card| !self.pleas.ended_at.contains_key(card) && self.has_card_ended(card))
+    }
+
+    fn has_card_ended(&self, (device, card): &(DeviceId, Identity)) -> bool {
+        self.standing.top.stratum.excluded.contains(device)
+            || self.has_retired_all(*device)
+            || self.is_card_withdrawn(*device, card)
+    }
+
+    fn is_past_grace(&self, card: &(DeviceId, Identity), wall: u64) -> bool {
+        self.pleas.ended_at.get(card).is_some_and(|at| wall >= at.saturating_add(GRACE_SECONDS))
+    }
+
+    /// Whether an admin that cannot be the device's thief has counted the days.
+    fn is_said_lapsed(&self, card @ (device, _): &(DeviceId, Identity)) -> bool {
+        self.remarks.about::<Lapsed>(card).any(|it| {
+            it.author != *device
+                && !self.standing.revoked.contains(&it.author)
+                && self.is_no_accomplice(it.author, *device)
+        })
+    }
+
+    /// A thief may have let in any admin that came after the device's first card.
+    fn is_no_accomplice(&self, admin: DeviceId, lost: DeviceId) -> bool {
+        self.first_card(lost).is_some_and(|it| it.admins.contains(&admin))
+            || !self.roster.lineage().put_out(&[(lost, [].into())].into()).contains(&admin)
     }
 
     pub fn date_card_ends(&mut self, update: &mut Update) {
@@ -130,11 +171,7 @@ impl State {
 
     /// Whether a person at any admin has said who goes with `lost`, which has a card.
     pub fn is_plea_answered(&self, lost: DeviceId) -> bool {
-        // A thief may have let in any admin that came after the device's first card.
-        self.is_answered_by(lost, |by| {
-            self.first_card(lost).is_some_and(|it| it.admins.contains(&by))
-                || !self.roster.lineage().put_out(&[(lost, [].into())].into()).contains(&by)
-        })
+        self.is_answered_by(lost, |by| self.is_no_accomplice(by, lost))
     }
 
     /// Whether a person has said so here, or at an admin that `is_trusted`.

@@ -62,7 +62,7 @@ export const cards = () => {
 /** @type {(replies: api.cards.Reply[]) => import("../lib/dom.js").Child} */
 const own = (replies) => {
   const [health] = only(replies, "Own");
-  const make = () => task("Making a card", { NewCard: { stores: [] } });
+  const make = () => task("Making a card", { NewCard: { stores: [], revoked: false } });
   if (!health)
     return list(row("card", "This device has no card.", null, button("Make a card", make, { class: "primary" })));
   return [

@@ -10,12 +10,13 @@ use crate::context::Context;
 pub async fn run(args: Forget, cx: &Context) -> Result<()> {
     let root = resolve(&cx.path(&args.folder))?;
     let is_leftover = super::travel::leftover_at(&root, cx)?.is_some();
+    let had_card = super::card::own::exists(cx)?;
     if !is_leftover || cx.device().slot_of(&root).is_ok() {
         leave(&args, cx).await?;
     }
     cx.device().drop_leftover(&root)?;
     cx.reply(Reply::Forgotten(root.into()));
-    Ok(())
+    super::card::own::tell_of_end(had_card, cx).await
 }
 
 async fn leave(args: &Forget, cx: &Context) -> Result<()> {

@@ -11,7 +11,7 @@ use cranny_device::{
 };
 use cranny_folder::Selection;
 use cranny_format::enrolment::Role;
-use futures::future::{select_all, try_join_all};
+use futures::future::{join_all, select_all, try_join_all};
 use tokio::time::sleep;
 
 use crate::{context::Context, describe, failure::Failure, passes::awaited_admin};
@@ -152,6 +152,7 @@ async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<Paired> 
         let role = describe::role(session.space.status().role);
         cx.reply(Reply::Joined { folder: session.root().into(), role });
     }
+    join_all(paired.entered.iter().map(|session| super::card::own::cover(session, cx))).await;
     Ok(paired)
 }
 

@@ -30,7 +30,7 @@ pub async fn run(args: Passphrase, cx: &Context) -> Result<()> {
     })?;
     let again = cx.secret(NEW, Secret::NewAgain).await?;
     ensure!(again.as_ref() == Some(&new), "the two differ, so nothing was changed");
-    home.set_passphrase(Some(&new))?;
+    cx.device().wallet().outdate_copies(|| home.set_passphrase(Some(&new))).await??;
     cx.reply(Reply::Passphrase { is_set: true });
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.anchor().is_some());
@@ -40,7 +40,9 @@ pub async fn run(args: Passphrase, cx: &Context) -> Result<()> {
         cx.reply(Reply::OldCopiesOpen(slot.folder().into()));
     }
     if args.revoked {
+        let had_card = super::card::own::exists(cx)?;
         cx.device().forget_abandoned_keys().await?;
+        super::card::own::tell_of_end(had_card, cx).await?;
     }
     let abandoned = super::travel::check_abandoned(cx);
     Ok(Failure::unless_all(retired.into_iter().chain([abandoned]))?)

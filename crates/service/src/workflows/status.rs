@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use cranny_api::{
-    Progress, Text, cards,
+    Progress, Text,
     revoke::Remembered,
     status::{Reply, Report, Status},
 };
@@ -44,10 +44,7 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
     }
     super::mount::report(&slots, cx)?;
     warn_of_requests(cx)?;
-    health?.into_iter().for_each(|health| cx.reply(cards::Reply::Own(health)));
-    for session in slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
-        card::own::tell_of_gap(&session, cx);
-    }
+    card::own::review(health?, cx).await?;
     if !cx.is_running() && cx.slots(None)?.iter().any(|slot| slot.anchor().is_some()) {
         cx.reply(Reply::NotRunning);
     }

@@ -3,6 +3,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::Result;
 use cranny_api::{
     Text,
+    cards::Health,
     status::{Reply, SyncOnce},
 };
 use cranny_device::Slot;
@@ -11,6 +12,7 @@ use cranny_folder::FolderStatus;
 use cranny_format::DocPath;
 use futures::{FutureExt, future::join_all};
 
+use super::card;
 use crate::{
     context::Context,
     failure::Failure,
@@ -46,7 +48,8 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
         }
         Ok(())
     };
-    let (mut outcomes, tended) = futures::join!(passes.clone(), ties);
+    let (mut outcomes, tended, health) =
+        futures::join!(passes.clone(), ties, card::own::health(cx));
     outcomes.push(tended);
     if args.folder.is_none() {
         for new in cx.slots(None)?.iter().filter(|new| slots.iter().all(|slot| slot.id != new.id)) {
@@ -54,6 +57,7 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
         }
     }
     super::status::warn_of_requests(cx)?;
+    card::own::review(health?.filter(|it| *it != Health::Works), cx).await?;
     // One space's pass may have found a revocation that concerns another, so these come last.
     cx.device().compare_rosters();
     for session in cx.slots(None)?.iter().filter_map(|slot| cx.device().open_session(slot.id)) {

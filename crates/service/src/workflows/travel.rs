@@ -18,7 +18,7 @@ use crate::{context::Context, describe, failure::Failure, passes, words};
 pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let _declining = args.folders.is_empty().then(|| cx.device().decline_new_spaces());
     let (slots, leftovers) = choose(&args.folders, cx)?;
-    let had_card = cx.device().wallet().stubs()?.live.is_some();
+    let had_card = super::card::own::exists(cx)?;
     if args.revoked {
         cx.device().forget_abandoned_keys().await?;
     }
@@ -119,7 +119,7 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
 
 /// Ends a journey. Options that let keys stay in the stores make a warning of that.
 fn check_keys_gone(args: &Travel, cx: &Context) -> Result<()> {
-    match check_abandoned(cx) {
+    match check_abandoned(cx).and(super::card::own::check_ended(cx)) {
         Err(failure) if args.force || args.offline => cx.reply(Reply::Overridden(failure.0)),
         checked => checked?,
     }

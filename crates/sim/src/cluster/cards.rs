@@ -21,7 +21,7 @@ impl Node {
             let card = Card { secret: Secret::random(&mut space.runtime().rng()), stores };
             let sheets = vec![space.sheet(&card.keys().identity())?];
             let wallet = self.state().wallet.clone().ok_or(Error::Closed)?;
-            let stub = wallet.begin(&card, self.profile(), sheets).await?;
+            let stub = wallet.begin(&card, self.profile(), sheets, [].into()).await?;
             // It is shown now, whatever becomes of the rest.
             self.history().cards.entry(self.id()).or_default().push(card.clone());
             self.replace_card(&space, Some(stub)).await.map(|()| card)

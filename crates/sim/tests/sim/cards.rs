@@ -2,7 +2,11 @@
 
 use cranny_crack::{Vandalism, loot_of_card};
 use cranny_engine::{CardGap, Doubt, Stage, StoreErrorKind::Unreachable, Told, Warning};
-use cranny_format::{card::Card, enrolment::Role::*, keys::DeviceKeys};
+use cranny_format::{
+    card::{Card, Mark},
+    enrolment::Role::*,
+    keys::DeviceKeys,
+};
 use cranny_sim::{Action, Cluster, NOW, Node, Rule, Verb, Xray};
 
 use crate::script::*;
@@ -109,7 +113,9 @@ fn a_device_that_joins_while_its_card_is_used_is_cut_off_or_kept_out() {
                 doubt(&laptop, &card).await
             };
             let (joiner, doubt) = futures::join!(joined, used);
-            assert_eq!(doubt, None);
+            // Its disk has the invite, with which a thief could join anew.
+            let is_entering = doubt == Some(Doubt::Entering);
+            assert!(is_entering || doubt.is_none() && joiner.machine().snapshot().anchor.is_none());
             cluster.world().sleep(secs(10)).await;
             match joiner.machine().snapshot().anchor {
                 Some(anchor) => {
@@ -174,6 +180,26 @@ fn a_log_that_lacks_a_record_gives_pending() {
             assert_eq!(doubt(&laptop, &card).await, Some(Doubt::Gap));
         });
     }
+}
+
+#[test]
+fn a_card_reads_past_a_fork_and_a_copy_from_before_it_does_not() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let card = card_apart(cluster, &laptop).await;
+        let mut copied = laptop.machine().snapshot().stubs.live.unwrap().next;
+        for _ in 0..2 {
+            laptop
+                .machine()
+                .with_disk(|disk| disk.stubs.live.as_mut().unwrap().set(Mark::Copied, true));
+            cluster.join(&cluster.node(0), Admin).await;
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+        }
+        let is_stored = |name| cluster.world().stores().iter().any(|it| it.may_serve(name));
+        assert_eq!([(); 2].map(|()| is_stored(copied.advance().name)), [true, false]);
+        let outcome = laptop.use_card(&card, NOW).await.unwrap();
+        assert_eq!((outcome.doubt, outcome.told), (None, Told::Admins(3)));
+    });
 }
 
 #[test]
@@ -246,7 +272,10 @@ fn members_warn_of_the_last_admins_card_and_the_kit_finishes() {
         );
         let alarm = cranny_format::card::Alarm::of(&writer.space().content_key());
         lose(cluster, &[alarm.place().name]).await;
-        cluster.recover().reach(&admin, Stage::Done).await;
+        let spare = cluster.recover();
+        spare.reach(&admin, Stage::CutOff).await;
+        assert_eq!(spare.space().revocation(admin.id()).unwrap().undecided, [writer.id()]);
+        revoke(&spare, &admin).await;
     });
 }
 
@@ -271,7 +300,8 @@ fn a_thiefs_own_card_does_not_speak_for_a_person_on_who_stays() {
             let accomplice = cluster.join(&laptop, Writer).await;
             let card = card_apart(cluster, &laptop).await;
             laptop.use_card(&card, NOW).await.unwrap();
-            admin.reach(&laptop, Stage::Done).await;
+            cluster.world().sleep(secs(180)).await;
+            assert_eq!(admin.stage(&laptop), Some(Stage::CutOff));
             let (asker, since) = if is_asked_by_owner { (&phone, Some(0)) } else { (&admin, None) };
             asker.space().revoke(&[laptop.id()], since).unwrap();
             cluster.world().sleep(secs(60)).await;

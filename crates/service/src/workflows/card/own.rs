@@ -22,6 +22,8 @@ use crate::{
 
 /// How long `status` waits for a card's stores, beyond their staleness.
 const LOOK_PATIENCE: Duration = Duration::from_secs(3);
+/// How long a command waits to add a record to its log.
+const TELLING_PATIENCE: Duration = Duration::from_secs(10);
 
 pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     let (device, owner) = (cx.device(), cx.device().profile()?);
@@ -38,12 +40,20 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
         true => home_stores(&sessions, cx).await?,
         false => chosen_stores(&args.stores, cx).await?,
     };
+    if args.revoked {
+        device.forget_abandoned_keys().await?;
+    }
+    let unreached = cx.retry(|| device.unreached_by_new_card(&sessions)).await?;
     let begin = || async {
         let secret = keys::Secret::random(&mut device.options().runtime.rng());
         let card = Card { secret, stores: stores.clone() };
         let sheets = sessions.iter().map(|it| it.space.sheet(&card.keys().identity()));
         let sheets = Result::from_iter(sheets)?;
-        device.wallet().begin(&card, owner.clone(), sheets).await.map(|stub| (card, stub))
+        device
+            .wallet()
+            .begin(&card, owner.clone(), sheets, unreached.clone())
+            .await
+            .map(|stub| (card, stub))
     };
     let (card, stub) = cx.retry(begin).await?;
     cx.reply(Reply::Made {
@@ -165,6 +175,7 @@ async fn tell_spaces(cx: &Context) -> Result<()> {
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.is_in_use() || slot.is_joining());
     let told = cx.showing(|| Progress::TellingOthers, join_all(slots.iter().map(tell))).await;
+    tell_of_unreached(cx).await?;
     let unfinished = slots.iter().zip(told).map(|(slot, told)| {
         told.map_err(|why| {
             Failure::unfinished(format!("{} has not been told yet: {why}", crate::words::path(slot.folder())))
@@ -178,11 +189,47 @@ async fn tell_spaces(cx: &Context) -> Result<()> {
 pub async fn cover(session: &Session, cx: &Context) {
     cx.within(session.space.keep_card_briefly()).await;
     tell_of_gap(session, cx);
+    let _ = tell_of_unreached(cx).await;
+}
+
+/// Says all that is wrong with this device's card, given its [`health`], and lets the card know too.
+pub async fn review(health: Option<Health>, cx: &Context) -> Result<()> {
+    if matches!(health, Some(Health::Broken(_))) {
+        cx.within(cx.device().tell_card_of_spaces()).await;
+    }
+    health.into_iter().for_each(|health| cx.reply(Reply::Own(health)));
+    for session in cx.slots(None)?.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
+        tell_of_gap(&session, cx);
+    }
+    tell_of_unreached(cx).await
+}
+
+/// Tells the card and the user of the keys that it cannot destroy.
+async fn tell_of_unreached(cx: &Context) -> Result<()> {
+    cx.within(tokio::time::timeout(TELLING_PATIENCE, cx.device().tell_card_of_unreached())).await;
+    let slots = cx.device().slots()?;
+    for folder in cx.device().unreached_by_card()? {
+        let why = match slots.iter().find(|slot| slot.folder() == folder) {
+            Some(slot) if slot.is_joining() => "its join has not ended; run `cranny sync`",
+            Some(slot) if !slot.is_in_use() => {
+                "it is half removed; run `cranny travel` on it again"
+            }
+            Some(slot) if cx.device().open_session(slot.id).is_none() => {
+                "it cannot be opened to tell the card of its keys; run `cranny sync`"
+            }
+            _ => {
+                "backups of this device may open it by an earlier entry; have an admin revoke that, and if \
+                 this is still said after `cranny sync`, run `cranny card new --revoked`"
+            }
+        };
+        cx.reply_once(Reply::Uncovered { folder: folder.into(), why: Text::of(why) });
+    }
+    Ok(())
 }
 
 /// Says if this device's card leaves a space uncovered.
-pub fn tell_of_gap(session: &Session, cx: &Context) {
-    let why = match session.space.card_gap() {
+fn tell_of_gap(session: &Session, cx: &Context) {
+    let why = match session.card_gap() {
         Ok(Some(CardGap::Flaw(flaw))) => Text::of(Doubt::Flaw(flaw)),
         Ok(Some(CardGap::Behind)) => {
             Text::of("it has not been told of the latest change; run `cranny sync`")
@@ -190,6 +237,10 @@ pub fn tell_of_gap(session: &Session, cx: &Context) {
         Ok(Some(CardGap::Forgotten)) => {
             Text::of("this disk is a backup from before it was made; run `cranny card new`")
         }
+        Ok(Some(CardGap::Predecessors)) => Text::of(
+            "it knows only an earlier entry of this device, and would say `cut off` all the same; run \
+             `cranny card new`, or `cranny card cancel`, and tell its holder",
+        ),
         Ok(Some(CardGap::StoreRemoved)) => {
             Text::of("it is kept on a store that has been removed; run `cranny card new`")
         }
@@ -209,6 +260,7 @@ pub async fn health(cx: &Context) -> Result<Option<Health>> {
         Some(Ok(CardHealth::Works)) => Health::Works,
         Some(Ok(CardHealth::Used)) => Health::Used,
         Some(Ok(CardHealth::Broken)) => Health::Broken(Text::of(Doubt::Gap)),
+        Some(Ok(CardHealth::Cancelled)) => Health::Broken(Text::of("it was cancelled")),
         Some(Err(Error::Unavailable { url, cause })) if cause.kind == StoreErrorKind::Refused => {
             Health::Broken(Text(format!("{url} refuses the credential that is printed on it")))
         }
@@ -234,23 +286,44 @@ pub async fn name_those_to_print_again(store: &StoreSpec, cx: &Context) -> Resul
     if cx.will_ask() { cx.confirm(Confirmation::OutdateCards).await } else { Ok(()) }
 }
 
+/// Whether this device keeps a card up to date.
+pub fn exists(cx: &Context) -> Result<bool, Failure> {
+    Ok(cx.device().wallet().stubs().map_err(|error| Failure::from(&error))?.live.is_some())
+}
+
+/// Says what has become of the card, now that the device has left a space or given up its keys there.
+pub async fn tell_of_end(had_card: bool, cx: &Context) -> Result<()> {
+    cx.device().end_unneeded_card().await?;
+    if had_card && !exists(cx)? {
+        cx.reply(Reply::Ended);
+    } else if had_card && cx.device().slots()?.is_empty() && cx.device().has_abandoned_keys()? {
+        cx.reply(Reply::Stays);
+    }
+    tell_of_unreached(cx).await
+}
+
+/// Fails if a card that has nothing left to do could not be told so.
+pub fn check_ended(cx: &Context) -> Result<(), Failure> {
+    if !exists(cx)? || !cx.device().slots()?.is_empty() || cx.device().has_abandoned_keys()? {
+        return Ok(());
+    }
+    let why = "this device's card has NOT ended, since its stores did not take word of that, and the device \
+               still keeps their addresses and credentials";
+    Err(Failure::unfinished(why).hint(
+        "Run `cranny travel` once they answer. Or run `cranny card cancel`, and have every copy of the card destroyed.",
+    ))
+}
+
 /// Ends a journey's preparation: offers a card for the spaces that stay, and says what became of others.
 pub async fn see_off(had_card: bool, cx: &Context) -> Result<()> {
     if let held @ 1.. = cx.device().held_cards()?.len() {
         cx.reply(Reply::StillHeld(held));
     }
-    if cx.device().wallet().stubs()?.live.is_some() {
-        if cx.device().slots()?.is_empty() {
-            cx.reply(Reply::Stays);
-        }
-        return Ok(());
-    }
-    if had_card {
-        cx.reply(Reply::Ended);
-    } else if cx.slots(None)?.iter().any(Slot::is_in_use) {
+    tell_of_end(had_card, cx).await?;
+    if !had_card && cx.slots(None)?.iter().any(Slot::is_in_use) {
         if !cx.will_ask() || !cx.is_told_yes(Confirmation::MakeCard).await? {
             cx.reply(Reply::NoCard);
-        } else if let Err(error) = new(NewCard { stores: Vec::new() }, cx).await {
+        } else if let Err(error) = new(NewCard { stores: Vec::new(), revoked: false }, cx).await {
             cx.reply(cranny_api::travel::Reply::Overridden(Failure::from(error).0));
         }
     }
