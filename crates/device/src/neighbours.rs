@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, time::Duration};
 
 use async_trait::async_trait;
 use cranny_engine::{Elsewhere, OtherSpaces, RevokedEntry, Space};
+use cranny_format::DeviceId;
 use futures::future::join_all;
 
-use crate::{Device, Error, Session, Slot, SlotId, notices::revoked_tags, pairing::peers};
+use crate::{Device, Error, Request, Session, Slot, SlotId, notices::revoked_tags, pairing::peers};
 
 /// How long a space is given to open and read its news, beyond its stores' staleness.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -22,6 +23,12 @@ pub(crate) struct Neighbours {
 impl Neighbours {
     pub fn new(device: &Device, slot: SlotId) -> Self {
         Self { device: Box::new(device.downgrade()), slot }
+    }
+
+    /// The revocations that this space has yet to take over.
+    fn requests(&self) -> Vec<Request> {
+        let all = (self.device)().and_then(|device| device.requests().ok());
+        all.into_iter().flatten().filter(|it| it.slots.contains(&self.slot)).collect()
     }
 
     /// What `of` finds in each open space, and what the device file remembers of the others.
@@ -95,6 +102,23 @@ impl OtherSpaces for Neighbours {
         let stores =
             anchors.flat_map(|it| it.homes.clone()).chain(open.flat_map(|it| it.space.stores()));
         stores.map(|it| (it.url, it.credential)).collect()
+    }
+
+    fn has_requests(&self) -> bool {
+        !self.requests().is_empty()
+    }
+
+    fn remembered_leavers(&self) -> BTreeSet<DeviceId> {
+        let entries = |request: Request| {
+            let session = (self.device)()?.open_session(self.slot)?;
+            let roster = session.space.devices();
+            let target = match request.target.name() {
+                Some(name) => name.find_known(&roster, session.me()?.profile.tag).ok()??,
+                None => request.target,
+            };
+            Some(target.entries(&roster))
+        };
+        self.requests().into_iter().filter_map(entries).flatten().map(|it| it.id).collect()
     }
 
     async fn consult(&self) -> Option<Elsewhere> {

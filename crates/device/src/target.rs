@@ -78,12 +78,20 @@ impl Name {
     /// means nobody who has turned up since.
     pub fn find_as_meant(&self, rosters: &[DeviceInfo], me: DeviceTag) -> Result<Option<Target>> {
         let known = self.known_then(rosters);
-        let meant = self.find(&known, me)?.filter(|it| *it != Target::Device(me));
-        let Some(meant) = meant else { return self.find(rosters, me) };
+        let Some(meant) = self.find_known(rosters, me)? else { return self.find(rosters, me) };
         let Some(one) = meant.entries(&known).pop().filter(|_| self.is_member) else {
             return Ok(Some(meant));
         };
         Ok(Target::find_person(&one.id.to_string(), rosters, me)?.or(Some(meant)))
+    }
+
+    /// Whom it means among the others that this device knew of when it was typed.
+    pub(crate) fn find_known(
+        &self,
+        rosters: &[DeviceInfo],
+        me: DeviceTag,
+    ) -> Result<Option<Target>> {
+        Ok(self.find(&self.known_then(rosters), me)?.filter(|it| *it != Target::Device(me)))
     }
 
     /// Whether it matches anyone else whom this device knew of when it was typed.

@@ -58,7 +58,10 @@ pub fn clear_dead(dir: &Path) -> io::Result<bool> {
     if rustix::fs::statvfs(dir).err() != Some(rustix::io::Errno::NOTCONN) {
         return Ok(false);
     }
-    let output = Command::new("fusermount3").args(["-u", "-z", "--"]).arg(dir).output();
+    let output = cranny_platform::secrets::withhold(&mut Command::new("fusermount3"))
+        .args(["-u", "-z", "--"])
+        .arg(dir)
+        .output();
     let output =
         output.map_err(|error| io::Error::other(format!("cannot run fusermount3: {error}")))?;
     let complaint = || io::Error::other(String::from_utf8_lossy(&output.stderr).trim());

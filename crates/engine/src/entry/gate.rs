@@ -19,7 +19,7 @@ use crate::{
     tables::{self, Key, Table},
 };
 
-/// What a device's other spaces say of those who would join this one.
+/// What a device and its other spaces say of those who would join this one, or must leave it.
 #[async_trait]
 pub trait OtherSpaces: Send + Sync {
     /// The entries that they have revoked, as far as is known without a request.
@@ -27,6 +27,12 @@ pub trait OtherSpaces: Send + Sync {
 
     /// The URL and shared credential of each store of theirs, as far as is known without a request.
     fn logins(&self) -> BTreeSet<(String, String)>;
+
+    /// Whether the device remembers a revocation that this space has yet to take over. It must not call the space.
+    fn has_requests(&self) -> bool;
+
+    /// The entries of this space that those stand for, as far as is known without a request.
+    fn remembered_leavers(&self) -> BTreeSet<DeviceId>;
 
     /// Reads their news, within a bounded time. `None` says that nobody may be let in for now.
     async fn consult(&self) -> Option<Elsewhere>;
