@@ -22,5 +22,5 @@ def check() -> str:
             restart(ben, place)
             rig.expect(ben.attempt("sync")[0] == 75, "the held deletions are saved unasked")
             ben.do("deletions", ben.folder, "--undo")
-            rig.expect(len(agree(ben, place, ana)) == 15, "the files are not back")
+            rig.expect(len(agree(ben, place, ana)) == 30, "the files are not back")
             return "15 stay held"

@@ -230,7 +230,7 @@ fn connected(mut next: Vec<usize>, moves: &[(usize, usize)]) -> HashSet<usize> {
 }
 
 /// Whether an editor that saves `path` would keep the old file as `other`.
-fn is_backup(path: &DocPath, other: &DocPath) -> bool {
+pub fn is_backup(path: &DocPath, other: &DocPath) -> bool {
     let (name, other_name) = (path.file_name(), other.file_name());
     let ending = other_name.rsplit_once('.').map(|(_, ending)| ending.to_lowercase());
     // Blender keeps `scene.blend` as `scene.blend1`.

@@ -169,7 +169,8 @@ impl State {
     }
 }
 
-fn is_object(path: &DocPath, repository: &str) -> bool {
+/// Whether a file holds a repository's content, to which its other files refer.
+pub fn is_object(path: &DocPath, repository: &str) -> bool {
     path.as_str()[repository.len()..].contains("/objects/")
 }
 

@@ -363,6 +363,7 @@ impl Filesystem for Requests {
         let volume = or_reply!(reply, self.attended());
         let (settings, opener) = (or_reply!(reply, volume.foreign_settings(ino)), volume.clone());
         let (access, program) = (access(flags), Program::of_thread(request.pid()));
+        let unfetched = or_reply!(reply, volume.unfetched_pin(ino)).filter(|_| !access.empties);
         let open = move |vetted: Result<()>| {
             let mut tree = opener.tree.lock();
             let may_cache = or_reply!(reply, tree.open(ino, access, program));
@@ -378,6 +379,15 @@ impl Filesystem for Requests {
         match settings.filter(|_| !access.empties) {
             Some(path) => {
                 self.later(&volume.clone(), async move { volume.vet(path, ino).await }, open)
+            }
+            // If that fails, an earlier version takes the path, and the kernel is told to look again.
+            None if let Some(version) = unfetched => {
+                let reader = volume.reader.clone();
+                self.later(
+                    &volume,
+                    async move { reader.check_reach(version).await.or(Ok(())) },
+                    open,
+                )
             }
             None => open(Ok(())),
         }
@@ -434,6 +444,10 @@ impl Filesystem for Requests {
             }
             written => written,
         });
+        if written.is_err() && flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
+            // The kernel drops the page, and its program may never hear of that.
+            let _ = volume.spool.mark_dropped();
+        }
         if wants_body {
             // If that fails, the save tries again.
             let copier = volume.clone();

@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_engine::{Error, Result, Space};
-use cranny_folder::{Answer, Folder, FolderStatus, WaitReason};
+use cranny_folder::{Answer, Answered, Folder, FolderStatus, Skipped, WaitReason};
 use cranny_format::{DocPath, Hash, keys::Secret};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -38,8 +38,8 @@ const LEASE_PATIENCE: Duration = Duration::from_secs(5);
 /// A report names no more of the queued paths, or of their troubles.
 const NAMED_MAX: usize = 100;
 
-const DROPPED: &str = "the mount had to close while its disk refused writes, so files that were open then \
-                       may lack their last changes; check those";
+const DROPPED: &str = "the mount's disk has refused writes that programs took for done, so files that \
+                       were open then may lack their last changes; check those";
 
 /// One space's mount, which may never have been used. Clones refer to the same one.
 #[derive(Clone)]
@@ -300,7 +300,7 @@ impl Mount {
     /// The changes that are to be saved, with those that the kernel held.
     fn queue(&self, volume: &Volume) -> Queue {
         let unsure = self.collect_pages(volume);
-        let _ = volume.ask_rules();
+        let _ = volume.ask_rules(true);
         let mut queue = volume.tree.lock().queue();
         let unsure = Vec::from_iter(unsure.into_iter().filter(|it| !queue.paths.contains(it)));
         queue.paths.extend(unsure);
@@ -313,9 +313,22 @@ impl Mount {
         Ok(queued.into_iter().flatten().any(|path| covers(within, &Some(path))))
     }
 
-    /// Settles the deletions that the brake holds, and says how many those were.
-    pub fn answer(&self, answer: Answer) -> Result<u64> {
-        self.volume()?.map_or(Ok(0), |volume| Ok(volume.tree.lock().answer(answer)?))
+    /// The files that stay on this device though their user may not mean them to.
+    pub fn skipped(&self) -> Result<Vec<Skipped>> {
+        Ok(self.volume()?.map(|volume| self.queue(&volume).skipped).unwrap_or_default())
+    }
+
+    /// Has the brakes judge the changes so far, rested or not.
+    pub fn apply_brakes(&self) -> Result<()> {
+        let Some(volume) = self.volume()? else { return Ok(()) };
+        volume.ask_rules(false)?;
+        Ok(volume.tree.lock().sort_out(Some(volume.runtime.now())).map(drop)?)
+    }
+
+    /// Settles the changes that the brakes hold, and counts them.
+    pub fn answer(&self, answer: Answer) -> Result<Answered> {
+        self.volume()?
+            .map_or(Ok(Answered::default()), |volume| Ok(volume.tree.lock().answer(answer)?))
     }
 
     /// Adds the mount's unsaved changes and troubles to those of its folder.
@@ -334,6 +347,7 @@ impl Mount {
         files.held_deletions += held.count() as u64;
         files.queued += queue.paths.len() as u64;
         files.queued_paths.extend(queue.paths.into_iter().take(NAMED_MAX));
+        files.skipped.extend(queue.skipped.into_iter().take(NAMED_MAX));
         files.waiting.extend(queue.waiting);
         files.warnings.extend(queue.troubles.into_iter().take(NAMED_MAX));
         let troubles = volume.troubles.lock();
@@ -381,6 +395,7 @@ impl Mount {
             error = volume.keep_saving(Lane::Large) => error,
             error = volume.keep_tidy() => error,
             error = volume.follow_news() => error,
+            error = volume.keep_ruling() => error,
             error = volume.keep_pins() => error,
         }
     }

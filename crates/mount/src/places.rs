@@ -7,7 +7,7 @@
 //! | `spools/SLOT-ID/key` | the key to those, wrapped to the recovery kit |
 //! | `spools/SLOT-ID/unsaved` | nothing: it is there while a change is not saved |
 //! | `spools/SLOT-ID/reserve` | room that is given up once another program has filled the disk |
-//! | `spools/SLOT-ID/dropped` | nothing: its time is when the mount closed without some writes |
+//! | `spools/SLOT-ID/dropped` | nothing: its time is when the mount last lost some writes |
 
 use std::{
     fs, io,

@@ -6,9 +6,10 @@
 //!
 //! A run that finds receipts goes on from step 3. Until then the spool has the bytes, for `salvage`.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, slice::from_ref, sync::Arc, time::Duration};
 
 use cranny_engine::{BlobKeeper, Change, Error, Outcome, Source, Space, Target, Written};
+use cranny_folder::Folder;
 use cranny_format::Hash;
 use futures::future::join_all;
 
@@ -16,31 +17,53 @@ use crate::{
     error::Result,
     rows::Row,
     spool::Snapshot,
-    tree::{Job, Lane, Outgoing, Receipt},
+    tree::{Job, Lane, Outgoing, RECALLED_BYTES_MIN, Receipt, Sending},
     volume::Volume,
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
-struct Spooled(Snapshot, Arc<dyn BlobKeeper>);
+struct Spooled {
+    bytes: Snapshot,
+    cache: Arc<dyn BlobKeeper>,
+    folder: Folder,
+    sending: Arc<Sending>,
+}
 
 impl Source for Spooled {
     fn size(&self) -> u64 {
-        self.0.size
+        self.bytes.size
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.0.read_at(offset, buffer).map_err(io::Error::other)
+        self.bytes.read_at(offset, buffer).map_err(io::Error::other)
     }
 
     fn identity(&self) -> Option<Hash> {
-        self.0.identity()
+        self.bytes.identity()
+    }
+
+    fn is_wanted(&self) -> bool {
+        // The rules are read just once for all the small files, at the signing.
+        let is_small = self.bytes.size < RECALLED_BYTES_MIN;
+        !self.sending.is_withdrawn()
+            && (is_small || are_allowed(&self.folder, from_ref(&self.sending)))
     }
 
     fn blob_keeper(&self) -> Option<Arc<dyn BlobKeeper>> {
-        Some(self.1.clone())
+        Some(self.cache.clone())
     }
+}
+
+/// Whether the ignore rules, as they stand now, let these changes be published.
+fn are_allowed(folder: &Folder, all: &[Arc<Sending>]) -> bool {
+    let ruled = all.iter().flat_map(|it| it.ruled_paths().into_iter().map(|path| (path, it.size)));
+    let ruled = Vec::from_iter(ruled);
+    ruled.is_empty()
+        || folder.rules_for(ruled.iter().map(|(path, _)| path)).is_ok_and(|rules| {
+            ruled.iter().all(|(path, size)| rules.allow(path.as_str(), size.is_none()))
+        })
 }
 
 /// Each receipt, with whether the stores have its content.
@@ -78,6 +101,11 @@ impl Volume {
         if !self.reader.cache().is_confined() {
             self.offload(Self::confine_cache).await?;
         }
+        // A lifted rule counts once the folder has been looked at. Its own status says if that fails.
+        self.offload(|volume| volume.ask_rules(false)).await?;
+        if self.tree.lock().has_rules_in_doubt() {
+            let _ = self.folder.scan().await;
+        }
         let hurry = Some(self.runtime.now());
         loop {
             let saved = join_all(Lane::ALL.map(|lane| self.save_next(lane, hurry))).await;
@@ -97,9 +125,17 @@ impl Volume {
         }
         self.settle_inherited(lane, turn.clone()).await?;
         let kept = turn.clone();
+        if !self.space.may_save() && self.space.is_caught_up() {
+            let set_aside = self.offload(move |volume| {
+                let (_turn, mut tree) = (kept, volume.tree.lock());
+                tree.free(lane);
+                tree.set_aside()
+            });
+            return set_aside.await.map(|()| false);
+        }
         let plan = self.offload(move |volume| {
             let _turn = kept;
-            volume.ask_rules()?;
+            volume.ask_rules(false)?;
             let mut tree = volume.tree.lock();
             tree.free(lane);
             let plan = tree.plan(lane, hurry)?;
@@ -110,48 +146,84 @@ impl Volume {
             Ok(plan)
         });
         let plan = plan.await?;
-        let (claims, changes): (Vec<_>, Vec<_>) =
-            plan.jobs.into_iter().map(|job| (job.claim.clone(), self.change(job))).unzip();
-        if !changes.is_empty() {
-            let remember = |outcomes: &[Outcome]| {
-                let receipts = claims.iter().zip(outcomes).filter_map(|(claim, it)| {
-                    let Written { version, file } = *it.as_ref().ok()?;
-                    Some(Receipt { claim: claim.clone(), version, file })
-                });
-                Row::Receipts(lane).with(&Vec::from_iter(receipts))
+        if !plan.jobs.is_empty() {
+            let sent = tokio::select! {
+                sent = self.send(lane, plan.jobs, &plan.knots) => sent,
+                // What was sent of a large file is not sent again.
+                () = self.until_paused() => Ok(()),
             };
-            let saving = self.space.save_tied(changes, &plan.knots, || Ok(()), remember);
-            let outcomes = Box::pin(saving).await?;
-            let needs_bytes =
-                |at: &usize| outcomes[*at].as_ref().err() == Some(&Error::NEEDS_BYTES);
-            for (at, claim) in claims.iter().enumerate() {
-                let Err(error) = &outcomes[at] else { continue };
-                let mut knot = plan.knots.iter().filter(|it| it.contains(&at)).flatten();
-                if needs_bytes(&at) {
-                    self.tree.lock().note_need_of_body(claim.path());
-                } else if !knot.any(needs_bytes) {
-                    self.tree.lock().note_trouble(claim.path(), error.to_string());
-                }
+            if Row::Receipts(lane).get::<Vec<Receipt>>(&self.space)?.is_none() {
+                self.tree.lock().free(lane);
             }
+            sent?;
             self.settle(lane, turn.clone()).await?;
             self.tree.lock().free(lane);
         }
         for (path, ino) in plan.need_bodies {
-            if let Err(error) = self.copy_into_spool(ino).await {
+            let copied = tokio::select! {
+                biased;
+                () = self.until_paused() => break,
+                copied = self.copy_into_spool(ino) => copied,
+            };
+            if let Err(error) = copied {
                 self.tree.lock().note_trouble(&path, error.to_string());
             }
         }
         Ok(plan.has_work)
     }
 
-    fn change(&self, Job { claim, base, outgoing }: Job) -> Change {
+    /// Takes steps 1 and 2.
+    async fn send(&self, lane: Lane, jobs: Vec<Job>, knots: &[Vec<usize>]) -> Result<()> {
+        let (claims, all): (Vec<_>, Vec<_>) =
+            jobs.iter().map(|job| (job.claim.clone(), job.sending.clone())).unzip();
+        let confirm = || {
+            let is_due = self.folder.is_paused().is_ok_and(|it| !it);
+            (is_due && are_allowed(&self.folder, &all)).then_some(()).ok_or(Error::UNWANTED)
+        };
+        let remember = |outcomes: &[Outcome]| {
+            let receipts = claims.iter().zip(outcomes).filter_map(|(claim, it)| {
+                let Written { version, file } = *it.as_ref().ok()?;
+                Some(Receipt { claim: claim.clone(), version, file })
+            });
+            Row::Receipts(lane).with(&Vec::from_iter(receipts))
+        };
+        let changes = jobs.into_iter().map(|job| self.change(job)).collect();
+        // A ruling may be as old as an outage.
+        let saving = async {
+            confirm()?;
+            self.space.save_tied(changes, knots, confirm, remember).await
+        };
+        let outcomes = match Box::pin(saving).await {
+            Err(error) if error == Error::UNWANTED => {
+                self.tree.lock().reconsider();
+                self.runtime.sleep(LOOK_EVERY).await;
+                return Ok(());
+            }
+            outcomes => outcomes?,
+        };
+        let is = |at: usize, error| outcomes[at].as_ref().err() == Some(&error);
+        let is_no_failure = |at: &usize| is(*at, Error::NEEDS_BYTES) || is(*at, Error::UNWANTED);
+        for (at, claim) in claims.iter().enumerate() {
+            let Err(error) = &outcomes[at] else { continue };
+            let knot = knots.iter().filter(|it| it.contains(&at)).flatten();
+            if is(at, Error::NEEDS_BYTES) {
+                self.tree.lock().note_need_of_body(claim.path());
+            } else if !knot.chain([&at]).any(is_no_failure) {
+                self.tree.lock().note_trouble(claim.path(), error.to_string());
+            }
+        }
+        Ok(())
+    }
+
+    fn change(&self, Job { claim, base, outgoing, sending }: Job) -> Change {
         let path = claim.path().clone();
         let target = match outgoing {
             Outgoing::Deleted => Target::Deleted,
             Outgoing::Folder => Target::Folder(path),
             Outgoing::Copy(attributes, of) => Target::Copy { path, attributes, of },
             Outgoing::Bytes(attributes, bytes) => {
-                let source = Arc::new(Spooled(bytes, self.reader.cache().clone()));
+                let (cache, folder) = (self.reader.cache().clone(), self.folder.clone());
+                let source = Arc::new(Spooled { bytes, cache, folder, sending });
                 Target::File { path, attributes, source }
             }
         };
@@ -201,13 +273,13 @@ impl Volume {
         settled.await
     }
 
-    /// Learns which of the new drafts stay on this device. The rules are files in the space's folder.
-    pub fn ask_rules(&self) -> Result<()> {
-        let paths = self.tree.lock().unjudged();
-        for (path, is_folder) in paths {
-            let is_ignored = self.folder.keeps_back(&path, is_folder)?;
-            self.tree.lock().judge(&path, is_ignored);
+    /// Learns which of the new drafts, or of `all`, stay on this device. The rules are files in the space's folder.
+    pub fn ask_rules(&self, all: bool) -> Result<()> {
+        let paths = self.tree.lock().to_rule_on(all);
+        if paths.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        let rules = self.folder.rules_for(&paths)?;
+        paths.iter().try_for_each(|path| self.tree.lock().rule_on(path, &rules))
     }
 }

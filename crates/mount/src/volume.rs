@@ -5,7 +5,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cranny_engine::{Event, Runtime, Space};
+use cranny_engine::{Event, Runtime, Space, VersionRef};
 use cranny_folder::{Folder, vetting};
 use cranny_format::{DocPath, document::BlobId, manifest::Vector};
 use parking_lot::Mutex;
@@ -31,6 +31,8 @@ const TIDY_EVERY: Duration = Duration::from_secs(1);
 
 /// Pins are brought up to date no more often than this, and take no more than a tenth of the time.
 const PIN_PAUSE: Duration = Duration::from_secs(2);
+
+const RULING_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Volume {
     pub space: Space,
@@ -83,14 +85,14 @@ impl Volume {
             Row::Outset.set(&space, &Vector::from([(space.device(), space.last_written())]))?;
         }
         let outset = Row::Outset.get(&space)?.unwrap_or_default();
-        let mut tree = Tree::new(space.clone(), spool.clone(), outset);
+        let (reader, home) = (Reader::new(space.clone(), cache), places.home().into());
+        let mut tree = Tree::new(space.clone(), spool.clone(), reader.clone(), outset);
         tree.restore(found)?;
         for lane in Lane::ALL {
             let receipts: Vec<Receipt> = Row::Receipts(lane).get(&space)?.unwrap_or_default();
             receipts.iter().for_each(|receipt| tree.hold_for(lane, &receipt.claim));
         }
         let (lanes, inheriting, troubles, pinned, pinning, pins_changed) = Default::default();
-        let (reader, home) = (Reader::new(space.clone(), cache), places.home().into());
         let (tree, settings) = (tree.into(), settings.into());
         Ok(Self {
             space,
@@ -170,15 +172,25 @@ impl Volume {
         self.reader.read_ahead(stored, read, room)
     }
 
-    fn stored(&self, ino: Ino) -> Option<(DocPath, Arc<Stored>)> {
+    /// The version at a file's path, if an earlier one would stand in for it in an outage.
+    pub fn unfetched_pin(&self, ino: Ino) -> Result<Option<VersionRef>> {
         let tree = self.tree.lock();
-        let node = tree.node(ino).ok()?;
-        node.path.clone().zip(node.file.as_ref()?.stored.clone())
+        let node = tree.node(ino)?;
+        let stored = node.file.as_ref().and_then(|file| file.stored.as_ref());
+        let path = node.path.as_ref().filter(|_| !self.reader.pins.lock().is_empty());
+        let Some((path, stored)) = path.zip(stored).filter(|it| !tree.has_draft(it.0)) else {
+            return Ok(None);
+        };
+        let entry = self.space.entry(path)?.filter(|it| it.version == stored.version);
+        Ok(entry.map(|it| self.reader.stand_in(&it)).transpose()?.flatten().map(|_| stored.version))
     }
 
     /// Gives a file a body, so that no unsaved change depends on what a compaction may free.
     pub async fn copy_into_spool(self: &Arc<Self>, ino: Ino) -> Result<()> {
-        let Some((_, stored)) = self.stored(ino) else { return Ok(()) };
+        let copying =
+            self.tree.lock().node(ino).ok().and_then(|it| Some(it.file.as_ref()?.copying.clone()));
+        let _alone = copying.unwrap_or_default().lock_owned().await;
+        let Some(stored) = self.tree.lock().take_body(ino)? else { return Ok(()) };
         let mut body = self.spool.new_body();
         for start in (0..stored.info.size).step_by(COPY_STEP_BYTES as usize) {
             let range = start..start + COPY_STEP_BYTES;
@@ -262,12 +274,23 @@ impl Volume {
         let (pinned, blobs) = self.reader.measure(&pins, limit)?;
         self.reader.cache().confine(limit, &blobs);
         *self.pinned.lock() = pinned;
+        *self.reader.pins.lock() = pins;
         Ok(blobs)
     }
 
     pub fn pins_and_limit(&self) -> (BTreeSet<Option<DocPath>>, u64) {
         let settings = self.settings.lock();
         (settings.pins.clone(), settings.cache_bytes)
+    }
+
+    /// Finds the files whose ignore rule has been lifted.
+    pub async fn keep_ruling(self: &Arc<Self>) -> cranny_engine::Error {
+        loop {
+            let began = self.runtime.now();
+            // Rules that cannot be read also fail the next save of a new file, which says so.
+            let _ = self.offload(|volume| volume.ask_rules(true)).await;
+            self.runtime.sleep(RULING_PAUSE.max(20 * (self.runtime.now() - began))).await;
+        }
     }
 
     pub async fn keep_pins(self: &Arc<Self>) -> cranny_engine::Error {
@@ -277,7 +300,7 @@ impl Volume {
             let pause = PIN_PAUSE.max(9 * (self.runtime.now() - began));
             let is_done = tokio::select! {
                 biased;
-                () = self.until(|| self.folder.is_paused().unwrap_or(true)) => false,
+                () = self.until_paused() => false,
                 fetched = async { self.reader.pin_all(blobs?).await } => fetched.is_ok(),
             };
             self.runtime.sleep(if is_done { pause } else { 5 * pause }).await;
@@ -288,6 +311,10 @@ impl Volume {
                 }
             }
         }
+    }
+
+    pub async fn until_paused(&self) {
+        self.until(|| self.folder.is_paused().is_ok_and(|it| it)).await
     }
 
     async fn until(&self, is_so: impl Fn() -> bool) {

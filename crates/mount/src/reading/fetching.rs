@@ -42,12 +42,20 @@ pub struct Blobs {
     pub cache: Arc<Cache>,
     fetches: Mutex<HashMap<BlobId, WeakShared<RemoteHandle<cranny_engine::Result<()>>>>>,
     homeless: Mutex<LruCache<BlobId, Bytes>>,
+    /// Whether the last download failed.
+    pub is_failing: Mutex<bool>,
 }
 
 impl Blobs {
     pub fn new(space: Space, cache: Cache) -> Arc<Self> {
         let homeless = LruCache::new(HOMELESS_BLOBS_MAX).into();
-        Arc::new(Self { space, cache: cache.into(), fetches: Mutex::default(), homeless })
+        Arc::new(Self {
+            space,
+            cache: cache.into(),
+            fetches: Mutex::default(),
+            homeless,
+            is_failing: false.into(),
+        })
     }
 
     pub fn has(&self, blob: BlobId) -> bool {
@@ -104,10 +112,12 @@ impl Blobs {
                 runtime.sleep(rest + RETRY_PAUSE).await;
             }
         };
-        let plain = tokio::select! {
-            fetched = fetch => fetched?,
-            () = silence => return Err(Error::Waiting("the stores do not answer")),
+        let fetched = tokio::select! {
+            fetched = fetch => fetched,
+            () = silence => Err(Error::Waiting("the stores do not answer")),
         };
+        *self.is_failing.lock() = fetched.is_err();
+        let plain = fetched?;
         let (cache, copy) = (self.cache.clone(), plain.clone());
         if offload(&runtime, move || cache.put(blob, &copy)).await.is_err() {
             self.homeless.lock().insert(blob, plain);

@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use cranny_engine::{FileInfo, Space, VersionRef};
 use cranny_format::{
-    Hash,
+    DocPath, Hash,
     document::{BlobId, Chunk, UploadId},
 };
 use futures::future::{RemoteHandle, try_join_all};
@@ -85,6 +85,7 @@ struct Ahead {
 pub struct Reader {
     space: Space,
     blobs: Arc<Blobs>,
+    pub pins: Mutex<BTreeSet<Option<DocPath>>>,
     open: Mutex<LruCache<ChunkKey, Arc<Mutex<Option<Bytes>>>>>,
 }
 
@@ -124,6 +125,7 @@ impl Reader {
         Arc::new(Self {
             blobs: Blobs::new(space.clone(), cache),
             space,
+            pins: Mutex::default(),
             open: LruCache::new(OPEN_CHUNKS_MAX).into(),
         })
     }

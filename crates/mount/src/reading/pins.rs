@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use cranny_engine::{Entry, FileInfo, VersionRef, databases::bond_in};
 use cranny_format::{DocPath, document::BlobId};
 use futures::{StreamExt, stream};
 
@@ -48,6 +49,52 @@ impl Reader {
             }
         }
         Ok((pinned, fitting))
+    }
+
+    pub fn is_failing(&self) -> bool {
+        *self.blobs.is_failing.lock()
+    }
+
+    fn missing_blob(&self, version: VersionRef) -> Result<Option<BlobId>> {
+        for chunk in self.space.chunks_of(version)? {
+            if let Some(blob) = self.nearest(chunk)?.blobs().find(|blob| !self.blobs.has(*blob)) {
+                return Ok(Some(blob));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The last version of a pinned file that is all here, if the present one is not. A database that has
+    /// a log has none.
+    pub fn stand_in(&self, entry: &Entry) -> Result<Option<Entry>> {
+        let is_alone =
+            |file: Option<FileInfo>| file.is_some_and(|it| bond_in(it.attributes).is_none());
+        let is_pinned = self.pins.lock().iter().any(|pin| covers(pin, &Some(entry.path.clone())));
+        if !is_pinned || !is_alone(entry.file) || self.missing_blob(entry.version)?.is_none() {
+            return Ok(None);
+        }
+        let (mut earlier, mut ids) =
+            (self.space.history(entry.version.doc)?, vec![entry.version.id]);
+        while let Some(at) = earlier.iter().position(|it| ids.contains(&it.version.id)) {
+            let it = earlier.swap_remove(at);
+            if is_alone(it.file) && self.missing_blob(it.version)?.is_none() {
+                return Ok(Some(Entry {
+                    version: it.version,
+                    file: it.file,
+                    twins: Vec::new(),
+                    ..entry.clone()
+                }));
+            }
+            ids.extend(it.parents);
+        }
+        Ok(None)
+    }
+
+    /// Fails if what is missing of a version cannot be had now.
+    #[boxed]
+    pub async fn check_reach(&self, version: VersionRef) -> Result<()> {
+        let Some(blob) = self.missing_blob(version)? else { return Ok(()) };
+        Ok(self.blobs.fetch(blob, Need::Now).await?)
     }
 
     /// Fetches these blobs, and has them survive a power cut.

@@ -1,6 +1,6 @@
 //! What a spool's database holds.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use cranny_engine::{Entry, FileInfo, VersionRef};
 use cranny_format::{DocPath, Hash, document::Attributes};
@@ -25,8 +25,30 @@ pub enum Key {
     Sight(DocPath),
     /// The [`Extras`] of the file in a path's [`Record`], if it has any.
     Extras(DocPath),
-    /// The mode that a program here gave to a hook or a launcher with this hash and name.
+    /// The [`OwnModes`] of the hooks and launchers with this hash and name.
     OwnMode(Hash, String),
+    /// What has lately [`Passed`] the brakes.
+    Passed,
+}
+
+/// A change that destroyed a file unasked.
+#[derive(Serialize, Deserialize)]
+pub struct Passed {
+    /// By the wall clock.
+    pub at: Duration,
+    pub harm: Harm,
+    pub path: DocPath,
+    /// Its draft's id and changes.
+    pub draft: (u64, u64),
+    pub victim: VersionRef,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Harm {
+    Deletion,
+    /// A deletion in a repository, which counts towards no brake.
+    Housekeeping,
+    Overwrite,
 }
 
 /// Which versions of a file the programs here know.
@@ -37,6 +59,9 @@ pub struct Sight {
     /// The last of each program, the latest program last.
     pub programs: Vec<(Program, Base)>,
 }
+
+/// The modes that programs here gave to files, by where those were.
+pub type OwnModes = BTreeMap<DocPath, u16>;
 
 /// Pages of a file, by their offsets.
 pub type Pages = BTreeMap<u64, Vec<u8>>;
@@ -70,12 +95,12 @@ pub struct Record {
     pub lineage: Lineage,
     /// `None` if nothing is there now.
     pub node: Option<NodeRecord>,
-    /// Whether the brake holds its deletion.
+    /// Whether a brake holds its change.
     pub is_held: bool,
 }
 
 /// What a changed path's next save goes on from.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Lineage {
     /// Drawn when the path began to differ from the catalogue.
     pub id: u64,

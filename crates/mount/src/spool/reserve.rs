@@ -36,7 +36,7 @@ impl Spool {
         })
     }
 
-    /// Notes that the mount has had to close without some writes. A rename needs no room.
+    /// Notes that the mount has lost some writes. A rename needs no room.
     pub fn mark_dropped(&self) -> io::Result<()> {
         let _ = fs::rename(self.dir.join(RESERVE), self.dir.join(DROPPED));
         files::private_file().truncate(true).open(self.dir.join(DROPPED))?;

@@ -1,58 +1,232 @@
-//! Holding a mass deletion until the user says that she meant it, as a folder does.
+//! Holding a mass deletion or overwriting until the user says that she meant it, as a folder does.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{mem::take, time::Duration};
 
-use cranny_folder::{Answer, BRAKE_FILES_MAX, BRAKE_WINDOW, WaitReason, repository};
+use cranny_engine::{Revision, VersionRef};
+use cranny_folder::{
+    Answer, Answered, BRAKE_WINDOW, WaitReason,
+    policy::{self, Brake, OVERWRITE_WINDOW, Parent},
+    repository,
+};
 use cranny_format::DocPath;
 
-use super::Tree;
-use crate::{error::Result, spool::Note};
+use super::{File, Node, Tree, plain};
+use crate::{
+    error::Result,
+    spool::{
+        Note,
+        records::{Base, Harm, Key, Passed},
+    },
+};
 
-pub(super) const HELD: Option<WaitReason> = Some(WaitReason::DeletionBrake);
+impl Harm {
+    fn reason(self) -> WaitReason {
+        if self == Self::Overwrite { WaitReason::OverwriteBrake } else { WaitReason::DeletionBrake }
+    }
 
-/// When each recent deletion passed.
-#[derive(Default)]
-pub struct Brake(VecDeque<Duration>);
+    fn window(self) -> Duration {
+        if self == Self::Deletion { BRAKE_WINDOW } else { OVERWRITE_WINDOW }
+    }
+}
 
 impl Tree {
     /// Holds these deletions of files if they are too many, or if some are held already.
-    pub(super) fn apply_brake(&mut self, mut deleted: Vec<DocPath>) -> Result<()> {
+    pub(super) fn brake_deletions(&mut self, deleted: &[DocPath]) -> Result<()> {
+        let deleted = deleted.iter().filter(|path| !self.drafts[*path].has_passed).cloned();
         // A repository that stays is only packing its objects.
-        deleted.retain(|path| {
-            !self.drafts[path].has_passed && repository(path).is_none_or(|it| self.is_gone(it))
-        });
-        let (now, passed) = (self.runtime.now(), &mut self.brake.0);
-        passed.retain(|at| now - *at < BRAKE_WINDOW);
-        let stops = passed.len() + deleted.len() > BRAKE_FILES_MAX
-            || deleted.iter().any(|path| self.drafts[path].waits_for == HELD);
-        deleted.retain(|path| self.drafts[path].waits_for != HELD);
-        for path in &deleted {
-            let draft = self.drafts.get_mut(path).expect("it was just found");
-            (draft.waits_for, draft.has_passed) = (HELD.filter(|_| stops), !stops);
-            passed.extend((!stops).then_some(now));
-        }
-        self.note(Note::default(), deleted.iter().filter(|_| stops))
+        let (counted, packed): (Vec<_>, _) =
+            deleted.partition(|path| repository(path).is_none_or(|it| self.is_gone(it)));
+        self.brake(Harm::Deletion, counted)?;
+        self.pass(Harm::Housekeeping, packed)
     }
 
-    /// Settles the deletions that are held, and says how many those were.
-    pub fn answer(&mut self, answer: Answer) -> Result<u64> {
-        let mut held = Vec::new();
-        for (path, draft) in self.drafts.iter_mut().filter(|(_, draft)| draft.waits_for == HELD) {
-            (draft.waits_for, draft.has_passed) = (None, true);
-            held.push(path.clone());
+    /// The same for files that have become noise or nothing. One that is being written is left for later.
+    pub(super) fn brake_overwrites(&mut self, hurry: Option<Duration>) -> Result<()> {
+        let written = self.drafts.iter().filter(|(path, draft)| {
+            let is_written = |node: &Node| {
+                node.file.as_ref().is_some_and(|file| file.stored.is_none())
+                    && (node.writers == 0 || self.has_rested(path, hurry))
+            };
+            !draft.has_passed && !draft.stays_here() && self.node_at(path).is_some_and(is_written)
+        });
+        let (written, mut suspects) = (Vec::from_iter(written.map(|it| it.0.clone())), Vec::new());
+        if !written.iter().any(|path| self.has_rested(path, hurry)) {
+            return Ok(());
         }
-        (self.brake, self.is_due) = (Brake::default(), true);
-        let (count, mut changed) = (held.len() as u64, held.clone());
-        if answer == Answer::Undo {
-            for path in
-                held.into_iter().flat_map(|path| std::iter::successors(Some(path), DocPath::parent))
-            {
-                if self.is_gone(path.as_str()) {
-                    self.drafts.remove(&path);
-                    changed.push(path);
-                }
+        for path in written {
+            let destroys = self.drafts[&path].is_suspect || self.destroys(&path)?;
+            let draft = self.draft(&path);
+            (draft.is_suspect, draft.has_passed) = (destroys, !destroys);
+            let released =
+                draft.waits_for.take_if(|it| !destroys && *it == Harm::Overwrite.reason());
+            draft.is_noted &= released.is_none();
+            suspects.extend(destroys.then_some(path));
+        }
+        self.brake(Harm::Overwrite, suspects)
+    }
+
+    /// The saved file whose place a path's change takes.
+    fn victim(&self, path: &DocPath) -> Result<Option<VersionRef>> {
+        match self.basis(path).versions.first() {
+            Some(version) => Ok(Some(*version)),
+            None => Ok(self.space.entry(path)?.map(|entry| entry.version)),
+        }
+    }
+
+    fn destroys(&self, path: &DocPath) -> Result<bool> {
+        let file = self.node_at(path).and_then(|node| node.file.as_ref());
+        let file = file.filter(|it| it.extras.copy_of.is_none() && !self.is_companion(path));
+        let victim = self.victim(path)?.map(|it| self.space.revision(it)).transpose()?.flatten();
+        let (
+            Some(File { body: Some(body), .. }),
+            Some(Revision { version, path: Some(path), file: Some(old), .. }),
+        ) = (file, victim)
+        else {
+            return Ok(false);
+        };
+        let read = |offset: u64, count: u64| {
+            let mut bytes = vec![0; count as usize];
+            // A file that cannot be read cannot be saved either.
+            let _ = body.snapshot(offset..offset + count).read_at(offset, &mut bytes);
+            bytes
+        };
+        let parent = Parent { path: &path, version, size: old.size };
+        if !policy::destroys(&self.space, parent, body.size(), read)? {
+            return Ok(false);
+        }
+        // A program may have written the same bytes again. The first chunk that differs ends this.
+        let (key, mut end) = (self.space.content_key(), 0);
+        Ok(body.size() != old.size
+            || self.space.chunks_of(version)?.iter().any(|chunk| {
+                end += u64::from(chunk.size);
+                key.hash(&read(end - u64::from(chunk.size), chunk.size.into())) != chunk.id
+            }))
+    }
+
+    fn brake(&mut self, harm: Harm, mut paths: Vec<DocPath>) -> Result<()> {
+        let held = Some(harm.reason());
+        let is_closed = self.drafts.values().any(|draft| draft.waits_for == held);
+        paths.retain(|path| self.drafts[path].waits_for != held);
+        let (mut brake, now) = (Brake::default(), self.runtime.wall());
+        // While it is closed, what passed just before can still be undone.
+        self.passed.retain(|it| {
+            is_closed || it.harm.reason() != harm.reason() || it.at.abs_diff(now) < it.harm.window()
+        });
+        for Passed { path, at, .. } in self.passed.iter().filter(|it| it.harm == harm) {
+            brake.pass([path].into_iter(), *at);
+        }
+        if !is_closed && !brake.stops(paths.iter(), harm.window(), now) {
+            return self.pass(harm, paths);
+        }
+        paths.iter().for_each(|path| self.draft(path).waits_for = held);
+        self.note(Note::default(), &paths)
+    }
+
+    fn pass(&mut self, harm: Harm, paths: Vec<DocPath>) -> Result<()> {
+        if paths.is_empty() {
+            return Ok(());
+        }
+        let at = self.runtime.wall();
+        for path in paths {
+            let (victim, draft) = (self.victim(&path)?, self.draft(&path));
+            draft.has_passed = true;
+            let draft = (draft.lineage.id, draft.lineage.changes);
+            self.passed.extend(victim.map(|victim| Passed { at, harm, path, draft, victim }));
+        }
+        self.store_passed()
+    }
+
+    fn store_passed(&self) -> Result<()> {
+        let mut note = Note::default();
+        note.set(Key::Passed, Some(&self.passed));
+        self.spool.write_through(note)
+    }
+
+    /// Settles the changes that are held, and counts them. Undoing also undoes those that passed just before.
+    pub fn answer(&mut self, answer: Answer) -> Result<Answered> {
+        let held = self.drafts.iter().filter(|(_, draft)| draft.is_held()).map(|it| it.0.clone());
+        let (overwritten, deleted): (Vec<_>, Vec<_>) =
+            held.partition(|it| self.names.contains_key(it));
+        let mut count =
+            Answered { deletions: deleted.len() as u64, overwrites: overwritten.len() as u64 };
+        let mut burst = take(&mut self.passed);
+        burst.retain(|it| match it.harm {
+            Harm::Overwrite => !overwritten.is_empty(),
+            Harm::Deletion => !deleted.is_empty(),
+            Harm::Housekeeping => repository(&it.path).is_some_and(|it| self.is_gone(it)),
+        });
+        self.is_due = true;
+        if answer == Answer::Confirm {
+            for path in overwritten.iter().chain(&deleted) {
+                let draft = self.draft(path);
+                (draft.waits_for, draft.has_passed) = (None, true);
             }
+            self.note(Note::default(), overwritten.iter().chain(&deleted))?;
+            return self.store_passed().map(|()| count);
         }
-        self.note(Note::default(), &changed).map(|()| count)
+        let moved_from = self.moved_from();
+        let sources = overwritten.iter().filter_map(|path| moved_from.get(path));
+        self.unremove(deleted.iter().chain(sources))?;
+        self.discard(overwritten)?;
+        for passed in burst.iter().rev() {
+            let counted = if passed.harm == Harm::Overwrite {
+                &mut count.overwrites
+            } else {
+                &mut count.deletions
+            };
+            *counted += u64::from(self.take_back(passed)?);
+        }
+        self.store_passed().map(|()| count)
+    }
+
+    /// Gives up the unsaved removals of these paths, and of the folders above them.
+    fn unremove<'a>(&mut self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<()> {
+        let all = paths
+            .into_iter()
+            .flat_map(|it| std::iter::successors(Some(it.clone()), DocPath::parent));
+        let gone =
+            std::collections::BTreeSet::from_iter(all.filter(|it| self.is_gone(it.as_str())));
+        self.discard(gone)
+    }
+
+    /// Puts a change's victim back, saved or not, unless anything else has become of it or of its place.
+    fn take_back(&mut self, Passed { harm, path, draft, victim, .. }: &Passed) -> Result<bool> {
+        let Some(Revision { path: Some(saved_at), file: Some(info), .. }) =
+            self.space.revision(*victim)?
+        else {
+            return Ok(false);
+        };
+        let mut heads = self.space.history(victim.doc)?;
+        heads.retain(|it| it.live);
+        let is_own =
+            |it: &Revision| it.author == self.space.device() && it.parents.contains(&victim.id);
+        let place = if *harm == Harm::Overwrite { &saved_at } else { path };
+        let is_saved = match (self.drafts.get(path).map(|it| &it.lineage), &heads[..]) {
+            (Some(lineage), _) if (lineage.id, lineage.changes) == *draft => false,
+            (None, [head]) if is_own(head) && head.path.as_ref().is_none_or(|it| it == path) => {
+                true
+            }
+            _ => return Ok(false),
+        };
+        let is_empty = self.find(path)?.is_none();
+        if is_empty == (*harm == Harm::Overwrite)
+            || place != path && self.find(place)?.is_some()
+            || self.is_under_file(place)
+        {
+            return Ok(false);
+        }
+        self.unremove(&place.parent())?;
+        [path, place].into_iter().try_for_each(|path| self.begin_change(path))?;
+        if is_saved && is_empty {
+            // It goes on from its deletion, and so keeps its history.
+            let (versions, hash) = (vec![heads[0].version], Some(info.hash));
+            self.draft(path).lineage.shown = Base { versions, hash, is_conflict_copy: false };
+        }
+        let (file, mut note) = (self.saved_file(place, *victim, info)?, Note::default());
+        let node =
+            Node::new(Some(place.clone()), self.basis(path), plain(info.attributes), Some(file));
+        self.vacate(path, &mut note);
+        self.add(place, &info.hash, node);
+        self.note(note, [path, place]).map(|()| true)
     }
 }

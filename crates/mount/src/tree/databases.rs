@@ -10,7 +10,10 @@ use cranny_engine::{
     Entry,
     databases::{bond_in, database_of, is_paged, logs_of},
 };
-use cranny_folder::WaitReason;
+use cranny_folder::{
+    WaitReason,
+    policy::databases::{HEAD_BYTES, indexed_by, is_log},
+};
 use cranny_format::DocPath;
 
 use super::{File, Ino, Node, Tree};
@@ -29,8 +32,7 @@ pub type Logs = HashMap<DocPath, Vec<DocPath>>;
 
 /// The database whose log or index this would be by its name.
 fn main_of(path: &DocPath) -> Option<DocPath> {
-    let indexed = || DocPath::new(path.as_str().strip_suffix(INDEX_ENDING)?).ok();
-    database_of(path).map(|(main, _)| main).or_else(indexed)
+    database_of(path).map(|(main, _)| main).or_else(|| indexed_by(path))
 }
 
 fn may_be_database(node: &Node) -> bool {
@@ -50,11 +52,21 @@ impl Tree {
         })
     }
 
+    /// The database that a log was written for, if that is gone.
+    pub(super) fn former_main(&self, log: &DocPath) -> Option<DocPath> {
+        let (main, ending) = database_of(log).filter(|_| !self.is_companion(log))?;
+        let (body, mut head) =
+            (self.node_at(log)?.file.as_ref()?.body.as_ref()?, [0; HEAD_BYTES as usize]);
+        // DuckDB's has no mark.
+        (ending == ".wal" || body.snapshot(0..1).read_at(0, &mut head).is_err() || is_log(&head))
+            .then_some(main)
+    }
+
     /// Whether a file is an empty log or an index, which are as good as none.
     pub(super) fn is_spent(&self, path: &DocPath) -> bool {
         let file = self.node_at(path).and_then(|node| node.file.as_ref());
         let Some(File { body: Some(body), stored: None, .. }) = file else { return false };
-        if !path.as_str().ends_with(INDEX_ENDING) {
+        if indexed_by(path).is_none() {
             return body.size() == 0 && self.is_companion(path);
         }
         // The kernel may still have all that was written to it.
@@ -185,7 +197,8 @@ impl Tree {
             let parts = || [main].into_iter().chain(logs);
             let is_open = parts().filter_map(|it| self.node_at(it)).any(|node| node.writers > 0);
             let mut filled = logs.iter().filter(|log| self.outgoing(log).is_some());
-            if filled.any(|log| is_open || self.drafts[log].stays_here())
+            if filled
+                .any(|log| is_open || self.drafts[log].stays_here() && !self.drafts[log].is_carried)
                 && !parts().all(|part| self.is_unchanged(part))
             {
                 for part in parts() {

@@ -1,13 +1,13 @@
 //! The paths that have changed here, and keeping them in the spool.
 
-use std::time::Duration;
+use std::{sync::Weak, time::Duration};
 
 use cranny_engine::databases::database_of;
-use cranny_folder::{WaitReason, Waiting};
+use cranny_folder::{SkipReason, Skipped, WaitReason, Waiting, policy::Ruling};
 use cranny_format::DocPath;
 use rand::RngExt;
 
-use super::{File, Ino, Lane, Node, Tree, below, brake::HELD};
+use super::{File, Ino, Lane, Node, Sending, Tree};
 use crate::{
     error::Result,
     reading::Stored,
@@ -17,6 +17,7 @@ use crate::{
     },
 };
 
+#[derive(Default)]
 pub struct Draft {
     pub lineage: Lineage,
     /// When it first changed since it was last sent off, and when last.
@@ -26,10 +27,15 @@ pub struct Draft {
     pub is_noted: bool,
     /// The lane that is saving it.
     pub lane: Option<Lane>,
-    /// Whether the rules keep it on this device, once they have been asked.
-    pub is_ignored: Option<bool>,
-    /// Whether the user, or the brake, has let its deletion pass.
+    pub sending: Weak<Sending>,
+    /// What the ignore rules said when they were last asked.
+    pub ruling: Option<Ruling>,
+    /// Whether they cover it just as they did where it was saved, so that its move takes nothing out of the space.
+    pub is_carried: bool,
+    /// Whether the user, or the brakes, have let it pass.
     pub has_passed: bool,
+    /// Whether it is known to destroy a document.
+    pub is_suspect: bool,
     /// Whether the stores cannot lend it their bytes.
     pub needs_body: bool,
     pub waits_for: Option<WaitReason>,
@@ -42,35 +48,24 @@ pub struct Draft {
 pub struct Queue {
     pub paths: Vec<DocPath>,
     pub waiting: Vec<Waiting>,
+    pub skipped: Vec<Skipped>,
     pub troubles: Vec<String>,
 }
 
 impl Draft {
     fn new(lineage: Lineage, now: Duration) -> Self {
-        let (lane, is_ignored, has_passed, needs_body, waits_for, trouble) = Default::default();
-        Self {
-            lineage,
-            first_at: now,
-            last_at: now,
-            is_noted: true,
-            lane,
-            is_ignored,
-            has_passed,
-            needs_body,
-            waits_for,
-            trouble,
-        }
+        Self { lineage, first_at: now, last_at: now, is_noted: true, ..Self::default() }
     }
 
-    /// A document of the space is saved whatever the rules say, since its change would be lost.
-    pub fn stays_here(&self) -> bool {
-        self.is_ignored == Some(true) && self.lineage.shown.versions.is_empty()
+    pub fn is_held(&self) -> bool {
+        self.waits_for.is_some_and(|reason| reason.held_change().is_some())
     }
 }
 
 impl Tree {
     /// Takes up what an earlier run left in the spool.
     pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
+        self.passed = self.spool.get(&Key::Passed)?.unwrap_or_default();
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {
                 let extras = self.spool.get(&Key::Extras(path.clone()))?.unwrap_or_default();
@@ -85,7 +80,10 @@ impl Tree {
                 self.nodes.insert(id, Node::new(Some(path.clone()), origin, attributes, file));
                 self.names.insert(path.clone(), id);
             }
-            let waits_for = HELD.filter(|_| is_held);
+            let waits_for = is_held.then_some(match self.names.contains_key(&path) {
+                true => WaitReason::OverwriteBrake,
+                false => WaitReason::DeletionBrake,
+            });
             self.inherited.push(path.clone());
             self.drafts
                 .insert(path, Draft { waits_for, ..Draft::new(lineage, self.runtime.now()) });
@@ -115,8 +113,12 @@ impl Tree {
         let (now, after) = (self.runtime.now(), self.space.last_written());
         let draft = self.draft(path);
         (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
-        (draft.last_at, draft.is_noted, draft.has_passed, draft.waits_for) =
-            (now, false, false, None);
+        (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
+            (now, false, false, false);
+        // Litter is told by its size too.
+        draft.ruling.take_if(|ruling| *ruling != Ruling::Save);
+        // An overwritten file stays held until it is found sound.
+        draft.waits_for.take_if(|reason| *reason != WaitReason::OverwriteBrake);
         self.is_due = true;
         Ok(())
     }
@@ -129,6 +131,10 @@ impl Tree {
             self.drafts.remove(path);
         }
         self.note(note, &paths)
+    }
+
+    pub fn has_draft(&self, path: &DocPath) -> bool {
+        self.drafts.contains_key(path)
     }
 
     pub(super) fn node_at(&self, path: &DocPath) -> Option<&Node> {
@@ -164,7 +170,7 @@ impl Tree {
         note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {
             draft.is_noted = true;
-            let is_held = draft.waits_for == HELD;
+            let is_held = draft.is_held();
             Record { lineage: draft.lineage.clone(), node: record, is_held }
         });
         note.set(Key::Draft(path.clone()), record.as_ref());
@@ -224,19 +230,39 @@ impl Tree {
             // A folder that waits for its files is no change of its own.
             false => {
                 draft.lane.is_some()
-                    || !draft.lineage.shown.versions.is_empty()
-                        && below(&self.drafts, Some(path)).next().is_none()
+                    || !draft.lineage.shown.versions.is_empty() && !self.has_removals_below(path)
             }
         })
     }
 
+    /// The files that the rules keep here, though their user may not mean that.
+    fn doubted(&self) -> impl Iterator<Item = (&DocPath, &SkipReason)> {
+        let kept = self.drafts.iter().filter(|(_, draft)| draft.stays_here());
+        kept.filter_map(|(path, draft)| match &draft.ruling {
+            Some(Ruling::Skip(reason)) => self.node_at(path)?.file.as_ref().map(|_| (path, reason)),
+            _ => None,
+        })
+    }
+
+    /// Whether work would be lost with this device.
     pub fn has_queued(&self) -> bool {
-        self.queued().next().is_some()
+        self.queued().next().is_some() || self.doubted().next().is_some()
     }
 
     pub fn queue(&self) -> Queue {
         let mut queue = Queue::default();
+        let skipped = |path: &DocPath, reason| Skipped { path: path.as_str().into(), reason };
+        queue.skipped.extend(self.doubted().map(|(path, reason)| skipped(path, reason.clone())));
+        let may_save = self.space.may_save();
         for (path, draft) in self.queued() {
+            if !may_save && draft.lane.is_none() {
+                queue.skipped.push(skipped(path, SkipReason::ReadOnly));
+                continue;
+            }
+            if let Some(Ruling::Wait(why)) = draft.ruling.as_ref().filter(|_| draft.awaits_ruling())
+            {
+                queue.troubles.push(format!("{path} is not saved: {why}"));
+            }
             queue.paths.push(path.clone());
             queue
                 .waiting
@@ -248,21 +274,9 @@ impl Tree {
         queue
     }
 
-    /// The paths that the rules have not been asked about, each with whether it is a folder.
-    pub fn unjudged(&self) -> Vec<(DocPath, bool)> {
-        let paths = self.drafts.iter().filter(|(_, draft)| draft.is_ignored.is_none());
-        paths
-            .filter_map(|(path, _)| Some((path.clone(), self.node_at(path)?.file.is_none())))
-            .collect()
-    }
-
-    pub fn judge(&mut self, path: &DocPath, is_ignored: bool) {
-        self.drafts.entry(path.clone()).and_modify(|draft| draft.is_ignored = Some(is_ignored));
-    }
-
     /// Has the rules be asked again, and failed saves be tried at once.
     pub fn reconsider(&mut self) {
-        self.drafts.values_mut().for_each(|draft| (draft.is_ignored, draft.trouble) = (None, None));
+        self.drafts.values_mut().for_each(|draft| (draft.ruling, draft.trouble) = (None, None));
         self.is_due = true;
     }
 }

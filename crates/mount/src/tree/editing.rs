@@ -1,12 +1,12 @@
 //! The changes that programs make.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use cranny_engine::without_conflict_mark;
+use cranny_engine::{databases::logs_of, without_conflict_mark};
 use cranny_folder::holds_rules;
 use cranny_format::DocPath;
 
-use super::{Draft, FOLDER_MODE, File, Ino, Node, Stat, Tree, join};
+use super::{Draft, FOLDER_MODE, Fate, File, Ino, Node, Sending, Stat, Tree, join};
 use crate::{
     error::{Error, Result, errno},
     programs::Program,
@@ -62,6 +62,9 @@ impl Tree {
         let node = Node::new(Some(path.clone()), Base::default(), attributes, file);
         let ino = self.add(&path, &self.runtime.seed(), node);
         self.date_parent(&path);
+        if !is_stranger {
+            Sending::tell(&self.drafts[&path].sending, Fate::Replaced);
+        }
         match program {
             Some(program) => self.note_known(ino, program, true)?,
             None => self.note_done(Note::default(), [&path]),
@@ -102,7 +105,7 @@ impl Tree {
 
     /// Readies a drafted path for a program's other file, or with `None` for what replaces nothing.
     fn make_way(&mut self, path: &DocPath, program: Option<Program>) -> Result<()> {
-        self.draft(path).is_ignored = None;
+        self.draft(path).ruling = None;
         program.map_or(Ok(()), |program| self.spare_unseen(path, program, false))
     }
 
@@ -163,6 +166,9 @@ impl Tree {
         let file = self.begin_edit(ino, program, from)?;
         (file.stored, file.extras.pages) = Default::default();
         file.extras.copy_of = None;
+        if empties {
+            Sending::tell(&file.sending, Fate::Replaced);
+        }
         Ok(file.body.get_or_insert_with(|| spool.new_body()))
     }
 
@@ -183,6 +189,16 @@ impl Tree {
         let node = self.node_mut(ino)?;
         node.attributes.modified_ns = now;
         Ok(node.file.get_or_insert_default())
+    }
+
+    /// The version that has to be copied to give a file a body. One that it still has serves as well.
+    pub fn take_body(&mut self, ino: Ino) -> Result<Option<Arc<Stored>>> {
+        let file = self.nodes.get_mut(&ino).and_then(|node| node.file.as_mut());
+        let Some(File { stored: Some(stored), body, .. }) = file else { return Ok(None) };
+        let (stored, Some(body)) = (stored.clone(), body.take()) else {
+            return Ok(Some(stored.clone()));
+        };
+        self.give_body(ino, &stored, body).map(|()| None)
     }
 
     /// Gives a file the body that was copied from `source`, unless it has changed meanwhile. A draft
@@ -231,14 +247,18 @@ impl Tree {
 
     /// Removes a file, or an empty folder.
     pub fn remove(&mut self, parent: Ino, name: &str, program: Program) -> Result<()> {
-        self.check_writable()?;
         let (path, mut note) = (self.path_in(parent, name)?, Note::default());
+        // A device that may only read can still drop what only it has.
+        if self.is_closed || self.drafts.get(&path).is_none_or(|it| it.lane.is_some()) {
+            self.check_writable()?;
+        }
         self.last_shown(&path)?.ok_or_else(|| errno(libc::ENOENT))?;
         self.check_empty(&path)?;
         self.keep_folder(parent)?;
         self.begin_change(&path)?;
         self.spare_unseen_backup(&path, program)?;
         self.vacate(&path, &mut note);
+        self.draft(&path).waits_for = None;
         self.note_done(note, [&path]);
         Ok(())
     }
@@ -278,11 +298,18 @@ impl Tree {
         let mut note = Note::default();
         for ((old, new), is_stranger) in moves.iter().zip(strangers) {
             self.vacate(new, &mut note);
+            if !is_stranger {
+                Sending::tell(&self.drafts[new].sending, Fate::Replaced);
+            }
             let ino = self.names.remove(old).expect("it was just found");
             self.names.insert(new.clone(), ino);
             let node = self.nodes.get_mut(&ino).expect("a name has a node");
             node.path = Some(new.clone());
-            node.file.iter_mut().for_each(|file| file.extras.is_stranger = is_stranger);
+            if let Some(file) = &mut node.file {
+                file.extras.is_stranger = is_stranger;
+                Sending::tell(&file.sending, Fate::Moved(new.clone()));
+            }
+            self.draft(new).waits_for = self.draft(old).waits_for.take();
         }
         if is_file && sights.is_empty() {
             // At worst, its next save is kept beside this one.
@@ -341,9 +368,13 @@ impl Tree {
 
     pub(super) fn vacate(&mut self, path: &DocPath, note: &mut Note) {
         self.date_parent(path);
+        for log in logs_of(path) {
+            self.drafts.entry(log).and_modify(|draft| draft.ruling = None);
+        }
         let Some(ino) = self.names.remove(path) else { return };
         let node = self.nodes.get_mut(&ino).expect("a name has a node");
         node.is_removed = true;
+        node.file.iter().for_each(|file| Sending::tell(&file.sending, Fate::Removed));
         node.file
             .iter_mut()
             .flat_map(|it| &mut it.body)

@@ -4,19 +4,24 @@
 //! what the catalogue has. Another device's version gets a new inode, so an open file keeps its bytes
 //! and the kernel may cache them for as long as it likes.
 
+mod aside;
 mod brake;
 mod databases;
 mod drafts;
 mod editing;
 mod inherited;
+mod order;
 mod planning;
 mod receipts;
+mod rules;
+mod sending;
 mod sight;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound,
-    sync::Arc,
+    sync::{Arc, Weak},
+    time::Duration,
 };
 
 use cranny_engine::{Child, Entry, FileInfo, Runtime, Space, VersionRef};
@@ -25,20 +30,21 @@ use cranny_format::{
     DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX, manifest::Vector,
 };
 
-use self::{brake::Brake, drafts::Draft};
+use self::{drafts::Draft, sending::Fate};
 pub use self::{
     drafts::Queue,
     editing::Changes,
     planning::{Job, Lane, Outgoing},
     receipts::Receipt,
+    sending::{RECALLED_BYTES_MIN, Sending},
 };
 use crate::{
     error::{Error, Result, errno},
     programs::Program,
-    reading::Stored,
+    reading::{Reader, Stored},
     spool::{
         Body, Spool,
-        records::{Base, Extras, Key, Sight},
+        records::{Base, Extras, Key, OwnModes, Passed, Sight},
     },
 };
 
@@ -57,6 +63,7 @@ pub struct Tree {
     space: Space,
     runtime: Arc<dyn Runtime>,
     spool: Arc<Spool>,
+    reader: Arc<Reader>,
     nodes: HashMap<Ino, Node>,
     /// The node that each known path showed when it was last looked at.
     names: BTreeMap<DocPath, Ino>,
@@ -69,7 +76,9 @@ pub struct Tree {
     outset: Vector,
     /// The files that programs have open.
     open: BTreeSet<Ino>,
-    brake: Brake,
+    passed: Vec<Passed>,
+    /// The one moment by which a plan goes, so that nothing comes to rest behind the brakes.
+    planned_at: Duration,
     /// Whether some draft may be worth saving.
     is_due: bool,
     is_closed: bool,
@@ -103,6 +112,9 @@ pub struct File {
     may_be_mapped: bool,
     /// Whether it was made in this run, and not opened for writing again after a save.
     is_first_writing: bool,
+    sending: Weak<Sending>,
+    /// Held by whoever is copying it into the spool.
+    pub copying: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// What `stat` says.
@@ -168,13 +180,15 @@ fn join(folder: Option<&DocPath>, name: &str) -> Result<DocPath> {
 }
 
 impl Tree {
-    pub fn new(space: Space, spool: Arc<Spool>, outset: Vector) -> Self {
-        let (nodes, names, drafts, inherited, sights, open, brake) = Default::default();
+    pub fn new(space: Space, spool: Arc<Spool>, reader: Arc<Reader>, outset: Vector) -> Self {
+        let (nodes, names, drafts, inherited, sights, open, passed, planned_at) =
+            Default::default();
         let (runtime, is_due, is_closed) = (space.runtime(), true, false);
         let mut tree = Self {
             space,
             runtime,
             spool,
+            reader,
             nodes,
             names,
             drafts,
@@ -182,7 +196,8 @@ impl Tree {
             sights,
             outset,
             open,
-            brake,
+            passed,
+            planned_at,
             is_due,
             is_closed,
         };
@@ -382,6 +397,10 @@ impl Tree {
         below(&self.drafts, Some(folder)).any(|(path, _)| self.names.contains_key(path))
     }
 
+    fn has_removals_below(&self, folder: &DocPath) -> bool {
+        below(&self.drafts, Some(folder)).any(|(path, _)| !self.names.contains_key(path))
+    }
+
     fn path_in(&self, parent: Ino, name: &str) -> Result<DocPath> {
         join(self.node(parent)?.path.as_ref(), name)
     }
@@ -394,6 +413,9 @@ impl Tree {
         }
         let entry = match self.space.entry(path)? {
             Some(entry) if self.is_foreign_log(&entry)? => None,
+            Some(entry) if self.reader.is_failing() => {
+                self.reader.stand_in(&entry)?.or(Some(entry))
+            }
             entry => entry,
         };
         if entry.is_none() && !self.space.has_below(path)? && !self.has_drafts_below(path) {
@@ -413,12 +435,8 @@ impl Tree {
         }
         let (mut attributes, mut file) = (self.attributes_now(FOLDER_MODE), None);
         if let Some(&Entry { file: Some(info), version, .. }) = entry {
-            attributes = plain(info.attributes);
-            let is_narrowed = vetting::attributes(path, attributes) != attributes
-                && !self.has_own_mode(path, version, info)?;
-            let extras = Extras { is_narrowed, ..Extras::default() };
-            let stored = Some(Stored::new(version, info));
-            file = Some(File { stored, extras, ..File::default() });
+            (attributes, file) =
+                (plain(info.attributes), Some(self.saved_file(path, version, info)?));
         }
         match known.and_then(|ino| Some((ino, self.nodes.get_mut(&ino)?))) {
             Some((ino, node)) => {
@@ -436,10 +454,23 @@ impl Tree {
         }
     }
 
+    fn saved_file(&self, path: &DocPath, version: VersionRef, info: FileInfo) -> Result<File> {
+        let attributes = plain(info.attributes);
+        let is_narrowed = vetting::attributes(path, attributes) != attributes
+            && !self.has_own_mode(path, version, info)?;
+        let extras = Extras { is_narrowed, ..Extras::default() };
+        Ok(File { stored: Some(Stored::new(version, info)), extras, ..File::default() })
+    }
+
     /// Whether a program here gave a version its mode. This device also signs what it only restores.
     fn has_own_mode(&self, path: &DocPath, version: VersionRef, info: FileInfo) -> Result<bool> {
-        let given = self.spool.get(&Key::OwnMode(info.hash, path.file_name().into()))?;
-        if given == Some(plain(info.attributes).mode) {
+        let given: Option<OwnModes> =
+            self.spool.get(&Key::OwnMode(info.hash, path.file_name().into()))?;
+        let saved = plain(info.attributes);
+        if given.into_iter().flatten().any(|(at, mode)| {
+            (at == *path && mode == saved.mode)
+                || vetting::moved_attributes(&at, mode, path, saved) == saved
+        }) {
             return Ok(true);
         }
         // Nothing was recorded before the outset.

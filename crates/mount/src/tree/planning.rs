@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -9,7 +10,7 @@ use cranny_engine::{VersionRef, databases::bond};
 use cranny_folder::repository;
 use cranny_format::{Bond, DocId, DocPath, Hash, document::Attributes};
 
-use super::{File, Ino, Node, Tree, below, plain, receipts::Claim};
+use super::{File, Ino, Node, Sending, Tree, databases::Logs, plain, receipts::Claim};
 use crate::{
     error::Result,
     spool::{Note, Snapshot},
@@ -44,6 +45,7 @@ pub struct Job {
     pub claim: Claim,
     pub base: Vec<VersionRef>,
     pub outgoing: Outgoing,
+    pub sending: Arc<Sending>,
 }
 
 pub enum Outgoing {
@@ -116,12 +118,15 @@ impl Tree {
         }
     }
 
-    /// Hands a lane its next changes. Those from before `hurry` need not have rested.
-    pub fn plan(&mut self, lane: Lane, hurry: Option<Duration>) -> Result<Plan> {
+    /// Has the brakes judge the drafts. It gives the databases, the moves, and the files that are only deleted.
+    pub fn sort_out(
+        &mut self,
+        hurry: Option<Duration>,
+    ) -> Result<(Logs, HashMap<DocPath, DocPath>, Vec<DocPath>)> {
+        self.planned_at = self.runtime.now();
         let mut logs = self.gather_databases()?;
         self.release_versions_that_moved(hurry);
         let moved_from = self.moved_from();
-        // These are saved as a part of another path's change.
         let mut riders = HashSet::<&DocPath>::from_iter(moved_from.values());
         logs.values_mut().for_each(|logs| logs.retain(|log| !riders.contains(log)));
         riders.extend(logs.values().flatten());
@@ -131,13 +136,23 @@ impl Tree {
                 && !riders.contains(path)
         });
         let deleted = Vec::from_iter(deleted.map(|(path, _)| path.clone()));
+        // A program that removes files to write them anew has done so by then.
+        if deleted.iter().any(|path| self.has_rested(path, hurry)) {
+            self.brake_deletions(&deleted)?;
+        }
+        self.brake_overwrites(hurry).map(|()| (logs, moved_from, deleted))
+    }
+
+    /// Hands a lane its next changes. Those from before `hurry` need not have rested.
+    pub fn plan(&mut self, lane: Lane, hurry: Option<Duration>) -> Result<Plan> {
+        let ((logs, moved_from, deleted), shuffles) = (self.sort_out(hurry)?, self.shuffles());
+        let source_of = |path: &DocPath| moved_from.get(path).or(shuffles.get(path));
+        // These are saved as a part of another path's change.
+        let riders =
+            HashSet::<&DocPath>::from_iter(moved_from.values().chain(logs.values().flatten()));
         // Whoever removes a repository removes its folder last.
         let shrinking = deleted.iter().filter(|path| !self.has_rested(path, hurry));
         let mut restless = HashSet::<&str>::from_iter(shrinking.filter_map(repository));
-        // A program that removes files to write them anew has done so by then.
-        if deleted.iter().any(|path| self.has_rested(path, hurry)) {
-            self.apply_brake(deleted.clone())?;
-        }
 
         let (mut plan, mut taken, mut bytes) = (Plan::default(), Vec::new(), 0);
         // Deletions wait for the versions and the repositories of the drafts that are left for later.
@@ -152,7 +167,7 @@ impl Tree {
                 Vec::from_iter([path].into_iter().chain(logs.get(path).into_iter().flatten()));
             let stored = parts.iter().filter_map(|it| Some((*it, self.node_at(it)?.stored()?)));
             let (node, shown) = (self.node_at(path), &draft.lineage.shown);
-            let stays = node.is_some() && draft.stays_here();
+            let stays = node.is_some() && draft.stays_here() && !moved_from.contains_key(path);
             let mut lacks_bytes = false;
             for (part, stored) in stored.clone().filter(|(it, _)| stays || self.needs_body(it)) {
                 let is_now = Lane::of(stored.info.size) == lane && self.has_rested(part, hurry);
@@ -170,8 +185,8 @@ impl Tree {
                     && is_awaited
                     && !self.is_under_file(path);
             let is_ready = |part: &&DocPath| {
-                let mut claimed = [*part].into_iter().chain(moved_from.get(*part));
-                (!self.names.contains_key(*part) || self.drafts[*part].is_ignored.is_some())
+                let mut claimed = [*part].into_iter().chain(source_of(part));
+                !(self.names.contains_key(*part) && self.drafts[*part].awaits_ruling())
                     && claimed.all(|it| self.drafts[it].lane.is_none())
                     && self.has_rested(part, hurry)
             };
@@ -190,23 +205,39 @@ impl Tree {
             needed.extend(stored.map(|(_, it)| it.version));
             is_due |= !waits;
         }
+        self.keep_order(&mut taken, &shuffles);
         self.is_due = is_due || !taken.is_empty();
 
         let unnoted = taken.iter().flatten().filter(|path| !self.drafts[*path].is_noted);
         self.note(Note::default(), Vec::from_iter(unnoted))?;
         let mut note = Note::default();
         plan.has_work = !taken.is_empty() || !plan.need_bodies.is_empty();
-        for parts in taken {
-            let (first, bond) = (plan.jobs.len(), self.bond_for(&parts));
-            for path in &parts {
-                let (source, bond) = (moved_from.get(path), self.outgoing(path).and(bond));
-                match source.is_none() && bond.is_none() && self.is_unchanged(path) {
-                    true => self.drop_draft(path, &mut note)?,
-                    false => plan.jobs.push(self.job(lane, path, source, bond)),
+        let all = HashSet::<&DocPath>::from_iter(taken.iter().flatten());
+        let (left, mut shuffled) = (HashSet::<&DocPath>::from_iter(shuffles.values()), Vec::new());
+        for parts in &taken {
+            let (first, bond) = (plan.jobs.len(), self.bond_for(parts));
+            for path in parts {
+                let (source, bond) = (source_of(path), self.outgoing(path).and(bond));
+                if source.is_none() && bond.is_none() && self.is_unchanged(path) {
+                    self.drop_draft(path, &mut note)?;
+                    continue;
                 }
+                let base = self.base(path, source, left.contains(path));
+                plan.jobs.push(self.job(
+                    lane,
+                    path,
+                    source.filter(|it| !all.contains(it)),
+                    base,
+                    bond,
+                ));
             }
-            plan.knots.extend((parts.len() > 1).then(|| Vec::from_iter(first..plan.jobs.len())));
+            if parts.iter().any(|it| left.contains(it) || shuffles.contains_key(it)) {
+                shuffled.extend(first..plan.jobs.len());
+            } else if parts.len() > 1 {
+                plan.knots.push(Vec::from_iter(first..plan.jobs.len()));
+            }
         }
+        plan.knots.push(shuffled);
         self.spool.take(note).map(|()| plan)
     }
 
@@ -228,7 +259,7 @@ impl Tree {
             return;
         }
         let kept = self.drafts.iter().filter(|(path, draft)| {
-            draft.is_ignored == Some(false) && self.has_rested(path, hurry)
+            !draft.stays_here() && !draft.awaits_ruling() && self.has_rested(path, hurry)
         });
         let kept: HashSet<_> =
             kept.filter_map(|(path, _)| Some(self.node_at(path)?.stored()?.version)).collect();
@@ -239,10 +270,10 @@ impl Tree {
 
     /// Whether the catalogue would show something else at or above a path or its `source`, if its draft were
     /// saved and dropped now. A folder lasts while any document is below it, and displaces a file of its name.
-    fn is_blocked(&self, path: &DocPath, source: Option<&DocPath>) -> bool {
+    pub(super) fn is_blocked(&self, path: &DocPath, source: Option<&DocPath>) -> bool {
         let hides_drafts = |path: &DocPath| {
             self.node_at(path).is_none_or(|node| node.file.is_some())
-                && below(&self.drafts, Some(path)).next().is_some()
+                && self.has_removals_below(path)
         };
         let above = folders_above(path).filter(|it| Some(*it) != source.map(DocPath::as_str));
         let mut above = above.filter_map(|folder| self.drafts.get(folder));
@@ -252,7 +283,7 @@ impl Tree {
     }
 
     /// Such a file waits for the deletions below it, so those must wait for no file.
-    fn is_under_file(&self, path: &DocPath) -> bool {
+    pub(super) fn is_under_file(&self, path: &DocPath) -> bool {
         let mut above = folders_above(path).filter_map(|folder| self.names.get(folder));
         above.any(|ino| self.nodes[ino].file.is_some())
     }
@@ -267,7 +298,8 @@ impl Tree {
         let mut gone: HashMap<_, _> = gone
             .filter_map(|(path, it)| Some((it.lineage.shown.versions.first()?, path)))
             .collect();
-        let leaving = self.drafts.iter().filter(|(_, draft)| !draft.stays_here());
+        let leaving =
+            self.drafts.iter().filter(|(_, draft)| !draft.stays_here() || draft.is_carried);
         let moves = leaving.filter_map(|(path, _)| {
             let source = gone.remove(self.outgoing(path)?.origin.versions.first()?)?;
             // What is in a folder there waits for this move, which must then wait for nothing.
@@ -277,8 +309,8 @@ impl Tree {
         moves.collect()
     }
 
-    fn has_rested(&self, path: &DocPath, hurry: Option<Duration>) -> bool {
-        let (draft, now) = (&self.drafts[path], self.runtime.now());
+    pub(super) fn has_rested(&self, path: &DocPath, hurry: Option<Duration>) -> bool {
+        let (draft, now) = (&self.drafts[path], self.planned_at);
         let is_open = self.node_at(path).is_some_and(|node| node.writers > 0);
         draft.trouble.as_ref().is_none_or(|(_, at)| now >= *at + RETRY_PAUSE)
             && (now >= draft.last_at + if is_open { REST_WHILE_OPEN } else { REST }
@@ -289,14 +321,46 @@ impl Tree {
                 || hurry.is_some_and(|asked_at| draft.first_at <= asked_at))
     }
 
+    /// The versions that a path's change supersedes. Those that it hides are not among them if they `have_left`.
+    fn base(&self, path: &DocPath, source: Option<&DocPath>, have_left: bool) -> Vec<VersionRef> {
+        let (lineage, node) = (&self.drafts[path].lineage, self.outgoing(path));
+        let file = node.and_then(|node| node.file.as_ref());
+        let is_as_shown = node
+            .and_then(Node::stored)
+            .is_some_and(|it| lineage.shown.versions.contains(&it.version));
+        let seen = lineage.seen.as_ref().filter(|_| file.is_some() && !is_as_shown);
+        let replaced = Some(seen.unwrap_or(&lineage.shown)).filter(|_| !have_left);
+        let moved = source.map(|it| &self.drafts[it].lineage.shown);
+        let is_stranger =
+            file.is_some_and(|it| it.extras.is_stranger) && node.map(|it| &it.origin) != replaced;
+        // The first of these goes on, and the other is deleted.
+        let bases = if is_stranger { [moved, replaced] } else { [replaced, moved] };
+        let stranger =
+            replaced.and_then(|it| it.versions.first()).filter(|_| is_stranger && moved.is_none());
+        let anew =
+            |it: &VersionRef| VersionRef { doc: DocId::random(&mut self.runtime.rng()), ..*it };
+        let mut base = Vec::from_iter(stranger.map(|it| anew(it).offshoot()));
+        for one in bases.into_iter().flatten() {
+            // A conflict copy that is changed, or a file that a folder replaces, leaves its document.
+            let leaves =
+                node.is_some() && (one.is_conflict_copy || one.hash.is_some() != file.is_some());
+            base.extend(
+                one.versions.first().filter(|_| leaves && base.is_empty()).map(|it| it.offshoot()),
+            );
+            base.extend(Vec::from_iter(one.versions.iter().filter(|it| !base.contains(it))));
+        }
+        base
+    }
+
     fn job(
         &mut self,
         lane: Lane,
         path: &DocPath,
         source: Option<&DocPath>,
+        base: Vec<VersionRef>,
         bond: Option<Bond>,
     ) -> Job {
-        let (lineage, node) = (&self.drafts[path].lineage, self.outgoing(path));
+        let node = self.outgoing(path);
         let outgoing = match node.map(|it| (&it.file, Attributes { bond, ..it.attributes })) {
             None => Outgoing::Deleted,
             Some((Some(File { stored: Some(it), .. }), attributes)) => {
@@ -307,31 +371,17 @@ impl Tree {
             }
             Some(_) => Outgoing::Folder,
         };
-        let is_file = node.is_some_and(|node| node.file.is_some());
-        let is_as_shown =
-            matches!(outgoing, Outgoing::Copy(_, it) if lineage.shown.versions.contains(&it));
-        let replaced =
-            lineage.seen.as_ref().filter(|_| is_file && !is_as_shown).unwrap_or(&lineage.shown);
-        let moved = source.map(|it| &self.drafts[it].lineage.shown);
-        let is_stranger = node.is_some_and(|it| {
-            it.origin != *replaced && it.file.as_ref().is_some_and(|it| it.extras.is_stranger)
-        });
-        // The first of these goes on, and the other is deleted.
-        let bases = if is_stranger { [moved, Some(replaced)] } else { [Some(replaced), moved] };
-        let stranger = replaced.versions.first().filter(|_| is_stranger && moved.is_none());
-        let anew =
-            |it: &VersionRef| VersionRef { doc: DocId::random(&mut self.runtime.rng()), ..*it };
-        let mut base = Vec::from_iter(stranger.map(|it| anew(it).offshoot()));
-        for one in bases.into_iter().flatten() {
-            // A conflict copy that is changed, or a file that a folder replaces, leaves its document.
-            let leaves = node.is_some() && (one.is_conflict_copy || one.hash.is_some() != is_file);
-            base.extend(
-                one.versions.first().filter(|_| leaves && base.is_empty()).map(|it| it.offshoot()),
-            );
-            base.extend(Vec::from_iter(one.versions.iter().filter(|it| !base.contains(it))));
-        }
+        let size = node.and_then(|node| node.file.as_ref()).map(File::size);
         let claim = self.claim(path, source);
         self.hold_for(lane, &claim);
-        Job { claim, base, outgoing }
+        let draft = self.draft(path);
+        let is_ruled =
+            claim.node.is_some() && draft.lineage.shown.versions.is_empty() && !draft.is_carried;
+        let sending = Sending::new(is_ruled.then(|| path.clone()), size);
+        draft.sending = Arc::downgrade(&sending);
+        if let Some(file) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)?.file.as_mut()) {
+            file.sending = Arc::downgrade(&sending);
+        }
+        Job { claim, base, outgoing, sending }
     }
 }

@@ -15,8 +15,8 @@ use crate::{
     error::Result,
     reading::Stored,
     spool::{
-        Note,
-        records::{Base, Key},
+        Note, Spool,
+        records::{Base, Key, OwnModes},
     },
 };
 
@@ -51,22 +51,27 @@ impl Receipt {
 }
 
 impl Node {
-    /// Goes on from a saved version, and notes in `own` what of that needs no vetting.
-    fn accept(&mut self, receipt: &Receipt, is_as_sent: bool, own: &mut Note) {
+    /// Goes on from a saved version, and notes what of that needs no vetting.
+    fn accept(&mut self, receipt: &Receipt, is_as_sent: bool, spool: &Spool) -> Result<()> {
         let (old, path) =
             (std::mem::replace(&mut self.origin, receipt.base()), receipt.claim.path());
-        let Some((file, info)) = self.file.as_mut().zip(receipt.file) else { return };
+        let Some((file, info)) = self.file.as_mut().zip(receipt.file) else { return Ok(()) };
+        let mut own = Note::default();
         let is_copy = file.stored.is_some() || file.extras.copy_of.is_some();
         if old.hash != Some(info.hash) && !is_copy && vetting::may_be_settings(path) {
             own.set(Key::OwnSettings(info.hash), Some(&()));
         }
         let attributes = plain(info.attributes);
         if !file.extras.is_narrowed && vetting::attributes(path, attributes) != attributes {
-            own.set(Key::OwnMode(info.hash, path.file_name().into()), Some(&attributes.mode));
+            let key = Key::OwnMode(info.hash, path.file_name().into());
+            let mut modes: OwnModes = spool.get(&key)?.unwrap_or_default();
+            modes.insert(path.clone(), attributes.mode);
+            own.set(key, Some(&modes));
         }
         if is_as_sent || file.stored.as_ref().is_some_and(|it| it.info.hash == info.hash) {
             file.stored = Some(Stored::new(receipt.version, info));
         }
+        spool.write_through(own)
     }
 }
 
@@ -105,7 +110,7 @@ impl Tree {
     /// Drops the drafts that are saved as they stand, and has the others go on from what was saved.
     /// Each receipt comes with whether the stores have its content. Doing this twice changes nothing.
     pub fn accept(&mut self, receipts: &[(Receipt, bool)]) -> Result<()> {
-        let (mut note, mut own) = (Note::default(), Note::default());
+        let (mut note, mut remembered) = (Note::default(), Ok(()));
         let (mut changed, mut finished) = (HashSet::new(), HashSet::new());
         for (receipt @ Receipt { claim, .. }, is_whole) in receipts {
             let drafts = Vec::from_iter(claim.drafts.iter().filter_map(|(path, id, changes)| {
@@ -131,7 +136,8 @@ impl Tree {
                 }
             }
             if let Some(node) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)) {
-                node.accept(receipt, finished.contains(claim.path()), &mut own);
+                let is_as_sent = finished.contains(claim.path());
+                remembered = remembered.and(node.accept(receipt, is_as_sent, &self.spool));
             }
             for (path, mut sight, before) in sights {
                 sight.advance(&before, &self.basis(path));
@@ -156,7 +162,7 @@ impl Tree {
             self.drop_draft(path, &mut note)?;
         }
         self.is_due = true;
-        let remembered = self.spool.write_through(own).and(self.flush_sights());
+        let remembered = remembered.and(self.flush_sights());
         self.note(note, &changed).and(remembered)
     }
 

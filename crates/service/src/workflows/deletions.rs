@@ -15,6 +15,7 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
     let session = cx.whole_session(&args.folder).await?;
     cx.catch_up(&session).await?;
     let folder = &session.folder;
+    session.mount.apply_brakes()?;
     let status = session.mount.add_to(folder.scan().await?);
     let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
     if args.shown.is_some_and(|shown| shown != (deletions, overwrites)) {
@@ -23,12 +24,15 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
     if args.verdict == Some(Verdict::Confirm) {
         let Answered { deletions: deleted, overwrites: overwritten } =
             cx.retry(|| folder.answer(Answer::Confirm)).await?;
-        let deleted = deleted + session.mount.answer(Answer::Confirm)?;
+        let mounted = session.mount.answer(Answer::Confirm)?;
+        let (deleted, overwritten) =
+            (deleted + mounted.deletions, overwritten + mounted.overwrites);
         passes::pass(cx, &session).await?;
         cx.reply(Reply::Confirmed { deleted, overwritten });
     } else if args.verdict == Some(Verdict::Undo) {
         let undone = cx.retry(|| folder.answer(Answer::Undo)).await?;
-        let files = undone.deletions + undone.overwrites + session.mount.answer(Answer::Undo)?;
+        let both = [undone, session.mount.answer(Answer::Undo)?];
+        let files = both.iter().map(|it| it.deletions + it.overwrites).sum();
         let others =
             Vec::from_iter(status.waiting.iter().filter(|it| it.reason.held_change().is_none()));
         let after = passes::pass(cx, &session).await?;

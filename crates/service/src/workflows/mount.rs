@@ -158,6 +158,16 @@ pub fn report(slots: &[Slot], cx: &Context) -> Result<()> {
 /// Saves the changes of a space's mount, and fails if any is left.
 pub async fn save(slot: &Slot, session: &Session, cx: &Context) -> Result<(), Failure> {
     cx.retry(|| session.mount.sync()).await?;
+    if let Some(it) = session.mount.skipped().map_err(|it| Failure::from(&it))?.first() {
+        let why = format!(
+            "only the mount of {} has {:?}: {}",
+            words::path(slot.folder()),
+            it.path,
+            it.reason
+        );
+        let hint = "Nothing was removed. Do that, or move the file off this device. `cranny status` lists all such.";
+        return Err(Failure::error(why).hint(hint));
+    }
     check_saved(slot, cx)
 }
 

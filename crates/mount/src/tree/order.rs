@@ -1,0 +1,66 @@
+//! Changes that must not be saved before others.
+
+use std::collections::{HashMap, HashSet};
+
+use cranny_folder::{is_backup, repository};
+use cranny_format::DocPath;
+
+use super::Tree;
+
+/// For each path whose file has come from one that another file has taken since, that path.
+pub type Shuffles = HashMap<DocPath, DocPath>;
+
+fn is_object(path: &DocPath) -> bool {
+    repository(path).is_some_and(|it| cranny_folder::is_object(path, it))
+}
+
+impl Tree {
+    pub(super) fn shuffles(&self) -> Shuffles {
+        let taken_over = self.drafts.iter().filter_map(|(path, draft)| {
+            let (node, shown) = (self.node_at(path)?, &draft.lineage.shown);
+            let is_another = node.file.is_some() && shown.hash.is_some() && node.origin != *shown;
+            Some((shown.versions.first().filter(|_| is_another)?, path))
+        });
+        let mut taken_over: HashMap<_, _> = taken_over.collect();
+        let sources = HashSet::<&DocPath>::from_iter(taken_over.values().copied());
+        let moves = self.drafts.iter().filter_map(|(path, draft)| {
+            let node = self.node_at(path)?;
+            let source =
+                taken_over.remove(node.origin.versions.first()?).filter(|it| *it != path)?;
+            // The newcomer waits for this move. A ring of them goes in one save, and so in one lane.
+            let may_jam = draft.waits_for.is_some()
+                || self.is_blocked(path, None)
+                || sources.contains(path) && node.stored().is_none();
+            (!may_jam && !draft.stays_here() && !is_backup(source, path))
+                .then(|| (path.clone(), source.clone()))
+        });
+        moves.collect()
+    }
+
+    /// Leaves out a file whose name another has yet to give up, and a repository's references to
+    /// objects that are not saved yet.
+    pub(super) fn keep_order(&self, taken: &mut Vec<Vec<DocPath>>, shuffles: &Shuffles) {
+        loop {
+            let all = HashSet::<DocPath>::from_iter(taken.iter().flatten().cloned());
+            let is_file = |path: &DocPath| self.node_at(path).is_some_and(|it| it.file.is_some());
+            let objects = self.drafts.iter().filter(|(path, draft)| {
+                is_object(path) && is_file(path) && !draft.stays_here() && !all.contains(*path)
+            });
+            let growing =
+                HashSet::<&str>::from_iter(objects.filter_map(|(path, _)| repository(path)));
+            let unmoved = shuffles.iter().filter(|(path, _)| !all.contains(*path));
+            let occupied = HashSet::<&DocPath>::from_iter(unmoved.map(|(_, source)| source));
+            let waits = |path: &DocPath| {
+                occupied.contains(path)
+                    || is_file(path)
+                        && !is_object(path)
+                        && repository(path).is_some_and(|it| growing.contains(it))
+            };
+            let count = taken.len();
+            taken.retain(|parts| !parts.iter().any(waits));
+            if taken.len() == count {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Which drafts the ignore rules keep on this device.
+
+use cranny_folder::policy::{Rules, Ruling};
+use cranny_format::DocPath;
+
+use super::{Draft, File, Tree, join};
+use crate::error::Result;
+
+impl Draft {
+    /// A document of the space is saved whatever the rules say, since its change would be lost.
+    fn is_ruled(&self) -> bool {
+        self.lineage.shown.versions.is_empty()
+    }
+
+    pub fn stays_here(&self) -> bool {
+        self.is_ruled() && self.ruling.as_ref().is_some_and(keeps)
+    }
+
+    /// Whether the rules have yet to say if it may be saved.
+    pub fn awaits_ruling(&self) -> bool {
+        self.is_ruled() && matches!(self.ruling, None | Some(Ruling::Wait(_)))
+    }
+}
+
+fn keeps(ruling: &Ruling) -> bool {
+    matches!(ruling, Ruling::KeepHere | Ruling::Skip(_))
+}
+
+/// The name of the topmost folder that keeps a file here, or an empty one if only its own name does.
+fn cause<'a>(rules: &Rules, path: &'a str) -> Option<&'a str> {
+    let mut folders = path.match_indices('/').map(|(end, _)| &path[..end]);
+    match folders.find(|folder| keeps(&rules.on(folder, None, |_| true))) {
+        Some(folder) => folder.rsplit('/').next(),
+        None => keeps(&rules.on(path, Some(0), |_| true)).then_some(""),
+    }
+}
+
+impl Tree {
+    /// The paths to ask the rules about: those that await that, or else `all` that they count for.
+    pub fn to_rule_on(&self, all: bool) -> Vec<DocPath> {
+        let due = self.drafts.iter().filter(|(path, draft)| {
+            self.names.contains_key(*path) && (draft.awaits_ruling() || all && draft.is_ruled())
+        });
+        due.map(|(path, _)| path.clone()).collect()
+    }
+
+    pub fn has_rules_in_doubt(&self) -> bool {
+        self.drafts.values().any(|draft| draft.awaits_ruling() && draft.ruling.is_some())
+    }
+
+    pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {
+        let Some(node) = self.node_at(path).filter(|_| self.drafts.contains_key(path)) else {
+            return Ok(());
+        };
+        let is_there = |it: DocPath| match self.drafts.contains_key(&it) {
+            true => self.names.contains_key(&it),
+            false => self.space.entry(&it).is_ok_and(|entry| entry.is_some()),
+        };
+        let has_sibling = |name: &str| join(path.parent().as_ref(), name).is_ok_and(is_there);
+        let ruling = rules.on(path.as_str(), node.file.as_ref().map(File::size), has_sibling);
+        let of_main = self.former_main(path).map(|main| rules.on(main.as_str(), Some(0), |_| true));
+        let ruling = of_main.filter(keeps).unwrap_or(ruling);
+        let origin = node.origin.versions.first().filter(|_| keeps(&ruling));
+        let from = origin.map(|it| self.space.revision(*it)).transpose()?.flatten();
+        let is_carried = (from.and_then(|it| it.path))
+            .is_some_and(|from| cause(rules, from.as_str()) == cause(rules, path.as_str()));
+        self.is_due |= self.drafts[path].ruling.as_ref() != Some(&ruling);
+        let draft = self.draft(path);
+        (draft.ruling, draft.is_carried) = (Some(ruling), is_carried);
+        Ok(())
+    }
+}
