@@ -301,7 +301,7 @@ impl Tree {
             if !is_stranger {
                 Sending::tell(&self.drafts[new].sending, Fate::Replaced);
             }
-            let ino = self.names.remove(old).expect("it was just found");
+            let ino = self.unname(old).expect("it was just found");
             self.names.insert(new.clone(), ino);
             let node = self.nodes.get_mut(&ino).expect("a name has a node");
             node.path = Some(new.clone());
@@ -371,7 +371,7 @@ impl Tree {
         for log in logs_of(path) {
             self.drafts.entry(log).and_modify(|draft| draft.ruling = None);
         }
-        let Some(ino) = self.names.remove(path) else { return };
+        let Some(ino) = self.unname(path) else { return };
         let node = self.nodes.get_mut(&ino).expect("a name has a node");
         node.is_removed = true;
         node.file.iter().for_each(|file| Sending::tell(&file.sending, Fate::Removed));

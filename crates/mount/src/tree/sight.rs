@@ -192,6 +192,16 @@ impl Tree {
         self.note(Note::default(), &source)
     }
 
+    /// Takes its node from a path. If that had been moved there, what it hid was seen or spared then.
+    pub(super) fn unname(&mut self, path: &DocPath) -> Option<Ino> {
+        let (before, ino) = (self.basis(path), self.names.remove(path)?);
+        let last = self.basis(path);
+        if last != before {
+            self.sights.insert(path.clone(), Some(Sight { last, programs: Vec::new() }));
+        }
+        Some(ino)
+    }
+
     pub fn flush_sights(&mut self) -> Result<()> {
         let mut note = Note::default();
         for (path, sight) in &self.sights {
