@@ -18,8 +18,8 @@ to add. Before each decision, an admin gives up any addition whose place already
 **Cost.** `store add` takes S longer, and up to 3L more while a store is out. A rotation that adds a store takes a few gets, and at most one lease's
 wait. A server cannot be renamed by adding it under its new name with the same path: add an empty path on it.
 
-**Not covered.** A store that does not answer in three tries is passed over, or no dead one could be replaced. So a wiped store whose old name is out
-just then is still taken for a new one.
+**A store that is out.** One that does not answer in three tries is passed over, or no dead one could be replaced. The admin repeats the trial when it is back, removes
+the new name if they are one place, and says so in its status. Until that admin runs again, the place counts twice.
 
-**Tests.** The cases `one-store-under-two-names`, `wiped-store-is-added-under-a-second-name`, `remembered-store-is-added-under-a-second-name` and
+**Tests.** The cases `one-store-under-two-names`, `wiped-store-whose-old-name-is-out-counts-twice`, `wiped-store-is-added-under-a-second-name`, `remembered-store-is-added-under-a-second-name` and
 `two-admins-add-one-store-under-two-names`.

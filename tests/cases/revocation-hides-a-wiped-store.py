@@ -24,7 +24,10 @@ def check() -> str:
             store.heal({})
             if CONTROL:
                 ana.do("sync")
-            keep_signposts(world, ana.do("revoke", laptop.name, "--since", "now"))
+            # Nobody says that the store was wiped, which would have it refilled in any case. So only `done` waits.
+            _, lines, text = ana.attempt("revoke", laptop.name, "--since", "now", timeout=30)
+            expect("store restored" in text, f"`revoke` does not get as far as the wiped store: {text[-300:]}")
+            keep_signposts(world, lines)
             for _ in range(2):
                 keep_signposts(world, ana.do("sync"))
         warnings, (status, recovered, text) = ana.do("status")[0]["warnings"], try_kit(world, "spare")

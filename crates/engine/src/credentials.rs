@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Error, Power, Result, Space, Stage,
-    own_logins::RECHECK_PAUSE,
+    places::RECHECK_PAUSE,
     state::{
         State,
         store_notes::{Note, Word},

@@ -20,6 +20,7 @@
 //! | `revocation` | cut off, drain, move |
 //! | `restores` | deciding that a store has gone back to a backup, and what follows |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
+//! | `places` | telling a store from another place at its URL |
 //! | `own_logins` | checking a device's own logins, and telling the admins of them |
 //! | `spare_logins` | the same for the logins that it holds for other places on a store's server |
 //! | `links` | read-only links to one document |
@@ -52,6 +53,7 @@ mod news;
 mod on_demand;
 mod own_logins;
 mod placement;
+mod places;
 mod promise;
 mod reach;
 mod remarks;

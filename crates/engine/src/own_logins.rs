@@ -5,7 +5,7 @@
 //! each user a folder of their own, and that acknowledges everything. And the admins are told of it,
 //! so that this device's revocation waits for one that can list or undelete.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::collections::BTreeMap;
 
 use cranny_format::{
     Hash, StoreId, encode,
@@ -13,22 +13,14 @@ use cranny_format::{
     keys::DeviceKeys,
 };
 use futures::future::join_all;
-use parking_lot::Mutex;
 
 use crate::{
-    Batch, Db, Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
+    Batch, Db, Error, Power, Result, Space, Traffic,
     credentials::holders::{RETRIAL_PATIENCE, RETRIAL_PERIOD},
+    places::ELSEWHERE,
     state::store_notes::{Note, Word},
     tables::{self, Key, Table},
 };
-
-/// How long the outcome of a failed check stands.
-pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
-
-const ELSEWHERE: &str = "this device's own login shows nothing of the space, as if the server gave it \
-    another folder; run `cranny store login URL` with one for the same folder, or with `--forget`. If \
-    the store was wiped, sync another device first. With none left, run `cranny store login URL` in a \
-    terminal, and say so when it asks";
 
 /// How often a power is tried before an open answer counts as "can". No note is taken back.
 const TRIALS_MAX: usize = 3;
@@ -42,10 +34,6 @@ pub(crate) enum Finding {
     /// Of a store: this disk has a credential beside the one in use, which can undelete there.
     UnusedUndeletes,
 }
-
-/// For each store, the turn at checking its login, and until when it counts as another place.
-#[derive(Default)]
-pub(crate) struct LoginChecks(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Duration>>>>);
 
 /// The row that every database has whose logins are checked.
 pub(crate) fn checked_since_start() -> Key {
@@ -142,18 +130,6 @@ impl Space {
         Ok(self.owes_spare_checks()? || self.has_unstated_notes()?)
     }
 
-    /// Has every put and delete wait for [`Self::require_right_place`].
-    pub(crate) fn guard_logins(&self) {
-        if self.reach.env.own_credentials.is_empty() {
-            return;
-        }
-        let space = self.downgrade();
-        self.reach.guard_writes(Box::new(move |store| {
-            let space = space().ok_or(Error::Closed);
-            Box::pin(async move { space?.require_right_place(store).await })
-        }));
-    }
-
     /// Whether a credential has been seen to show the space.
     pub(crate) fn is_known_place(&self, spec: &StoreSpec) -> Result<bool> {
         self.has_found(Finding::ShowsSpace, spec)
@@ -164,32 +140,13 @@ impl Space {
     }
 
     /// A store under this device's own login, unless that is the credential which all share.
-    fn own_login(&self, store: StoreId) -> Option<StoreSpec> {
+    pub(crate) fn own_login(&self, store: StoreId) -> Option<StoreSpec> {
         let shared = self.reach.spec(store)?;
         Some(shared.with_own(&self.reach.env.own_credentials)).filter(|own| *own != shared)
     }
 
     fn accepted_login(&self, store: StoreId) -> Option<StoreSpec> {
         self.own_login(store).filter(|own| !self.reach.env.undecided_logins.contains(&own.url))
-    }
-
-    async fn require_right_place(&self, store: StoreId) -> Result<()> {
-        let Some(own) = self.own_login(store) else { return Ok(()) };
-        // A store that is emptied has no sign of the space left, and nothing of worth either.
-        let is_live = self.with(|state| state.is_live_store(store));
-        if !is_live || self.is_known_place(&own)? {
-            return Ok(());
-        }
-        let turn = self.login_checks.0.lock().entry(store).or_default().clone();
-        let mut refused_until = turn.lock().await;
-        if self.now() >= *refused_until {
-            if self.is_same_place(&own).await? {
-                return Ok(());
-            }
-            *refused_until = self.now() + RECHECK_PAUSE;
-        }
-        let cause = StoreError { kind: StoreErrorKind::Refused, message: ELSEWHERE.into() };
-        Err(Error::Unavailable { url: own.url, cause })
     }
 
     /// Notes a login for the log, and then what it can do.

@@ -177,6 +177,8 @@ impl Space {
         if self.has_lost_history(state) || state.role(self.me) < Role::Writer && has_orphans() {
             warnings.push(Warning::LostHistory);
         }
+        let twins = state.places.twins.iter();
+        warnings.extend(twins.map(|store| Warning::TwinStore(self.reach.url(*store))));
         warnings.sort_by_cached_key(Warning::to_string);
         warnings.dedup_by_key(|warning| warning.to_string());
         warnings

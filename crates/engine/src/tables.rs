@@ -234,6 +234,8 @@ pub enum Table {
     Hidden = 0x7b,
     /// No key: this admin's count on each store, and what is owed to those that have gone back.
     Restores = 0x7c,
+    /// No key: which stores may be other places than they seem.
+    Places = 0x63,
     /// Store for content only: when a pass last asked it for what was deleted.
     GlancedAt = 0x7d,
     /// No key: an epoch, and when a pass first found that another admin had left those below it open.

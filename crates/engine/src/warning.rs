@@ -44,6 +44,11 @@ pub enum Warning {
         /// How many others do.
         others: usize,
     },
+    /// The store at this URL proved to be another of the space's.
+    #[error(
+        "{0} is another of this space's stores under a second name, so it is removed again; run `cranny store add` with another server"
+    )]
+    TwinStore(String),
     /// Some content is on too few stores.
     #[error(
         "some saved changes have fewer copies than they should; this device makes the rest when every store answers"

@@ -5,6 +5,7 @@
 //! 2. It is done once, besides, nothing is left under any key that they could obtain.
 //! 3. A credential that can list or undelete holds either back until it is cancelled.
 //! 4. An absent witness holds `done` back until it is heard or a person does without it.
+//! 5. So does a store that may be another place, or that keeps what it deletes.
 //!
 //! Only [`Evidence::judge`] makes a [`Done`].
 
@@ -47,6 +48,8 @@ pub struct Evidence {
     pub has_strangers: bool,
     /// A store that has gone back to a backup, and is not swept yet.
     pub restored: Option<RestoredStore>,
+    /// A store whose deletions prove nothing.
+    pub suspect: Option<SuspectStore>,
     /// The most pressing credential that a target may still use.
     pub credential: Option<Credential>,
     /// The witnesses whose word is missing, less those that a person does without.
@@ -125,6 +128,26 @@ pub struct RestoredStore {
     pub may_open_a_pickup: bool,
 }
 
+/// A store that may still hold what a revocation has deleted from it.
+#[derive(Clone, Debug)]
+pub struct SuspectStore {
+    /// Its URL.
+    pub url: String,
+    /// What it has done.
+    pub fault: Fault,
+    /// Whether a cut-off rests on its deletions.
+    pub may_open_a_pickup: bool,
+}
+
+/// Why a store's deletions prove nothing. Remarks store it by position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fault {
+    /// It showed nothing of the space, so its URL may have led to another place.
+    Blank,
+    /// It went on serving an object after deleting it twice.
+    Undeleted,
+}
+
 /// A credential that can list or undelete.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Credential {
@@ -195,6 +218,8 @@ pub enum Blocker {
     FullLook,
     /// The sweep of the store at this URL.
     Restored(String),
+    /// The mending of the store at this URL, or an admin's word that it was wiped.
+    Suspect(String, Fault),
     /// The recall of their loans.
     Lender,
     /// The emptying of a vault.
@@ -238,6 +263,11 @@ impl Evidence {
         if let Some(store) = self.restored.as_ref().filter(|it| it.may_open_a_pickup) {
             return Verdict::Pending(Blocker::Restored(store.url.clone()));
         }
+        let suspect = self.suspect.as_ref().map(|it| Blocker::Suspect(it.url.clone(), it.fault));
+        let may_open_a_pickup = self.suspect.as_ref().is_some_and(|it| it.may_open_a_pickup);
+        if let Some(blocker) = suspect.clone().filter(|_| may_open_a_pickup) {
+            return Verdict::Pending(blocker);
+        }
         if self.word == Word::OnItsWay {
             return Verdict::Pending(Blocker::Statement);
         }
@@ -245,7 +275,8 @@ impl Evidence {
             return Verdict::Pending(blocker);
         }
         let absent = || (!self.absent.is_empty()).then(|| Blocker::Witnesses(self.absent.clone()));
-        let Some(blocker) = self.work_left().or_else(|| credential(Stage::Done)).or_else(absent)
+        let Some(blocker) =
+            self.work_left().or_else(|| credential(Stage::Done)).or(suspect).or_else(absent)
         else {
             return Verdict::Done(Done(()));
         };
@@ -354,6 +385,12 @@ impl fmt::Display for Blocker {
             Self::Restored(store) => {
                 return write!(f, "{store} to answer and be swept, because it has gone back to a backup; if it is gone for good, run `cranny store destroyed`");
             }
+            Self::Suspect(store, Fault::Blank) => {
+                return write!(f, "what {store} held to come back, because it was found empty, as if its disk were not mounted; if it was wiped, run `cranny store restored FOLDER {store}` on an admin's device");
+            }
+            Self::Suspect(store, Fault::Undeleted) => {
+                return write!(f, "{store} to stop serving what it has deleted; remove its old versions at the provider, or cancel its credential if a thief may be putting them back, and run this again");
+            }
             Self::Credential(Credential { store, can_undelete, remedy, .. }) => {
                 let power = if *can_undelete { "undelete" } else { "list" };
                 let wish = match remedy {
@@ -400,6 +437,7 @@ mod tests {
             has_undecided: false,
             has_strangers: false,
             restored: None,
+            suspect: None,
             credential: None,
             absent: Vec::new(),
         };

@@ -18,12 +18,12 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    address::{Address, Location},
+    address::{Address, Location, NEXTCLOUD_PATH},
     allowance::{Allowance, BRIEF_PAUSE_MAX},
     backend::{Answer, Backend, Doubt, Failure, Retry, Verb, random_key},
     descriptors::Budget,
     fullness::Fullness,
-    logins::Logins,
+    logins::{Guard, Logins},
     pacing::{LARGE_BYTES_MIN, Pacer, Slot},
     silence::Silence,
     trouble::{seems_full, timed_out, too_large, unreachable},
@@ -96,7 +96,13 @@ impl Client {
         Self {
             backend,
             pacer: Pacer::new(allowance, descriptors),
-            logins: Logins::new(matches!(address.location, Location::WebDav(_))),
+            logins: match &address.location {
+                Location::WebDav(url) if url.path().contains(NEXTCLOUD_PATH) => {
+                    Logins::new(Guard::Nextcloud)
+                }
+                Location::WebDav(_) => Logins::new(Guard::Password),
+                _ => Logins::new(Guard::Token),
+            },
             witness: Witness::default(),
             fullness: Fullness::default(),
             silence: Silence::default(),
@@ -124,10 +130,17 @@ impl Client {
         self.throttlings.load(Relaxed)
     }
 
+    /// Sends one request in its turn, and draws nothing about the store from its outcome.
+    pub async fn once(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<(), StoreError> {
+        let _slot = self.pacer.admit(traffic, 0, RATIONED_PATIENCE).await?;
+        self.backend.send(key, verb, traffic).await.map(drop).map_err(|failure| failure.error)
+    }
+
     /// Carries out a request, and returns only an answer that is known to be the store's.
     async fn confirmed(&self, name: Name, verb: Verb, traffic: Traffic) -> Outcome {
         let (key, is_delete) = (name.to_string(), matches!(verb, Verb::Delete));
         let sent = if let Verb::Put(bytes, _) = &verb { Some(bytes.clone()) } else { None };
+        let limit = if let Verb::Get { limit } = verb { Some(limit) } else { None };
         let mut answer = self.ask(&key, verb, traffic).await?;
         if let Some(sent) = sent.filter(|_| answer.doubt.is_some()) {
             return Box::pin(self.read_put_back(&key, sent, traffic)).await.map(|()| None);
@@ -142,6 +155,10 @@ impl Client {
         }
         if let Some(doubt) = answer.doubt {
             Box::pin(self.dispel(doubt, traffic)).await?;
+            // The store may have come back only after something else had answered for it.
+            if let Some(limit) = limit.filter(|_| answer.object.is_some()) {
+                answer = Box::pin(self.ask(&key, Verb::Get { limit }, traffic)).await?;
+            }
         }
         Ok(answer.object)
     }

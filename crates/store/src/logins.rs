@@ -3,7 +3,10 @@
 //! Servers take that for guessing. Nextcloud shuts a whole network out after ten failed logins in
 //! half an hour, and with it the devices that have the right password.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use cranny_env::{StoreError, StoreErrorKind};
 use parking_lot::Mutex;
@@ -18,8 +21,21 @@ const PASSWORD_PAUSES: &[u64] = &[15, 300, 1800];
 /// Nobody guesses tokens, so nothing is gained by missing the moment at which one works again.
 const TOKEN_PAUSES: &[u64] = &[1, 2, 4, 8];
 
+/// For a password that has worked in this run, on a server that is not known to lock networks out. Its
+/// directory of users may only be restarting.
+const PROVEN_PAUSES: &[u64] = &[10, 15, 15, 20, 30, 30, 60, 60, 60, 300];
+
+/// What a server is likely to make of failed logins.
+#[derive(Clone, Copy)]
+pub(crate) enum Guard {
+    Token,
+    Password,
+    Nextcloud,
+}
+
 pub(crate) struct Logins {
-    pauses: &'static [u64],
+    guard: Guard,
+    has_worked: AtomicBool,
     refusal: Mutex<Option<Refusal>>,
 }
 
@@ -31,9 +47,17 @@ struct Refusal {
 }
 
 impl Logins {
-    pub fn new(is_password: bool) -> Self {
-        let pauses = if is_password { PASSWORD_PAUSES } else { TOKEN_PAUSES };
-        Self { pauses, refusal: Mutex::default() }
+    pub fn new(guard: Guard) -> Self {
+        Self { guard, has_worked: AtomicBool::new(false), refusal: Mutex::default() }
+    }
+
+    fn pause_after(&self, tries: usize) -> Duration {
+        let pauses = match self.guard {
+            Guard::Token => TOKEN_PAUSES,
+            Guard::Password if self.has_worked.load(Relaxed) => PROVEN_PAUSES,
+            Guard::Password | Guard::Nextcloud => PASSWORD_PAUSES,
+        };
+        Duration::from_secs(pauses[tries.min(pauses.len()) - 1])
     }
 
     /// Gives the moment at which a request goes, or else repeats the store's refusal.
@@ -42,8 +66,7 @@ impl Logins {
     pub fn admit(&self) -> Result<Instant, StoreError> {
         let now = Instant::now();
         let Some(refusal) = &mut *self.refusal.lock() else { return Ok(now) };
-        let pause = || Duration::from_secs(self.pauses[refusal.tries.min(self.pauses.len()) - 1]);
-        if refusal.tried_at.is_some_and(|at| now < at + pause()) {
+        if refusal.tried_at.is_some_and(|at| now < at + self.pause_after(refusal.tries)) {
             return Err(refusal.error.clone());
         }
         (refusal.tries, refusal.tried_at) = (refusal.tries + 1, Some(now));
@@ -57,6 +80,7 @@ impl Logins {
 
     /// Takes note of how a request that went at `sent` has ended.
     pub fn note(&self, sent: Instant, failure: Option<&Failure>) {
+        self.has_worked.fetch_or(failure.is_none(), Relaxed);
         let mut refusal = self.refusal.lock();
         match (failure, &mut *refusal) {
             (None, _) => *refusal = None,
@@ -83,7 +107,7 @@ mod tests {
 
     fn refused() -> Logins {
         let error = StoreError { kind: StoreErrorKind::Refused, message: "no".into() };
-        let logins = Logins::new(true);
+        let logins = Logins::new(Guard::Password);
         logins.note(Instant::now(), Some(&Failure { is_bad_login: true, ..Failure::last(error) }));
         logins
     }

@@ -42,11 +42,23 @@ impl Space {
                     doubts.answering.remove(&spec.id);
                 });
             }
+            if !state.standing.stores.contains_key(&spec.id) {
+                state.places.edit(update, |places| {
+                    places.vouched.insert(spec.id);
+                    places.twins.clear();
+                });
+            }
             state.wish_store(update, spec);
             Ok(())
         })?;
         self.writer.note_quiet_by(self.now() + self.staleness());
         Ok(())
+    }
+
+    /// Asks only for what `to` changes in `from`, the description that the caller began with. What has been
+    /// decided since stays, and so does the rest of a change that still waits.
+    pub fn change_store(&self, from: &StoreSpec, to: StoreSpec) -> Result<()> {
+        self.set_store(self.with(|state| state.with_change(from, to)))
     }
 
     /// Fails unless the space can use a store for content only, or otherwise, as `spec` says.

@@ -6,23 +6,31 @@ use cranny_format::{
     Name, StoreId,
     card::{Card, Flaw, Sheet, Trail},
     keys::PairSecret,
+    limits::SMALL_RECORD_BYTES_MAX,
     pickup::{Notice, Ticket, write_quorum},
 };
-use futures::future::{join_all, try_join_all};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 
 use super::{
     CardLog,
-    outside::{Homes, Outside},
+    outside::{Homes, Outside, STRAGGLER_TIME},
     sheet::is_withheld,
 };
 use crate::{
-    Error, Power, Result, Traffic,
+    Error, Power, Result, StoreError, StoreErrorKind, Traffic,
     reach::{Cover, Reach},
 };
 
 /// The most pickups that are followed. A thief could lay any number of trails.
 const PICKUPS_MAX: usize = 1024;
+
+const ELSEWHERE: &str = "it shows nothing of the device, as if its disk were not mounted; if it was wiped, \
+    an admin has to finish this";
 
 /// Why a card cannot say that its device is cut off from a space.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -65,7 +73,8 @@ pub(super) struct Cut<'a> {
     reach: Reach,
     pair: PairSecret,
     pickups: Vec<Pickup>,
-    /// The notices' names of the pickups that were found, in this attempt or an earlier one.
+    /// The notices' names of the pickups that were found, in this attempt or an earlier one, and the
+    /// shares' names for the stores on which they were.
     seen: &'a Mutex<BTreeSet<Name>>,
     /// The pickup that was announced last, and how many were.
     latest: (Option<Ticket>, u32),
@@ -116,6 +125,7 @@ impl<'a> Cut<'a> {
                 futures::join!(self.wait_out(deleted), can_undelete(&reach, stores));
             if is_all? {
                 self.verdict(has_left)?;
+                self.require_right_places()?;
                 return if undeletes? { Err(Doubt::Flaw(Flaw::Undelete)) } else { Ok(()) };
             }
         }
@@ -150,17 +160,88 @@ impl<'a> Cut<'a> {
         look?;
         let (homes, place) = (self.reach.existing(&ticket.homes), ticket.notice());
         let needed = write_quorum(ticket.homes.len()).min(homes.len());
+        let shown = match self.was_seen(ticket) {
+            true => self.homes_that_show(ticket, &homes, needed).await,
+            false => Vec::new(),
+        };
+        let homes = if shown.len() >= needed { shown.clone() } else { homes };
         let notice = async {
-            if self.was_seen(ticket) {
+            // Anywhere else it would make the next attempt take that place for the store.
+            if !shown.is_empty() {
                 // A full store refuses it, and the cut-off holds without.
                 let sealed = place.seal(&Notice, &mut self.reach.runtime().rng());
                 let _ = self
                     .reach
-                    .put_until(&Cover::READ_LEASE, &homes, place.name, sealed, needed)
+                    .put_until(
+                        &Cover::READ_LEASE,
+                        &shown,
+                        place.name,
+                        sealed,
+                        needed.min(shown.len()),
+                    )
                     .await;
             }
         };
         futures::join!(notice, self.reach.erase_shares(ticket, &homes, needed)).1
+    }
+
+    /// Those of a pickup's homes that show something of the device. It waits little once `needed` have.
+    /// An empty folder at a store's URL would confirm any deletion.
+    async fn homes_that_show(
+        &self,
+        ticket: &Ticket,
+        homes: &[StoreId],
+        needed: usize,
+    ) -> Vec<StoreId> {
+        let look = async |home: StoreId| {
+            for (share, notice) in self.names_on(home).filter(|_| !self.has_shown(home)) {
+                let get =
+                    |name| self.reach.get(home, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+                let (found, told) = futures::join!(get(share), get(notice));
+                if [found, told].into_iter().flatten().flatten().any(|bytes| !bytes.is_empty()) {
+                    self.seen.lock().insert(share);
+                }
+            }
+        };
+        let mut looks = FuturesUnordered::from_iter(homes.iter().copied().map(look));
+        while self.shown_homes(ticket).len() < needed && looks.next().await.is_some() {}
+        self.reach.runtime().timeout(STRAGGLER_TIME, looks.count()).await;
+        self.shown_homes(ticket)
+    }
+
+    /// The names of each pickup's share and notice on a store.
+    fn names_on(&self, home: StoreId) -> std::vec::IntoIter<(Name, Name)> {
+        let names = self.pickups.iter().filter_map(|Pickup { ticket, .. }| {
+            let index = ticket.homes.iter().position(|it| *it == home)?;
+            Some((ticket.share_name(index), ticket.notice().name))
+        });
+        Vec::from_iter(names).into_iter()
+    }
+
+    fn has_shown(&self, home: StoreId) -> bool {
+        self.names_on(home).any(|(share, _)| self.seen.lock().contains(&share))
+    }
+
+    fn shown_homes(&self, ticket: &Ticket) -> Vec<StoreId> {
+        self.reach.existing(&ticket.homes).into_iter().filter(|it| self.has_shown(*it)).collect()
+    }
+
+    /// Fails if a pickup's removal rests on a store that has shown nothing of the device.
+    fn require_right_places(&self) -> Result<()> {
+        let present =
+            self.pickups.iter().filter(|it| it.may_be_present && self.was_seen(&it.ticket));
+        for Pickup { ticket, .. } in present {
+            let (mut blank, shown) = (self.reach.existing(&ticket.homes), self.shown_homes(ticket));
+            if shown.len() >= write_quorum(ticket.homes.len()).min(blank.len()) {
+                continue;
+            }
+            blank.retain(|home| !shown.contains(home));
+            let elsewhere =
+                StoreError { kind: StoreErrorKind::Unreachable, message: ELSEWHERE.into() };
+            let cause = self.reach.trouble(blank[0]).unwrap_or(elsewhere);
+            return Err(Error::Unavailable { url: self.reach.url(blank[0]), cause });
+        }
+        Ok(())
     }
 
     /// Waits until no lease rests on these shares. Says `false` if another pickup has turned up.
@@ -170,11 +251,16 @@ impl<'a> Cut<'a> {
         let reachable = self.pickups.iter().filter(|it| !self.is_withheld(&it.ticket));
         let reachable = reachable.filter(|it| !reach.existing(&it.ticket.homes).is_empty());
         let leases = try_join_all(Vec::from_iter(reachable.map(|it| reach.lease_of(&it.ticket))));
-        let was_back = reach.read_back(deleted, Traffic::Control, &|_| Ok(()));
-        let (was_back, leases, trails, is_forwarded) =
-            futures::try_join!(was_back, leases, self.read_trails(), self.is_latest_forwarded())?;
+        let back = reach.read_back(deleted.clone(), Traffic::Control, &|_| Ok(()));
+        let (back, leases, trails, is_forwarded) =
+            futures::try_join!(back, leases, self.read_trails(), self.is_latest_forwarded())?;
         if self.follow(trails) {
             return Ok(false);
+        }
+        if self.pickups.iter().any(|it| back.reopens(&reach, &it.ticket, &deleted)) {
+            return Err(Error::Waiting(
+                "a store still serves the device's keys, which it confirmed deleting",
+            ));
         }
         if self.pickups.iter().any(|it| self.is_withheld(&it.ticket)) {
             self.doubt.get_or_insert(Doubt::Flaw(Flaw::Withheld));
@@ -182,7 +268,7 @@ impl<'a> Cut<'a> {
             self.doubt.get_or_insert(Doubt::LostTrack);
         }
         // A repair's put may have landed after the deletion, and given the device one more lease.
-        let unseen = if was_back { reach.now() } else { unseen };
+        let unseen = if back.was_any { reach.now() } else { unseen };
         reach.runtime().sleep_until(unseen + leases.into_iter().max().unwrap_or_default()).await;
         Ok(true)
     }

@@ -23,7 +23,7 @@ use crate::{
 const OBJECT_BYTES_MAX: usize = 128 << 10;
 
 /// How long the last store is awaited. It matters only if another has lost data.
-const STRAGGLER_TIME: Duration = Duration::from_millis(400);
+pub(super) const STRAGGLER_TIME: Duration = Duration::from_millis(400);
 
 /// How long a silent store may hold a new card up.
 const TRIAL_TIME: Duration = Duration::from_secs(15);

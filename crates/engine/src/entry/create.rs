@@ -110,6 +110,7 @@ impl Space {
         let history =
             History { founding, records: Vec::new(), signers: [kit_keys.identity()].into() };
         let chain = Proven::new(space, history, None).expect("a founding with one admin is sound");
+        let stores = epoch.stratum.stores.clone();
         let (db, wall) = (env.disk.open(&keys.database_key())?, env.runtime.wall().as_secs());
         Self::initialise(
             &db,
@@ -120,6 +121,7 @@ impl Space {
         let signpost = Signpost { space, issuer: keys.identity(), number: 1, homes };
         let kit = Kit { secret: kit_keys.root().clone(), signpost };
         let this = Self::assemble(reach, space, keys, db, true)?;
+        this.edit_places(|places| places.vouched.extend(stores))?;
         this.publish_first_epoch().await?;
         this.clock().sleep_until(visible).await;
         this.reach.set_anchor(anchor)?;

@@ -10,7 +10,8 @@ use cranny_format::{StoreId, envelope::Place, limits::SMALL_RECORD_BYTES_MAX};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
-use crate::{Error, Result, Space, Traffic, reach::Cover, state::State, tables::Table};
+use super::Restores;
+use crate::{Error, Result, Space, Traffic, reach::Cover, tables::Table};
 
 /// How many of a store's [`Unanswered`] counts are remembered.
 const UNANSWERED_MAX: usize = 64;
@@ -28,10 +29,10 @@ impl CountTurns {
     }
 }
 
-impl State {
+impl Restores {
     /// Whether a store has taken a count of this device's.
     pub fn has_count_on(&self, store: StoreId) -> bool {
-        self.restores.counts.get(&store).is_some_and(Option::is_some)
+        self.counts.get(&store).is_some_and(Option::is_some)
     }
 }
 
@@ -40,6 +41,7 @@ impl Space {
     /// a vault has used it.
     #[boxed]
     pub(crate) async fn read_count(&self, store: StoreId) -> Result<()> {
+        self.review_place(store).await?;
         let mut unanswered = self.count_turns.take(store).await;
         let is_watched = self.top().stratum.stores.contains(&store)
             || self.with(|state| state.keeps_a_vault_on(store));
@@ -55,6 +57,7 @@ impl Space {
     /// read after them. That can take S longer.
     #[boxed]
     pub(crate) async fn raise_count(&self, store: StoreId, guard: Option<Place>) -> Result<()> {
+        self.review_place(store).await?;
         let mut unanswered = self.count_turns.take(store).await;
         let Some(guard) = guard else {
             return self.compare_and_raise(store, &mut unanswered).await;

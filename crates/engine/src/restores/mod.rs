@@ -22,12 +22,13 @@ use cranny_format::{
     epoch::{EpochId, StoreState},
     pickup::read_quorum,
 };
-use cranny_protocol::revocation::RestoredStore;
+use cranny_protocol::revocation::{Fault, RestoredStore};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::counts::CountTurns;
 use crate::{
     Db, Error, Result, Space, Traffic,
+    places::Sight,
     revocation::Search,
     state::State,
     tables::{self, Table},
@@ -93,8 +94,8 @@ impl State {
 }
 
 impl Space {
-    /// Takes the user's word that a store has gone back to a backup. That holds at once, and until
-    /// [`Self::mend_restored`] or a running device's duties have dealt with it.
+    /// Takes the user's word that a store has gone back to a backup or to an empty disk, and that what it
+    /// held before is gone. That holds at once, and until [`Self::mend_restored`] or a running device's duties have dealt with it.
     pub fn declare_restored(&self, store: StoreId) -> Result<()> {
         self.with(State::require_admin)?;
         match self.with(|state| state.standing.stores.get(&store).map(|it| it.state)) {
@@ -103,8 +104,36 @@ impl Space {
                 "that store was declared destroyed, so no device uses or sweeps it; wipe it again"
                     .into(),
             )),
-            Some(_) => self.note_gone_back(store, true),
+            Some(_) => {
+                self.note_gone_back(store, true)?;
+                self.vouch_for(store)?;
+                self.accept_place(store)
+            }
         }
+    }
+
+    /// The stores that have shown nothing of the space, and of which no admin has said that they were wiped.
+    pub fn blank_stores(&self) -> Vec<StoreId> {
+        self.with(|state| {
+            let all = state.standing.stores.keys().copied();
+            all.filter(|store| !state.suspicions_of(*store, Fault::Blank).is_empty()).collect()
+        })
+    }
+
+    /// Looks at a store's place before a count is put there. Contents that return have missed all
+    /// deletions since, as a backup has.
+    async fn review_place(&self, store: StoreId) -> Result<()> {
+        if !self.top().stratum.stores.contains(&store)
+            || self.look_at_place(store).await? != Sight::Back
+        {
+            return Ok(());
+        }
+        let over = self.with(|state| state.own_suspicions_of(store, Fault::Blank));
+        self.note_gone_back(store, true)?;
+        self.edit_places(|places| {
+            places.settle(&over);
+            places.returned.insert(store);
+        })
     }
 
     /// Sweeps and refills a store that has gone back, and fails while any of that is left.
@@ -121,6 +150,9 @@ impl Space {
             self.tend().await?;
         }
         let waits = self.replenish_once().await?;
+        // Another admin may have met the store before its refill.
+        self.accept_place(store)?;
+        self.tell_of_restores().await?;
         self.tend_vault().await?;
         if waits || self.with(|state| state.restores.unfilled.contains(&store)) {
             return Err(Error::Waiting("some copies wait for a store that is out, or for a move"));
@@ -160,8 +192,9 @@ impl Space {
             return Ok(false);
         }
         // A backup from before the refill may lack the marker, and must show all the same.
-        if self.with(|it| it.has_count_on(store) && it.standing.top.stratum.stores.contains(&store))
-        {
+        if self.with(|it| {
+            it.restores.has_count_on(store) && it.standing.top.stratum.stores.contains(&store)
+        }) {
             self.raise_count(store, None).await.or_else(Error::unless_transient)?;
         }
         if total() != before {
@@ -220,7 +253,9 @@ impl Space {
     ) -> Result<()> {
         self.read_count(store).await?;
         let is_doubted = |it: &State| {
-            it.restores.unswept.contains_key(&store) || it.doubted_stores().contains(&store)
+            it.restores.unswept.contains_key(&store)
+                || it.doubted_stores().contains(&store)
+                || leaving.is_empty() && !it.suspicions_of(store, Fault::Undeleted).is_empty()
         };
         match self.with(is_doubted) || self.is_vacated(store) {
             true => self.sweep_store(store, Search::Markers, leaving).await,
@@ -240,7 +275,14 @@ impl Space {
         let owed = self.with(|state| state.restores.unswept.get(&store).copied());
         self.tell_of_restores().await?;
         let awaited = self.with(|state| state.sweeps_awaited_of(store));
-        let search = if awaited.is_empty() { search } else { Search::Complete };
+        // Only a sweep after the move asks for all that the store has kept.
+        let mut undeleted = self.with(|state| state.suspicions_of(store, Fault::Undeleted));
+        undeleted.retain(|_| {
+            self.with(|it| it.is_acting_admin() && !it.owes_move()) && leaving.is_empty()
+        });
+        let kept = self.with(|state| state.places.times_kept);
+        let search =
+            if awaited.is_empty() && undeleted.is_empty() { search } else { Search::Complete };
         let search = owed.map_or(search, |owed| owed.search.max(search));
         if search == Search::Complete {
             // The user may have spoken before the backup must show.
@@ -257,6 +299,9 @@ impl Space {
         self.sweep_emptied_epochs(store, search, leaving).await?;
         links?;
         self.advance_sweep(store, owed, |_| None)?;
+        if self.with(|state| state.places.times_kept == kept && state.cuts_owed().is_empty()) {
+            self.edit_places(|places| places.settle(&undeleted))?;
+        }
         // It may have gone back again meanwhile.
         self.tell_of_restores().await?;
         self.tell_of_sweep(&awaited).await

@@ -98,7 +98,9 @@ impl Space {
     /// A copy of a disk finds the count that the other has put, and must not take the seat to say so.
     #[boxed]
     pub(crate) async fn tell_of_restores(&self) -> Result<()> {
-        if self.is_seated()? { self.tell_of_stores(State::untold_restores).await } else { Ok(()) }
+        // A suspicion must not be settled before the restore that replaces it is known.
+        let untold = |state: &State| [state.untold_restores(), state.untold_of_places()].concat();
+        if self.is_seated()? { self.tell_of_stores(untold).await } else { Ok(()) }
     }
 
     /// The same for a sweep that has ended. If nobody hears of it, it is made again.

@@ -207,7 +207,7 @@ impl Space {
             return Ok(stores);
         } else if look == Look::ReadBack {
             self.secure_members(members).await?;
-            return self.confirm_gone(served, Traffic::Move).await.map(|()| stores);
+            return self.read_back(served, Traffic::Move).await.map(|_| stores);
         }
         self.reach.rare("a store served what was archived or bundled");
         // Stores that went back to a backup may have lost the archive that stands in for these logs.

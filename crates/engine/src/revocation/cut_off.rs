@@ -137,7 +137,7 @@ impl Space {
             .filter_map(|(store, _)| self.reach.spec(*store))
             .map(|spec| spec.staleness);
         let staleness = stale.fold(self.staleness(), Duration::max);
-        let homes = deleted.iter().map(|(store, _)| *store).collect();
+        let homes = BTreeSet::from_iter(deleted.iter().map(|(store, _)| *store));
         let unseen = self.now()
             + if self.keeps(Safeguard::StalenessWait) { staleness } else { Duration::ZERO };
         self.clock().sleep_until(unseen).await;
@@ -167,12 +167,14 @@ impl Space {
         // The first pass has waited out the leases.
         let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
         let leases = try_concurrently(REQUESTS_AT_ONCE, leases);
-        let gone = self.read_back(deleted, Traffic::Control);
+        let gone = self.read_back(deleted.clone(), Traffic::Control);
         let (announcements, gone, leases) =
             tokio::join!(biased; look_for_announcements(), gone, leases);
         let mut has_moved_on = announcements?;
         // A repair's put may have landed after the deletion, and given the device one more lease.
-        let unseen = if gone? { self.now() } else { unseen };
+        let back = gone?;
+        let is_reopened = tickets.iter().any(|it| back.reopens(&self.reach, it, &deleted));
+        let unseen = if back.was_any { self.now() } else { unseen };
         let lease = leases?.into_iter().max();
         let lapses_at = unseen + lease.unwrap_or_default();
         let lapsed = async {
@@ -182,9 +184,13 @@ impl Space {
             self.clock().sleep_until(lapses_at).await;
             Ok(())
         };
-        let for_good = self.confirm_powers(homes, &[Power::Undelete], Traffic::Control);
-        let (lapsed, for_good) = tokio::join!(biased; lapsed, for_good);
-        for_good.and(lapsed)?;
+        let for_good = self.confirm_powers(homes.clone(), &[Power::Undelete], Traffic::Control);
+        // A place that may be the wrong one holds back the verdict, and none of the work.
+        let in_use = homes.iter().filter(|home| self.top().stratum.stores.contains(home));
+        let places = Vec::from_iter(in_use.map(|home| self.look_at_place(*home)));
+        let places = try_concurrently(REQUESTS_AT_ONCE, places);
+        let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
+        for_good.and(lapsed).and(places)?;
         if !is_told {
             // A device that moves its pickup needs a lease S after its announcement is saved. With no
             // notice to stop it sooner, every announcement that it can act on shows only now.
@@ -200,11 +206,15 @@ impl Space {
             if state.local.cloned {
                 return Err(Error::Cloned);
             }
-            if opened.len() < count || has_moved_on {
+            if opened.len() < count || has_moved_on || is_reopened {
                 state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
             } else if !everywhere && state.doubts.uncut.contains(&device) {
                 state.doubts.edit(update, |doubts| doubts.uncut.remove(&device));
             }
+            state.places.edit(update, |places| match everywhere {
+                true => _ = places.cut_on.remove(&device),
+                false => _ = places.cut_on.insert(device, homes),
+            });
             state.edit_local(update, |local| {
                 let cut = local.cuts.entry(device).or_default();
                 *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;

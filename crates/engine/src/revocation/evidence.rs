@@ -72,6 +72,7 @@ impl State {
             is_void: self.has_lost_reach(lost),
             has_admin: self.acting_admins().next().is_some(),
             restored: self.restored_store(devices),
+            suspect: self.suspect_store(devices),
             has_undecided: !self.undecided(lost).is_empty(),
             has_strangers: !self.strangers(lost).is_empty() || self.has_lost_reach(lost),
             credential: self.outstanding_credentials(devices).first().map(Into::into),

@@ -174,7 +174,10 @@ impl Space {
         let stores = markers.iter().map(|(store, _)| *store);
         let stores = stores.filter(|_| !self.stratum(job.below).excluded.is_empty()).collect();
         let powers = [Power::List, Power::ListOpenly, Power::Undelete];
+        let places = &self.reach.existing(&self.stores_of(job.from.clone()));
         let read_back = async {
+            try_concurrently(STORES_AT_ONCE, places.iter().map(|it| self.keep_a_sign_on(*it)))
+                .await?;
             let erase =
                 |(store, name): &(StoreId, Name)| self.reach.erase(*store, *name, Traffic::Move);
             try_concurrently(STORES_AT_ONCE, markers.iter().map(erase)).await?;
@@ -236,7 +239,7 @@ impl Space {
         let (gone, restored) =
             (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
         // A marker that came back, and is deleted again, may be from a restore since that look.
-        if tokio::try_join!(biased; gone, restored)?.0 {
+        if tokio::try_join!(biased; gone, restored)?.0.was_any {
             self.wait_out_staleness(job).await;
             self.sweep_if_restored_during(job).await?;
         }
@@ -268,6 +271,7 @@ impl Space {
             let next = state.job_after(job).map(Fact::Clear);
             let seen = state.tell_of_full_look(&job.from.iter().copied().collect());
             let words = vouched.into_iter().chain(seen.filter(|_| job.moves));
+            let words = words.chain(state.untold_suspicions());
             Ok(Draft::from(Vec::from_iter(words.chain([cleared]).chain(next))))
         };
         let then = |state: &mut State, update: &mut Update| state.expect_latecomers(update, job);

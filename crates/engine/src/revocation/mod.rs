@@ -17,7 +17,6 @@ mod hints;
 mod latecomers;
 mod logins;
 mod pieces;
-mod place;
 mod pleas;
 mod powers;
 mod precedence;

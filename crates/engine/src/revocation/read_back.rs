@@ -1,13 +1,20 @@
 //! Reading deletions back.
 //!
 //! An object that is served after its deletion means a store that is staler than its bound, a store
-//! that does not delete, or a thief who puts it back. The first two must hold a revocation up. The
-//! last must not, or a thief could do so for ever; and what a thief puts, they already have.
+//! that does not delete, or a thief who puts it back. The first is waited out. The others look alike,
+//! so they hold up none of a revocation's work, and only its verdict.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, epoch::StoreSpec, manifest::Job};
+use cranny_format::{
+    Name, StoreId,
+    epoch::StoreSpec,
+    manifest::Job,
+    pickup::{Ticket, read_quorum},
+};
+use cranny_protocol::revocation::Fault;
+use rand::RngExt;
 
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
@@ -38,6 +45,30 @@ fn copies(named: Vec<(StoreId, impl Named)>) -> Copies {
     named.into_iter().map(|(store, name)| (store, name.into())).collect()
 }
 
+/// What was served after its deletion.
+#[derive(Default)]
+pub(crate) struct Back {
+    /// Whether anything had to be deleted again.
+    pub was_any: bool,
+    /// What is served even after that.
+    served: Copies,
+    /// The stores on which some of that was never seen absent.
+    keepers: BTreeSet<StoreId>,
+}
+
+impl Back {
+    /// Whether a pickup opens with the shares that are back, and those that were not `deleted`.
+    pub fn reopens(&self, reach: &Reach, ticket: &Ticket, deleted: &[(StoreId, Name)]) -> bool {
+        let homes = reach.existing(&ticket.homes);
+        let shares =
+            ticket.homes.iter().enumerate().map(|(at, home)| (*home, ticket.share_name(at)));
+        let (gone, left): (Vec<_>, Vec<_>) =
+            shares.filter(|it| homes.contains(&it.0)).partition(|it| deleted.contains(it));
+        let back = copies(gone).iter().filter(|it| self.served.contains(it)).count();
+        back > 0 && back + left.len() >= read_quorum(ticket.homes.len())
+    }
+}
+
 /// Is told of a store that has proved staler than its bound, with the new bound.
 type Raised<'a> = &'a (dyn Fn(StoreSpec) -> Result<()> + Sync);
 
@@ -52,26 +83,42 @@ impl Space {
         deleted: Vec<(StoreId, impl Named)>,
         traffic: Traffic,
     ) -> Result<()> {
-        self.read_back(deleted, traffic).await.map(drop)
+        let back = self.look_for_deleted(copies(deleted), traffic).await?;
+        if back.keepers.is_empty() { Ok(()) } else { Err(STILL_SERVED) }
     }
 
-    /// [`Self::confirm_gone`], which also says whether anything had to be deleted again.
+    /// [`Self::confirm_gone`] for a cut-off or a move, which go on past a store that keeps an object.
     #[boxed]
     pub(super) async fn read_back(
         &self,
         deleted: Vec<(StoreId, impl Named)>,
         traffic: Traffic,
-    ) -> Result<bool> {
+    ) -> Result<Back> {
+        let back = self.look_for_deleted(copies(deleted), traffic).await?;
+        self.suspect_keepers(&back).map(|()| back)
+    }
+
+    fn suspect_keepers(&self, back: &Back) -> Result<()> {
+        back.keepers.iter().try_for_each(|store| {
+            let nonce = self.rng().random();
+            self.update(|state, update| {
+                state.suspect(update, *store, Fault::Undeleted, nonce);
+                state.places.edit(update, |places| places.times_kept += 1);
+                Ok(())
+            })
+        })
+    }
+
+    #[boxed]
+    async fn look_for_deleted(&self, deleted: Copies, traffic: Traffic) -> Result<Back> {
         if !self.keeps(Safeguard::StalenessWait) {
-            return Ok(false);
+            return Ok(Back::default());
         }
-        let deleted = copies(deleted);
         if deleted.iter().any(|(_, object)| object.blob().is_some()) {
             self.release_ripe_deposits().await?;
         }
         let present = self.reach.served_again(deleted, traffic).await?;
-        let was_back = !present.is_empty();
-        self.delete_again(present, Ground::Replaced, traffic).await.map(|()| was_back)
+        self.delete_again(present, Ground::Replaced, traffic).await
     }
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
@@ -91,7 +138,7 @@ impl Space {
         });
         let present = try_concurrently(REQUESTS_AT_ONCE, looks).await?;
         let present = BTreeSet::from_iter(present.into_iter().flatten());
-        self.delete_again(present, Ground::Moved(job), Traffic::Move).await
+        self.suspect_keepers(&self.delete_again(present, Ground::Moved(job), Traffic::Move).await?)
     }
 
     /// A blob that is back may be from a backup, and so the only copy. It needs a new proof.
@@ -101,17 +148,25 @@ impl Space {
         present: BTreeSet<(StoreId, Object)>,
         ground: Ground<'_>,
         traffic: Traffic,
-    ) -> Result<()> {
+    ) -> Result<Back> {
         let pieces = Vec::from_iter(present.iter().filter_map(|(at, it)| Some((*at, it.blob()?))));
         let has_blobs = !pieces.is_empty();
         self.dispose(pieces, ground).await?;
-        self.reach.delete_again(present, traffic, &|store| self.share_staleness(store)).await?;
-        if has_blobs { self.release_left_deposits().await } else { Ok(()) }
+        let back =
+            self.reach.delete_again(present, traffic, &|store| self.share_staleness(store)).await?;
+        if has_blobs {
+            self.release_left_deposits().await?;
+        }
+        Ok(back)
     }
 
     /// An admin gives a store's raised bound to everyone, with a rotation.
     fn share_staleness(&self, store: StoreSpec) -> Result<()> {
-        match self.set_store(store) {
+        let Some(known) = self.stores().into_iter().find(|it| it.id == store.id) else {
+            return Ok(());
+        };
+        let staleness = store.staleness.max(known.staleness);
+        match self.change_store(&known, StoreSpec { staleness, ..known.clone() }) {
             // An admin reads the same deletions back before `done`, and finds the same.
             Err(Error::Forbidden(_)) => Ok(()),
             set => set,
@@ -127,10 +182,9 @@ impl Reach {
         deleted: Vec<(StoreId, Name)>,
         traffic: Traffic,
         raised: Raised<'_>,
-    ) -> Result<bool> {
+    ) -> Result<Back> {
         let present = self.served_again(copies(deleted), traffic).await?;
-        let was_back = !present.is_empty();
-        self.delete_again(present, traffic, raised).await.map(|()| was_back)
+        self.delete_again(present, traffic, raised).await
     }
 
     #[boxed]
@@ -156,9 +210,9 @@ impl Reach {
         present: BTreeSet<(StoreId, Object)>,
         traffic: Traffic,
         raised: Raised<'_>,
-    ) -> Result<()> {
+    ) -> Result<Back> {
         if present.is_empty() {
-            return Ok(());
+            return Ok(Back::default());
         }
         self.rare("a deleted object was served again");
         let stores: BTreeSet<_> = present.iter().map(|(store, _)| *store).collect();
@@ -166,7 +220,12 @@ impl Reach {
             let again = present.iter().filter(|(store, _)| *store == spec.id).copied().collect();
             self.try_deleting(spec, again, traffic, raised)
         });
-        try_concurrently(REQUESTS_AT_ONCE, trials).await.map(drop)
+        let mut all = Back { was_any: true, ..Back::default() };
+        for Back { served, keepers, .. } in try_concurrently(REQUESTS_AT_ONCE, trials).await? {
+            all.served.extend(served);
+            all.keepers.extend(keepers);
+        }
+        Ok(all)
     }
 
     /// Deletes records a second time, beside fresh names that no thief knows. The caller has deleted the blobs.
@@ -176,7 +235,9 @@ impl Reach {
         again: Copies,
         traffic: Traffic,
         raised: Raised<'_>,
-    ) -> Result<()> {
+    ) -> Result<Back> {
+        // A thief needs a moment to put an object back, so each is asked for as soon as it is deleted.
+        let kept = self.still_served(again.clone(), traffic).await?;
         let mut rng = self.runtime().rng();
         let canaries: Copies =
             (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng).into())).collect();
@@ -193,15 +254,20 @@ impl Reach {
             .filter_map(|(store, it)| Some(self.delete(*store, it.record()?, traffic)));
         let deletions = Vec::from_iter(deletions);
         try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
-        let staleness = shown?.max(self.time_until_served(&store, &canaries, 0, traffic).await?);
+        let gone = self.time_until_served(&store, &canaries, 0, traffic);
+        let (kept, gone) = tokio::try_join!(biased; self.still_served(kept, traffic), gone)?;
+        let staleness = shown?.max(gone);
         if staleness == store.staleness {
+            let (served, kept) =
+                (self.still_served(again, traffic).await?, BTreeSet::from_iter(kept));
             // A drive can keep several objects of one name. No thief can prolong this beyond the
             // cancellation of its login, which `done` needs in any case.
             let must_be_gone = store.content_only && (store.can_list || store.can_undelete);
-            if must_be_gone && !self.still_served(again, traffic).await?.is_empty() {
+            if must_be_gone && !served.is_empty() {
                 return Err(STILL_SERVED);
             }
-            return Ok(());
+            let keepers = served.iter().filter(|it| kept.contains(it)).map(|it| it.0).collect();
+            return Ok(Back { was_any: true, served, keepers });
         }
         self.rare("a store's staleness bound was raised");
         self.raise_staleness(store.id, staleness);

@@ -202,7 +202,7 @@ impl Space {
         let staleness = self.with(|state| state.staleness_of([stratum.id]));
         let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
         self.clock().sleep_until(self.now() + staleness.max(own)).await;
-        self.confirm_gone(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
+        self.read_back(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
             .await?;
         self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
     }

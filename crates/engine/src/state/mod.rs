@@ -23,6 +23,7 @@ pub(crate) mod links;
 pub mod local;
 pub(crate) mod member_keys;
 pub(crate) mod ownerless;
+pub(crate) mod places;
 pub(crate) mod pleas;
 mod queue;
 pub(crate) mod remarks;
@@ -84,6 +85,7 @@ pub(crate) struct State {
     pub store_notes: StoreNotes,
     pub remarks: Remarks,
     pub pleas: Pleas,
+    pub places: places::Places,
     pub links: Links,
     pub totals: Totals,
     pub vaults: Vaults,
@@ -141,6 +143,7 @@ impl State {
             store_notes: StoreNotes::load(db, &roster, &remarks)?,
             remarks,
             pleas: Pleas::load(&**db)?,
+            places: places::Places::load(&**db)?,
             links: Links::load(db)?,
             vaults: Vaults::load(db, &epochs)?,
             doubts: Doubts::load(&**db)?,

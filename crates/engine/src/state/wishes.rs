@@ -65,6 +65,16 @@ impl State {
         self.save_bases(update);
     }
 
+    /// A store's description as it is planned, with the change from `from` to `to` on top.
+    pub fn with_change(&self, from: &StoreSpec, to: StoreSpec) -> StoreSpec {
+        let Some(now) = self.standing.stores.get(&to.id) else { return to };
+        let changed = rebase(&to, Some(from), now);
+        let Some(wish) = self.local.store_changes.get(&to.id) else { return changed };
+        let both = rebase(wish, Some(now), &changed);
+        let is_new = changed.staleness != now.staleness;
+        StoreSpec { staleness: if is_new { changed.staleness } else { both.staleness }, ..both }
+    }
+
     /// Bases each wish that has no base on how things stand.
     pub(super) fn base_new_wishes(&mut self) {
         let (roles, stores) = (&self.local.role_changes, &self.local.store_changes);

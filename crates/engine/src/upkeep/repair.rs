@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
     chain::Commit,
-    epoch::{Epoch, EpochId, Stratum},
+    epoch::{Epoch, EpochId},
     former,
     manifest::LogEntry,
 };
@@ -67,8 +67,10 @@ impl Space {
         });
         let owed = self.with(State::cuts_owed);
         try_concurrently(STORES_AT_ONCE, sweeps).await?;
+        let planned = self.planned_stores();
+        self.remove_late_twins().await.or_else(Error::unless_transient)?;
         // A sweep withdraws the cut-offs that a backup has undone, and the caller may not run again soon.
-        match self.with(State::cuts_owed).is_subset(&owed) {
+        match self.with(State::cuts_owed).is_subset(&owed) && self.planned_stores() == planned {
             true => Ok(()),
             false => Box::pin(self.tend()).await,
         }
@@ -146,6 +148,7 @@ impl Space {
         let (mut due, mut swept_at) = (self.now(), self.now());
         let (mut vacate_at, mut vacate_pause) = (self.now(), RETURN_PAUSE);
         let mut ask_at = self.now();
+        let (mut retry_at, mut retry_pause) = (self.now(), RETURN_PAUSE);
         loop {
             self.clock().sleep(RETURN_PAUSE + self.staleness()).await;
             let mut stores = std::mem::take(&mut *self.reach.returned.lock());
@@ -169,6 +172,15 @@ impl Space {
             if answers_for_one && self.now() >= ask_at {
                 ask_at = self.now() + VACATED_PAUSE;
                 stores.extend(self.vacated_stores_that_are_back().await);
+                let _ = self.remove_late_twins().await;
+            }
+            let suspects = self.with(State::suspect_stores);
+            if suspects.is_empty() || !is_admin {
+                (retry_at, retry_pause) = (self.now(), RETURN_PAUSE);
+            } else if self.now() >= retry_at {
+                retry_pause = (2 * retry_pause).min(WATCH_PAUSE);
+                retry_at = self.now() + retry_pause;
+                stores.extend(suspects);
             }
             if !answers_for_one {
                 stores.clear();
@@ -209,20 +221,6 @@ impl Space {
             let looks = self.stores_with_looks_due()?.into_iter();
             concurrently(STORES_AT_ONCE, looks.map(|store| self.look_for_latecomers(store))).await;
         }
-    }
-
-    #[boxed]
-    pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
-        // After a pause the epoch may be empty, and its marker would look like a restored store's.
-        let lease = self.leases.hold_epoch().await?;
-        // Nobody deletes it from a store that has been retired meanwhile.
-        let is_due = lease.epoch.id() == stratum.id && stratum.stores.contains(&store);
-        if !is_due || self.with(State::is_abandoned) {
-            return Ok(());
-        }
-        let place = stratum.key.marker();
-        let marker = place.seal(&(), &mut self.rng());
-        self.reach.put(&self.leases.cover(&lease), store, place.name, marker, Traffic::Move).await
     }
 
     /// Checks a log entry, or the commit, on every home store, and says whether none has a good copy.

@@ -51,7 +51,7 @@ impl Space {
         attempts.is_recent = true;
         self.refresh().await?;
         self.with(State::check_may_lend)?;
-        self.edit_custody(|custody| custody.after = after)?;
+        self.set_vaulting_age(after).await?;
         for _ in 0..TRIES {
             self.work_while(|| Ok(self.owes_decision())).await?;
             let mut wanted = self.vaults_to_join().await?;

@@ -92,14 +92,14 @@ impl Space {
         } else {
             // Until the store has a count, the guard's place may hold an earlier release's.
             let is_guarded =
-                marking == Marking::RaiseGuarded && self.with(|it| it.has_count_on(store));
+                marking == Marking::RaiseGuarded && self.with(|it| it.restores.has_count_on(store));
             let guard = is_guarded.then(|| self.keys.vault_marker(vault.id));
             let raised = self.raise_count(store, guard).await;
             // A full store must not hold up the deletions that make room. It keeps the count that it has.
             raised.or_else(|it| it.is_full().then_some(()).ok_or(it))?;
         }
         let has_past = self.with(|state| state.vaults.all[&vault.id].words().next().is_some());
-        match (is_marked, self.with(|state| state.has_count_on(store))) {
+        match (is_marked, self.with(|state| state.restores.has_count_on(store))) {
             (true, false) => self.edit_held(vault.id, |held| _ = held.marks.remove(&store)),
             (false, true) => self.edit_held(vault.id, |held| {
                 // Nothing shows what happened to the vault's places before that.

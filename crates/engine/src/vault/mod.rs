@@ -16,6 +16,7 @@
 //!
 //! In a space that has never had a lender, nothing here makes a request.
 
+mod age;
 mod appoint;
 mod borrow;
 mod custody;

@@ -76,7 +76,7 @@ impl State {
             common_bytes: self.totals.bytes.saturating_sub(self.vaults.bytes),
             vaulted_bytes: self.vaults.bytes,
             lenders: lenders.into_iter().collect(),
-            after: (!self.live_kept_vaults().is_empty()).then_some(self.vaults.custody.after),
+            after: (!self.live_kept_vaults().is_empty()).then(|| self.vaulting_age()),
             is_emptying: self.live_vaults().any(|(id, _)| !self.is_vault_open(id)),
             lacks_copies: self.live_vaults().any(|(id, vault)| {
                 let top = &self.standing.top.stratum;

@@ -78,7 +78,7 @@ impl Space {
             return Ok(Next::Idle);
         }
         let mut passes = self.desk.shelving.lock().await;
-        let after = self.with(|state| state.vaults.custody.after);
+        let after = self.with(|state| state.vaulting_age());
         if std::mem::replace(&mut passes.after, after) != after {
             passes.next_at = Duration::ZERO;
         }
@@ -200,7 +200,7 @@ impl Space {
     }
 
     async fn survey_for_vault(&self, wall: u64) -> Result<Survey> {
-        let cutoff = wall.saturating_sub(self.with(|it| it.vaults.custody.after.as_secs()));
+        let cutoff = wall.saturating_sub(self.with(|it| it.vaulting_age().as_secs()));
         let rows = self.version_rows(Table::Version.key(()));
         let space = self.clone();
         offload(&self.runtime(), move || {

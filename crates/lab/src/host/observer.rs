@@ -149,6 +149,11 @@ impl Observer {
         for (&device, (id, recorded)) in &mut self.watched {
             *id = id.or_else(|| host.id(space, device));
             let state = id.and_then(|id| space.revocation(id));
+            // Its user does as `revoke` says. A trace wipes stores, and never mounts another place.
+            let awaited = state.as_ref().and_then(|it| it.waiting_for.as_ref());
+            if awaited.is_some_and(|it| matches!(it.blocker, cranny_engine::Blocker::Suspect(..))) {
+                space.blank_stores().into_iter().for_each(|it| _ = space.declare_restored(it));
+            }
             let stage = match state.as_ref().map(|state| state.stage) {
                 Some(cranny_engine::Stage::CutOff) => Stage::CutOff,
                 Some(cranny_engine::Stage::Done) => Stage::Done,

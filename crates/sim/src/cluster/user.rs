@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cranny_engine::Blocker;
 use cranny_engine::{Change, Compaction, Entry, Error, Outcome, Result, Stage, Target, VersionRef};
+use cranny_format::epoch::StoreSpec;
 use cranny_format::{DeviceId, DocPath, document::Attributes};
 
 use super::{Node, history::Write};
@@ -166,10 +168,29 @@ impl Node {
     ///
     /// If that takes ten minutes.
     pub async fn reach(&self, target: &Node, stage: Stage) {
-        let reached =
-            self.world().until(STAGE_WAIT_MAX, || self.stage(target) >= Some(stage)).await;
+        let has_reached = || {
+            self.declare_wiped_store(target.id());
+            self.stage(target) >= Some(stage)
+        };
+        let reached = self.world().until(STAGE_WAIT_MAX, has_reached).await;
         let report = self.try_space().map(|space| space.revocation(target.id()));
         assert!(reached, "{self} does not reach {stage:?} for {target}: {report:?}");
+    }
+
+    /// Says that a store was wiped, if a revocation asks for that. No simulated store is another place.
+    pub fn declare_wiped_store(&self, lost: DeviceId) {
+        let Some(space) = self.try_space() else { return };
+        let awaited = space.revocation(lost).and_then(|it| it.waiting_for);
+        let Some(Blocker::Suspect(url, _)) = awaited.map(|it| it.blocker) else { return };
+        let is_named = |it: &StoreSpec| it.url == url && space.blank_stores().contains(&it.id);
+        if space
+            .stores()
+            .into_iter()
+            .find(is_named)
+            .is_some_and(|it| space.declare_restored(it.id).is_ok())
+        {
+            self.history().count("an admin said that a store was wiped");
+        }
     }
 
     /// Sets its wall clock this many seconds ahead of true time.

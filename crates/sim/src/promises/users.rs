@@ -74,6 +74,7 @@ impl Cluster {
         let devices = space.devices();
         for report in devices.iter().filter_map(|device| space.revocation(device.id)) {
             self.do_without_the_gone(&space, report.device).map_err(|error| error.to_string())?;
+            admin.declare_wiped_store(report.device);
             if report.stage != Stage::Done || !report.is_moved {
                 return Err(format!("{admin} does not finish {report:?}"));
             }

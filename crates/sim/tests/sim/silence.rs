@@ -187,7 +187,10 @@ fn a_repair_that_lands_after_a_cut_off_does_not_undo_it() {
         let kept = cluster.world().rule(Action::Fail(Unreachable), move |request| {
             request.verb == Verb::Delete && is_last_share(request)
         });
-        cluster.store(0).wipe();
+        // It keeps its marker, since no cut-off rests on a store that shows nothing of the space.
+        let (mut rest, key) = (cluster.store(0).backup(), epoch_key(&admin));
+        rest.retain(|name, _| *name == key.marker().name);
+        cluster.store(0).restore(rest);
         caught(cluster, &late, 1).await;
         owner.revoke(&laptop).await.unwrap();
         owner.reach(&laptop, Stage::CutOff).await;

@@ -1,12 +1,19 @@
 //! A local or mounted directory.
 
-use std::{fs, io, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_env::{Lease, StoreError, StoreErrorKind, Traffic};
 use cranny_platform::mounts::MountId;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 
 use super::{Answer, Backend, Failure, Power, Trial, Verb, foregone, mount, trial};
 use crate::{
@@ -17,7 +24,15 @@ use crate::{
 /// Scratch files this old belong to no put that is still running, on any device.
 const SCRATCH_AGE_MAX: Duration = Duration::from_secs(24 * 3600);
 
+/// How many threads may be at work in one directory. On a mount that hangs they never return, and
+/// all of the process's disk work draws on the same few hundred.
+const THREADS_MAX: usize = 16;
+
+/// The threads that each directory has left, whatever spaces use it.
+static THREADS: Mutex<BTreeMap<PathBuf, Arc<Semaphore>>> = Mutex::new(BTreeMap::new());
+
 pub(super) struct Files {
+    threads: Arc<Semaphore>,
     directory: Arc<Directory>,
     swept: std::sync::Once,
     /// How old the space allows an answer to be.
@@ -29,7 +44,15 @@ pub(super) struct Files {
 impl Files {
     pub fn new(root: &Path, staleness: Duration) -> Self {
         let directory = Arc::new(Directory::new(root.to_owned()));
-        Self { directory, swept: std::sync::Once::new(), staleness, vetted: Arc::default() }
+        let fresh = || Arc::new(Semaphore::new(THREADS_MAX));
+        let threads = THREADS.lock().entry(root.to_owned()).or_insert_with(fresh).clone();
+        Self {
+            threads,
+            directory,
+            swept: std::sync::Once::new(),
+            staleness,
+            vetted: Arc::default(),
+        }
     }
 
     /// Runs disk work with a deadline, because a network mount can hang for good.
@@ -40,14 +63,22 @@ impl Files {
     ) -> Result<T, StoreError> {
         let (directory, vetted, staleness) =
             (self.directory.clone(), self.vetted.clone(), self.staleness);
-        let work = blocking(move || {
+        let work = move || {
             let mount = MountId::of(directory.root()).ok();
             if let Some(mount) = mount.filter(|_| *vetted.lock() != mount) {
                 mount::check(&mount.describe(), staleness)?;
                 *vetted.lock() = Some(mount);
             }
             work(&directory)
-        });
+        };
+        let work = async {
+            let thread = self.threads.clone().acquire_owned().await.expect("it is never closed");
+            blocking(move || {
+                let _held = thread;
+                work()
+            })
+            .await
+        };
         let outcome = tokio::time::timeout(time_allowed(bytes as u64 / 64), work).await;
         outcome.map_err(|_| timed_out())?.map_err(explain)
     }

@@ -1,5 +1,6 @@
 //! One attempt at one request, in each store's protocol.
 
+mod accent;
 #[cfg(not(target_family = "wasm"))]
 mod file;
 #[cfg(not(target_family = "wasm"))]

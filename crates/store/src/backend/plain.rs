@@ -10,7 +10,9 @@ use hyper::{
 };
 
 use super::{
-    Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web, random_key, trial,
+    Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web,
+    accent::Accent,
+    random_key, trial,
     web::{self, Endpoint},
 };
 use crate::http::{Client, Reply, Request, Terms};
@@ -25,6 +27,7 @@ pub(crate) const FRESH_HEADER: HeaderName = HeaderName::from_static("cranny-fres
 pub(super) struct Plain {
     endpoint: Endpoint,
     token: String,
+    accent: Accent,
     labels: [Option<HeaderValue>; 5],
 }
 
@@ -32,7 +35,45 @@ impl Plain {
     pub fn new(endpoint: Endpoint, token: &str, label: Option<&str>) -> Self {
         let labels = ["lease", "control", "content", "move", "repair"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
-        Self { endpoint, token: token.to_owned(), labels }
+        Self { endpoint, token: token.to_owned(), accent: Accent::default(), labels }
+    }
+
+    async fn exchange(
+        &self,
+        key: &str,
+        verb: &Verb,
+        traffic: Traffic,
+    ) -> Result<Reply, StoreError> {
+        let mut request = self.endpoint.request_for(key, verb)?;
+        if let Some(label) = &self.labels[traffic as usize] {
+            request.headers_mut().insert(LABEL_HEADER, label.clone());
+        }
+        self.endpoint.client.send(request, verb.terms()).await.inspect(|it| self.accent.note(it))
+    }
+
+    /// Settles a "not found" that may be a gateway's. That says the same to a deletion, and no store does.
+    async fn ask_again(
+        &self,
+        first: Reply,
+        key: &str,
+        verb: &Verb,
+        traffic: Traffic,
+    ) -> Result<Reply, Failure> {
+        self.accent.wait_to_hear().await;
+        if !self.accent.doubts(&first) {
+            return Ok(first);
+        }
+        if !self.accent.is_marked() {
+            let trial = self.exchange(&random_key(), &Verb::Delete, traffic).await?;
+            if !matches!(trial.status.as_u16(), 200 | 404) {
+                let reply = self.exchange(key, verb, traffic).await?;
+                self.accent.note_as_own(&reply);
+                if !self.accent.doubts(&reply) {
+                    return Ok(reply);
+                }
+            }
+        }
+        Err(web::failure(&first))
     }
 
     async fn undeletes(&self, power: Power) -> Result<bool, Failure> {
@@ -61,11 +102,10 @@ impl Plain {
 #[async_trait]
 impl Backend for Plain {
     async fn send(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<Answer, Failure> {
-        let mut request = self.endpoint.request_for(key, verb)?;
-        if let Some(label) = &self.labels[traffic as usize] {
-            request.headers_mut().insert(LABEL_HEADER, label.clone());
+        let mut reply = self.exchange(key, verb, traffic).await?;
+        if matches!(verb, Verb::Get { .. }) && self.accent.doubts(&reply) {
+            reply = Box::pin(self.ask_again(reply, key, verb, traffic)).await?;
         }
-        let reply = self.endpoint.client.send(request, verb.terms()).await?;
         self.interpret(verb, reply)
     }
 

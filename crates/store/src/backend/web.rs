@@ -14,7 +14,7 @@ use hyper::{
 };
 use url::Url;
 
-use super::{Answer, Failure, Flaw, Power, Retry, Verb};
+use super::{Answer, Doubt, Failure, Flaw, Power, Retry, Verb};
 use crate::{
     http::{self, Client, Dialer, Reply, Request, Terms},
     trouble::{no_large_objects, unreachable},
@@ -159,7 +159,9 @@ pub(super) fn object(reply: Reply) -> Result<Answer, Failure> {
     if starts_as_one && (http::is_page(&reply.headers) || is_notice(&reply)) {
         return Err(imposter(&reply));
     }
-    Ok(Answer::found(reply.body))
+    // A gateway with no route answers so. So does a store that has lost an object's bytes.
+    let doubt = reply.body.is_empty().then_some(Doubt::Unproven);
+    Ok(Answer { doubt, ..Answer::found(reply.body) })
 }
 
 /// Whether a reply is of a type in which programs explain themselves.

@@ -59,6 +59,9 @@ const INTERRUPT_TIME: Duration = Duration::from_millis(250);
 const FIRST: Bytes = Bytes::from_static(b"\x01first");
 const SECOND: Bytes = Bytes::from_static(b"\x01second");
 
+/// It outlasts R2's second between two writes to one name.
+const WRITE_GAP: Duration = Duration::from_millis(1500);
+
 /// Probes wait out throttling as transfers do.
 const TRAFFIC: Traffic = Traffic::Content;
 
@@ -285,12 +288,28 @@ async fn samples(client: &Client, change: Change) -> Result<Vec<Sample>, StoreEr
         }
         let expected = (!matches!(change, Change::Delete | Change::DeleteAtOnce)).then_some(SECOND);
         match &expected {
+            Some(bytes) if matches!(change, Change::Replace) => {
+                replace(client, name, bytes).await?
+            }
             Some(bytes) => client.put(name, bytes.clone(), TRAFFIC).await?,
             None => client.delete(name, TRAFFIC).await?,
         }
         Ok(Sample { name, expected, changed_at: Instant::now() })
     };
     try_join_all((0..SAMPLES).map(|_| persist(sample))).await
+}
+
+/// Puts over an object that was just put. Some stores allow one write a second to a name, which is no
+/// limit on requests. So a refusal of the first try is not counted.
+async fn replace(client: &Client, name: Name, bytes: &Bytes) -> Result<(), StoreError> {
+    let put = Verb::Put(bytes.clone(), cranny_env::Lease::ENDLESS);
+    match client.once(&name.to_string(), &put, TRAFFIC).await {
+        Err(error) if error.kind == StoreErrorKind::Throttled => {
+            sleep(WRITE_GAP).await;
+            client.put(name, bytes.clone(), TRAFFIC).await
+        }
+        outcome => outcome,
+    }
 }
 
 /// Reads the samples until they stay fresh. Gives the oldest answer and the median round trip.

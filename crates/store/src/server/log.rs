@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::SystemTime,
 };
 
@@ -54,7 +55,11 @@ pub enum Op {
     Other,
 }
 
-pub(super) struct Log(File);
+pub(super) struct Log {
+    file: File,
+    /// Whether the latest line was lost, perhaps only in part.
+    is_failing: AtomicBool,
+}
 
 impl LogLine {
     /// The bytes that were put, if the log kept them.
@@ -72,15 +77,24 @@ impl LogLine {
 
 impl Log {
     pub fn open(path: &Path) -> io::Result<Self> {
-        cranny_platform::files::private_file().append(true).open(path).map(Self)
+        let file = cranny_platform::files::private_file().append(true).open(path)?;
+        Ok(Self { file, is_failing: AtomicBool::new(false) })
     }
 
     /// Appends a line in one unbuffered write, so that killing the server loses none.
     pub fn append(&self, line: &LogLine) -> io::Result<()> {
         let mut bytes = Vec::with_capacity(256);
+        bytes.extend(self.is_failing.load(Relaxed).then_some(b'\n'));
         serde_json::to_writer(&mut bytes, line)?;
         bytes.push(b'\n');
-        (&self.0).write_all(&bytes)
+        let written = (&self.file).write_all(&bytes);
+        if let (false, Err(error)) = (self.is_failing.swap(written.is_err(), Relaxed), &written) {
+            let _ = writeln!(
+                io::stderr(),
+                "The log cannot be written: {error}. Requests are served without it."
+            );
+        }
+        written
     }
 }
 

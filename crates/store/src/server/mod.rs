@@ -195,7 +195,8 @@ pub fn run(options: Options, faults: Faults) -> io::Result<()> {
                 let _ = closed.send(());
             });
         }
-        println!("{}", server.url());
+        // Its output may be on the full disk that only this server can make room on.
+        let _ = writeln!(io::stdout(), "{}", server.url());
         tokio::select! {
             () = signalled => {}
             Ok(()) = on_close, if exits_with_stdin => {}

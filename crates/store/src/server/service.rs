@@ -41,6 +41,9 @@ const KEY_BYTES_MAX: usize = 255;
 /// How long a silent store keeps a connection. It outlasts any client's patience.
 const SILENCE: Duration = Duration::from_secs(120);
 
+/// How long a body may make no progress. A sender that has lost its network never hangs up.
+const STALL_MAX: Duration = Duration::from_secs(90);
+
 /// Headers that ask for more than the protocol offers. Ignoring one would mislead its sender.
 const REFUSED_HEADERS: [HeaderName; 7] = [
     header::RANGE,
@@ -144,8 +147,10 @@ impl Service {
             }
         };
         line.status = answer.as_ref().map_or(0, |(status, _)| status.as_u16());
-        // The line is written first, so that nothing is ever served unrecorded.
-        self.record(&mut line, delay)?;
+        // The line is written first, so that a test's device is served nothing unrecorded. For anyone else,
+        // a full disk must not stop the deletions that make room.
+        self.record(&mut line, delay)
+            .or_else(|error| if line.who.is_empty() { Ok(()) } else { Err(error) })?;
         if answer.is_some() {
             pause(delay).await;
         }
@@ -183,11 +188,11 @@ impl Service {
         if body.size_hint().lower() > OBJECT_BYTES_MAX as u64 {
             return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
-        match Limited::new(body, OBJECT_BYTES_MAX).collect().await {
+        match receive(body).await {
             // The body may take any time, and the token be removed meanwhile.
             _ if !self.is_authorized(head) => Err(StatusCode::UNAUTHORIZED),
-            Ok(body) if !REFUSED_HEADERS.iter().any(|name| head.headers.contains_key(name)) => {
-                Ok(body.to_bytes())
+            Some(body) if !REFUSED_HEADERS.iter().any(|name| head.headers.contains_key(name)) => {
+                Ok(body)
             }
             _ => Err(StatusCode::BAD_REQUEST),
         }
@@ -326,6 +331,15 @@ impl Service {
         line.reply_us = line.done_us + reply_delay.as_micros() as u64;
         log.append(line)
     }
+}
+
+/// A request's body, unless it is too large, or breaks off, or stalls.
+async fn receive(body: Incoming) -> Option<Bytes> {
+    let (mut body, mut parts) = (Limited::new(body, OBJECT_BYTES_MAX), Vec::new());
+    while let Some(frame) = tokio::time::timeout(STALL_MAX, body.frame()).await.ok()? {
+        parts.extend(frame.ok()?.into_data());
+    }
+    Some(parts.concat().into())
 }
 
 fn describe(head: &Parts) -> LogLine {

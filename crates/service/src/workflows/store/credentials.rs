@@ -43,7 +43,10 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
     // A trash that was declared on this server is open to every login.
     new.can_undelete |= typed.can_undelete || session.space.is_declared_to_undelete(old.id)?;
     if new == old {
-        take_back(&session, &old)?;
+        take_back(&session, &old, |it| match it.credential == old.credential {
+            true => it,
+            false => StoreSpec { state: it.state, staleness: it.staleness, ..old.clone() },
+        })?;
         carry_out(&session, cx).await?;
         cx.reply(Reply::CredentialUnchanged(Text::of(&old.url)));
         return Ok(());
@@ -53,7 +56,7 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
         card::own::name_those_to_print_again(&old, cx).await?;
     }
     session.space.note_strong_logins(old.id)?;
-    restate(&session, new, cx).await?;
+    restate(&session, Some(&old), new, cx).await?;
     open_spaces(cx).await?;
     let next = cancellation(&old.credential, &old, &session, cx);
     cx.reply(Reply::CredentialReplaced { url: Text::of(&old.url), next });

@@ -118,7 +118,7 @@ async fn check_space(
             ..found
         };
         if new != old {
-            session.space.set_store(new).map_err(|error| {
+            session.space.change_store(&old, new).map_err(|error| {
                 let url = words::safe(&old.url);
                 Failure::error(format!("the space's settings for {url} are out of date: {error}"))
                     .hint("Ask an admin to run this command.")

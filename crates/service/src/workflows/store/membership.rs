@@ -11,7 +11,7 @@ use cranny_device::Session;
 use cranny_engine::{Check, Error};
 use cranny_format::epoch::{StoreSpec, StoreState};
 
-use super::{Age, carry_out, locate, restate, try_store, typed_store_for};
+use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store_for};
 use crate::{context::Context, describe, failure::Failure, words};
 
 const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
@@ -45,18 +45,19 @@ pub async fn add(args: AddStore, cx: &Context) -> Result<()> {
         }
     }
     match known {
-        None => restate(&session, tried, cx).await?,
-        Some(known)
-            if known.state == StoreState::Active && spec.can_undelete && !known.can_undelete =>
-        {
-            restate(&session, StoreSpec { can_undelete: true, ..known }, cx).await?;
-        }
+        None => restate(&session, None, tried, cx).await?,
         // An earlier run may have been interrupted.
         Some(known) if known.state == StoreState::Active => {
-            let is_leaving = |it: &StoreSpec| it.id == known.id && it.state != known.state;
-            match session.space.planned_stores().iter().any(is_leaving) {
-                true => restate(&session, known, cx).await?,
-                false => carry_out(&session, cx).await?,
+            let mut new = known.clone();
+            new.can_undelete |= spec.can_undelete;
+            if args.staleness.is_some_and(|it| it != known.staleness) {
+                let own = known.with_own(&cx.device().own_credentials()?);
+                new.staleness = try_store(own, args.staleness, Age::InUse, cx).await?.staleness;
+            }
+            take_back(&session, &known, |it| StoreSpec { state: known.state, ..it })?;
+            match new == known {
+                true => carry_out(&session, cx).await?,
+                false => restate(&session, Some(&known), new, cx).await?,
             }
         }
         Some(_) => {
@@ -96,7 +97,7 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
         cx.confirm(Confirmation::RemoveStore(Text::of(&store.url))).await?;
     }
     let state = store.state.max(StoreState::Retired);
-    restate(&session, StoreSpec { state, ..store.clone() }, cx).await?;
+    restate(&session, Some(&store), StoreSpec { state, ..store.clone() }, cx).await?;
     let is_due = || is_in_use(&session, &store.url) && session.space.status().vault.is_moving;
     let moved = cx.retry(|| await_lender(&session, is_due, NOT_MOVED));
     cx.showing(|| Progress::MovingVaultOff, moved).await?;
@@ -180,7 +181,13 @@ async fn await_lender(
 pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
     cx.confirm(Confirmation::StoreDestroyed(Text::of(&store.url))).await?;
-    restate(&session, StoreSpec { state: StoreState::Destroyed, ..store.clone() }, cx).await?;
+    restate(
+        &session,
+        Some(&store),
+        StoreSpec { state: StoreState::Destroyed, ..store.clone() },
+        cx,
+    )
+    .await?;
     cx.reply(Reply::Destroyed(Text::of(&store.url)));
     Ok(())
 }

@@ -112,10 +112,18 @@ async fn try_store(
     Ok(report.spec)
 }
 
-/// Gives the space a new description of a store, and waits until the other devices can see it.
-async fn restate(session: &Session, spec: StoreSpec, cx: &Context) -> Result<()> {
-    let before = session.space.stores().into_iter().find(|store| store.id == spec.id);
-    session.space.set_store(spec.clone())?;
+/// Adds a store, or changes what differs from the description that the command had `before`, and waits
+/// until the other devices can see that.
+async fn restate(
+    session: &Session,
+    before: Option<&StoreSpec>,
+    spec: StoreSpec,
+    cx: &Context,
+) -> Result<()> {
+    match before {
+        Some(before) => session.space.change_store(before, spec.clone())?,
+        None => session.space.set_store(spec.clone())?,
+    }
     carry_out(session, cx).await?;
     if before.as_ref().is_none_or(|before| before.credential != spec.credential) {
         warn_unless_told(session, cx).await;
@@ -125,7 +133,7 @@ async fn restate(session: &Session, spec: StoreSpec, cx: &Context) -> Result<()>
             || before.as_ref().is_some_and(|before| before.credential == spec.credential)
     };
     let has_state = |now: &StoreSpec| match spec.state {
-        StoreState::Active => now.state == spec.state,
+        StoreState::Active if before.is_none() => now.state == spec.state,
         state => now.state >= state,
     };
     let is_met = |now: &StoreSpec| now.id == spec.id && has_state(now) && has_credential(now);
@@ -143,11 +151,15 @@ async fn restate(session: &Session, spec: StoreSpec, cx: &Context) -> Result<()>
     .into())
 }
 
-/// Takes back what this device's user has asked of a store's use or credential, if that still waits.
-fn take_back(session: &Session, store: &StoreSpec) -> Result<()> {
-    let differs = |it: &StoreSpec| (it.state, &it.credential) != (store.state, &store.credential);
-    if session.space.planned_stores().iter().any(|it| it.id == store.id && differs(it)) {
-        session.space.set_store(store.clone())?;
+/// Takes back one part of what this device's user has asked of a store, if that still waits.
+fn take_back(
+    session: &Session,
+    store: &StoreSpec,
+    undo: impl Fn(StoreSpec) -> StoreSpec,
+) -> Result<()> {
+    let planned = session.space.planned_stores().into_iter().find(|it| it.id == store.id);
+    if let Some(planned) = planned.filter(|it| undo(it.clone()) != *it) {
+        session.space.set_store(undo(planned))?;
     }
     Ok(())
 }

@@ -11,7 +11,16 @@ mod settings;
 mod spacing;
 
 use std::{
-    collections::BTreeMap, io, path::Path, pin::pin, process::Stdio, sync::Arc, time::Duration,
+    collections::BTreeMap,
+    io,
+    path::Path,
+    pin::pin,
+    process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -61,6 +70,12 @@ const NAMESAKES_MAX: usize = 8;
 /// that a change of network has silenced, and only a new process makes new ones.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
+/// Two requests then share 4 KiB/s, which is the least that Cranny's own clients ask of a line.
+const SLOWNESS_MAX: u64 = 16;
+
+/// The time that a smaller request takes says little of the line.
+const TELLING_BYTES_MIN: usize = 32 << 10;
+
 /// One rclone. It ends with the last request that holds it.
 struct Process {
     sender: http2::SendRequest<Full<Bytes>>,
@@ -88,6 +103,8 @@ pub(super) struct Rclone {
     proxies: BTreeMap<String, String>,
     content_only: bool,
     spacing: Spacing,
+    /// By how much less than 32 KiB/s a request may move. It grows when one runs out of time.
+    slowness: AtomicU64,
     running: Mutex<Option<Arc<Process>>>,
     /// The remote's type, as of the latest start.
     kind: parking_lot::Mutex<String>,
@@ -101,6 +118,7 @@ impl Rclone {
             proxies: proxies.clone(),
             content_only,
             spacing,
+            slowness: AtomicU64::new(1),
             running,
             kind,
         }
@@ -190,7 +208,18 @@ impl Rclone {
             }
             http::read(response, &terms).await
         };
-        let reply = timeout(time_allowed(bytes as u64 / 8), exchange).await;
+        // rclone takes a put's bytes long before it has sent them, so its progress cannot be seen.
+        let slowness = self.slowness.load(Relaxed);
+        let allowed = |slowness| time_allowed(bytes as u64 * slowness / 8);
+        let reply = timeout(allowed(slowness), exchange).await;
+        if bytes >= TELLING_BYTES_MIN && reply.is_err() {
+            self.slowness.store((4 * slowness).min(SLOWNESS_MAX), Relaxed);
+        } else if bytes >= TELLING_BYTES_MIN
+            && matches!((verb, &reply), (Verb::Put(..), Ok(Ok(_))))
+            && sent_at.elapsed() < (allowed(1) - allowed(0)) / 2
+        {
+            self.slowness.store(1, Relaxed);
+        }
         let complaints = asked.as_ref().map(|it| it.complaints.clone()).unwrap_or_default();
         if let Some(process) = asked.filter(|it| reply.is_err() && !it.is_pausing()) {
             // Some of its connections may answer, and others never.

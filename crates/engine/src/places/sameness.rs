@@ -1,17 +1,20 @@
-//! Telling a space's store from another place. Any empty folder acknowledges every deletion.
+//! Whether another credential or another URL leads to one of the space's stores.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId, content_only::Size, epoch::StoreSpec, limits::SMALL_RECORD_BYTES_MAX,
+    Name, StoreId,
+    content_only::Size,
+    epoch::{StoreSpec, StoreState},
+    limits::SMALL_RECORD_BYTES_MAX,
 };
 
-use crate::{Error, Result, Space, StoreErrorKind, Traffic, tasks::try_concurrently};
+use super::{EPOCHS_MAX, TRIAL};
+use crate::{
+    Error, Result, Space, StoreErrorKind, Traffic, reach::Cover, state::State,
+    tasks::try_concurrently,
+};
 
-/// How many epochs' markers are asked for. A store misses those of the time that it was out.
-const EPOCHS_MAX: usize = 32;
-const TRIAL: Bytes = Bytes::from_static(b"\x01trial");
 /// How often a store is asked for a trial object before it counts as out.
 const TRIES: usize = 3;
 
@@ -45,7 +48,9 @@ impl Space {
 
     /// Takes the user's word that a credential leads to the place of a store that was wiped.
     pub fn take_for_wiped(&self, spec: &StoreSpec) -> Result<()> {
-        self.note_known_place(spec)
+        self.note_known_place(spec)?;
+        self.vouch_for(spec.id)?;
+        if self.with(State::is_acting_admin) { self.accept_place(spec.id) } else { Ok(()) }
     }
 
     async fn shows_space(&self, spec: &StoreSpec) -> Result<bool> {
@@ -68,7 +73,8 @@ impl Space {
         match found? {
             Err(cause) if cause.kind == StoreErrorKind::Refused => Ok(false),
             found => {
-                Ok(found.map_err(|cause| Error::Unavailable { url: known.url, cause })?.is_some())
+                Ok(found.map_err(|cause| Error::Unavailable { url: known.url, cause })?
+                    == Some(TRIAL))
             }
         }
     }
@@ -93,12 +99,49 @@ impl Space {
             let planned = self.planned_additions();
             self.reach.introduce(&planned);
             stores.extend(planned.iter().map(|it| it.id).filter(|id| *id != spec.id));
-            let looks = self.reach.existing(&stores).into_iter().map(|it| self.serves(it, name));
-            Ok(try_concurrently(stores.len().max(1), looks).await?.contains(&true))
+            let look = async |store| Ok((store, self.serves(store, name).await?));
+            let looks = Vec::from_iter(self.reach.existing(&stores).into_iter().map(look));
+            let answers = try_concurrently(stores.len().max(1), looks).await?;
+            if answers.iter().any(|(_, answer)| *answer == Some(true)) {
+                return Ok(true);
+            }
+            // One that is out is tried when it returns, or no dead one could be replaced.
+            let out = answers.iter().filter(|it| it.1.is_none()).map(|it| (spec.id, it.0));
+            self.edit_places(|places| places.untried_twins.extend(out)).map(|()| false)
         };
         let is_twin = trial.await;
         let _ = client.delete(name, traffic).await;
         is_twin
+    }
+
+    /// Removes each store that this admin has added, and that proves to be one which was out at the time.
+    #[boxed]
+    pub(crate) async fn remove_late_twins(&self) -> Result<()> {
+        for pair @ (added, old) in self.with(|state| state.places.untried_twins.clone()) {
+            let in_use = |id| {
+                self.stores().into_iter().find(|it| it.id == id && it.state == StoreState::Active)
+            };
+            let (Some(spec), Some(_)) = (in_use(added), in_use(old)) else { continue };
+            let name = Name::random(&mut self.rng());
+            let answer = self.reach.holds(old, name, Traffic::Control);
+            let answer = self.clock().timeout(self.reach.lease_length(), answer).await;
+            if answer != Some(Ok(false)) || !self.with(State::is_acting_admin) {
+                continue;
+            }
+            self.reach.put(&Cover::READ_LEASE, added, name, TRIAL, Traffic::Control).await?;
+            self.pause_between_looks(&[added, old]).await;
+            let is_twin = self.serves(old, name).await?;
+            self.reach.delete(added, name, Traffic::Control).await?;
+            let Some(is_twin) = is_twin else { continue };
+            if is_twin {
+                self.change_store(&spec, StoreSpec { state: StoreState::Retired, ..spec.clone() })?;
+            }
+            self.edit_places(|places| {
+                places.untried_twins.remove(&pair);
+                places.twins.extend(is_twin.then_some(added));
+            })?;
+        }
+        Ok(())
     }
 
     /// Gives up each remembered addition of a place that another admin has added under another name.
@@ -124,17 +167,17 @@ impl Space {
         planned
     }
 
-    /// A store that is out does not, or no dead one could be replaced.
-    async fn serves(&self, store: StoreId, name: Name) -> Result<bool> {
+    /// There is no answer if the store is out.
+    async fn serves(&self, store: StoreId, name: Name) -> Result<Option<bool>> {
         for _ in 0..TRIES {
             self.reach.hold_lease().await?;
             let look = self.reach.holds(store, name, Traffic::Control);
             if let Some(Ok(is_there)) = self.clock().timeout(self.reach.lease_length(), look).await
             {
-                return Ok(is_there);
+                return Ok(Some(is_there));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Whether `spec`'s URL and credential show what this space has put on its stores.
@@ -146,14 +189,16 @@ impl Space {
             if state.standing.stores.contains_key(&spec.id) {
                 strata.retain(|it| it.stores.contains(&spec.id));
             }
-            strata.iter().rev().take(EPOCHS_MAX).map(|it| it.key.marker().name).collect()
+            strata.iter().rev().take(EPOCHS_MAX).map(|it| it.key.marker()).collect()
         });
         for marker in markers {
-            let get =
-                async { Ok(client.get(marker, SMALL_RECORD_BYTES_MAX, Traffic::Control).await) };
+            let get = async {
+                Ok(client.get(marker.name, SMALL_RECORD_BYTES_MAX, Traffic::Control).await)
+            };
             let found = self.reach.under_lease(get).await?;
-            if found.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause })?.is_some()
-            {
+            let found =
+                found.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause })?;
+            if found.is_some_and(|bytes| marker.open::<()>(bytes).is_ok()) {
                 return Ok(true);
             }
         }

@@ -1,0 +1,129 @@
+//! The check that every put and deletion passes, where each device has a way of its own to a store.
+//!
+//! Some servers give each login a folder of its own, and a drive's remote can be signed in to any account,
+//! also later. A wrong home shows at once. A store for content only holds no log or pickup, and may hold
+//! the only copies, so it has to show the space again and again.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cranny_format::{StoreId, layout::Layout};
+use parking_lot::Mutex;
+
+use crate::{Error, Result, Space, StoreError, StoreErrorKind, Traffic, state::uploads};
+
+/// How long the outcome of a check stands.
+pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
+
+/// How many uploads a drive with no sign is asked for.
+const UPLOADS_MAX: usize = 16;
+
+pub(crate) const ELSEWHERE: &str = "this device's own login shows nothing of the space, as if the server gave it \
+    another folder; run `cranny store login URL` with one for the same folder, or with `--forget`. If \
+    the store was wiped, sync another device first. With none left, run `cranny store login URL` in a \
+    terminal, and say so when it asks";
+
+const OTHER_DRIVE: &str = "it shows this device nothing of the space, as if that were signed in to another \
+    account or had another disk there; mend that, and start Cranny again. If the store was wiped, run \
+    `cranny store restored FOLDER URL` on an admin's device";
+
+/// For each store, the turn at checking it, and the latest outcome.
+#[derive(Default)]
+pub(crate) struct PlaceChecks(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Outcome>>>>);
+
+#[derive(Default)]
+struct Outcome {
+    is_right: bool,
+    until: Duration,
+}
+
+impl PlaceChecks {
+    fn of(&self, store: StoreId) -> Arc<tokio::sync::Mutex<Outcome>> {
+        self.0.lock().entry(store).or_default().clone()
+    }
+}
+
+impl Space {
+    /// Has every put and delete wait for [`Self::require_right_place`].
+    pub(crate) fn guard_logins(&self) {
+        let space = self.downgrade();
+        self.reach.guard_writes(Box::new(move |store| {
+            let space = space().ok_or(Error::Closed);
+            Box::pin(async move { space?.require_right_place(store).await })
+        }));
+    }
+
+    #[boxed]
+    pub(crate) async fn require_right_place(&self, store: StoreId) -> Result<()> {
+        if self.reach.env.own_credentials.is_empty() && !self.reach.is_content_only(store) {
+            return Ok(());
+        }
+        // A store that is emptied has no sign of the space left, and nothing of worth either.
+        if !self.with(|state| state.is_live_store(store)) {
+            return Ok(());
+        }
+        let login = match self.own_login(store) {
+            Some(own) if !self.is_known_place(&own)? => Some(own),
+            _ if self.is_own_drive(store)
+                && !self.with(|it| it.places.vouched.contains(&store)) =>
+            {
+                None
+            }
+            _ => return Ok(()),
+        };
+        let turn = self.place_checks.of(store);
+        let mut outcome = turn.lock().await;
+        if self.now() >= outcome.until {
+            let is_right = match &login {
+                Some(own) => self.is_same_place(own).await?,
+                None => self.is_right_drive(store).await?,
+            };
+            *outcome = Outcome { is_right, until: self.now() + RECHECK_PAUSE };
+        }
+        if outcome.is_right {
+            return Ok(());
+        }
+        let message = if login.is_some() { ELSEWHERE } else { OTHER_DRIVE }.into();
+        let cause = StoreError { kind: StoreErrorKind::Refused, message };
+        Err(Error::Unavailable { url: self.reach.url(store), cause })
+    }
+
+    pub(super) fn is_own_drive(&self, store: StoreId) -> bool {
+        self.reach.spec(store).is_some_and(|it| {
+            it.content_only && (it.credential.is_empty() || self.own_login(store).is_some())
+        })
+    }
+
+    /// A drive that has just been given its first marker need not serve it yet.
+    pub(super) async fn trust_until_marker_shows(&self, store: StoreId) {
+        if let Some(spec) = self.reach.spec(store).filter(|_| self.is_own_drive(store)) {
+            let until = self.now() + spec.staleness + RECHECK_PAUSE;
+            *self.place_checks.of(store).lock().await = Outcome { is_right: true, until };
+        }
+    }
+
+    /// A thief can erase the markers, and must not hold up the move of an admin that has no count yet.
+    async fn is_right_drive(&self, store: StoreId) -> Result<bool> {
+        let is_new_admin = self.with(|it| it.is_acting_admin() && !it.restores.has_count_on(store));
+        Ok(self.serves_a_sign(store).await? || is_new_admin && self.shows_a_blob(store).await?)
+    }
+
+    async fn shows_a_blob(&self, store: StoreId) -> Result<bool> {
+        let mut names = Vec::new();
+        for row in uploads::stored(&self.db) {
+            let row = row?;
+            let Some(blob) = row.blobs().find(|blob| row.is_wanted(blob.index)) else { continue };
+            let holders = self.with(|state| state.holders(&row)).into_iter();
+            let layouts = holders.map(|epoch| Layout::new(&self.stratum(epoch), blob));
+            names.extend(layouts.filter(|it| it.stores.contains(&store)).map(|it| it.name()));
+            if names.len() >= UPLOADS_MAX {
+                break;
+            }
+        }
+        for name in names {
+            if self.reach.holds(store, name, Traffic::Control).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}

@@ -1,0 +1,269 @@
+//! Telling a space's store from another place. Any empty folder acknowledges every put and deletion.
+//!
+//! A store is known by its *signs*: an epoch's marker, or this admin's count. Any writer or reader puts
+//! other objects wherever its URL leads. A sign is put only after [a look](Space::look_at_place), so a place
+//! that had none is [suspected](crate::state::places) before a refill makes it look like the store.
+
+mod guard;
+mod sameness;
+
+use bytes::Bytes;
+use cranny_format::{
+    Name, StoreId,
+    envelope::Place,
+    epoch::{EpochId, Stratum},
+    limits::SMALL_RECORD_BYTES_MAX,
+    pickup::write_quorum,
+};
+use cranny_protocol::revocation::Fault;
+use futures::future::join_all;
+use rand::RngExt;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::guard::{ELSEWHERE, PlaceChecks, RECHECK_PAUSE};
+use crate::{
+    Error, Result, Space, Traffic,
+    logs::Draft,
+    reach::Cover,
+    state::{State, places::Places},
+};
+
+/// How many epochs' markers are asked for. A store misses those of the time that it was out.
+const EPOCHS_MAX: usize = 32;
+const TRIAL: Bytes = Bytes::from_static(b"\x01trial");
+
+/// What a look has found at a store's URL.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Sight {
+    /// The space, or nothing and for a known reason.
+    Space,
+    /// A wiped store or another place, whether refilled since or not.
+    Blank,
+    /// The store's own contents, where this device had found a blank place.
+    Back,
+}
+
+impl State {
+    /// The live epochs, or the emptied ones, that have used a store, newest first.
+    fn epochs_on(&self, store: StoreId, are_live: bool) -> Vec<EpochId> {
+        let all = match are_live {
+            true => Vec::from_iter(self.live_epochs()),
+            false => Vec::from_iter(self.standing.emptied.iter().copied()),
+        };
+        let has_used =
+            |id: &EpochId| self.epochs.strata.get(id).is_some_and(|it| it.stores.contains(&store));
+        all.into_iter().rev().filter(has_used).take(EPOCHS_MAX).collect()
+    }
+}
+
+impl Space {
+    /// Finds out whether a store's URL leads to the space, and suspects the store if it may not.
+    #[boxed]
+    pub(crate) async fn look_at_place(&self, store: StoreId) -> Result<Sight> {
+        // The read lease rests on a sole home's share.
+        let homes =
+            self.reach.anchor().map_or(self.top().stratum.homes.clone(), |it| it.ticket.homes);
+        if homes == [store] || !self.with(|it| it.is_live_store(store)) {
+            return Ok(Sight::Space);
+        }
+        if self.is_own_drive(store) {
+            return self.require_right_place(store).await.map(|()| Sight::Space);
+        }
+        let is_suspect = || self.with(|it| !it.own_suspicions_of(store, Fault::Blank).is_empty());
+        let expected = if is_suspect() { Sight::Blank } else { Sight::Space };
+        let (mut sight, mut is_tagged) = self.glimpse(store).await?;
+        if sight == Sight::Blank
+            && !is_tagged
+            && !is_suspect()
+            && self.are_markers_erased(store).await
+        {
+            return self.vouch_for(store).map(|()| Sight::Space);
+        }
+        if sight != expected {
+            self.pause_between_looks(&[store]).await;
+            (sight, is_tagged) = self.glimpse(store).await?;
+        }
+        if sight == Sight::Blank && !(is_tagged && is_suspect()) {
+            self.suspect_blank(store).await?;
+        }
+        Ok(sight)
+    }
+
+    /// Puts the newest epoch's marker on a store.
+    #[boxed]
+    pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+        let is_vouched = self.with(|state| state.places.vouched.contains(&store));
+        // Only an admin can tell the others of what the marker would hide.
+        if !is_vouched
+            && self.look_at_place(store).await? == Sight::Blank
+            && self.with(|state| state.is_kit() || !state.is_acting_admin())
+        {
+            return Ok(());
+        }
+        // After a pause the epoch may be empty, and its marker would look like a restored store's.
+        let lease = self.leases.hold_epoch().await?;
+        // Nobody deletes it from a store that has been retired meanwhile.
+        let is_due = lease.epoch.id() == stratum.id && stratum.stores.contains(&store);
+        if !is_due || self.with(State::is_abandoned) {
+            return Ok(());
+        }
+        let place = stratum.key.marker();
+        let marker = place.seal(&(), &mut self.rng());
+        self.reach
+            .put(&self.leases.cover(&lease), store, place.name, marker, Traffic::Move)
+            .await?;
+        if is_vouched {
+            self.trust_until_marker_shows(store).await;
+        }
+        self.edit_places(|places| _ = places.vouched.remove(&store))
+    }
+
+    /// Looks at a store whose older markers are about to go, and sees that it can be known without them.
+    #[boxed]
+    pub(crate) async fn keep_a_sign_on(&self, store: StoreId) -> Result<()> {
+        let top = &self.top().stratum;
+        if self.look_at_place(store).await? == Sight::Blank {
+            return Ok(());
+        }
+        if top.stores.contains(&store) {
+            if self.serves_intact::<()>(store, &top.key.marker()).await? {
+                return Ok(());
+            }
+            match self.put_marker(top, store).await {
+                Err(error) if error.is_full() => {}
+                put => return put,
+            }
+        }
+        if self.with(|state| state.restores.has_count_on(store)) {
+            Ok(())
+        } else {
+            self.vouch_for(store)
+        }
+    }
+
+    /// Tells the other devices what this admin suspects, and what is settled. What fails stays due.
+    #[boxed]
+    pub(crate) async fn tell_of_places(&self) -> Result<()> {
+        if self.with(State::untold_suspicions).is_empty() || !self.is_seated()? {
+            return Ok(());
+        }
+        let draft = |state: &State| match state.untold_suspicions() {
+            facts if facts.is_empty() => Err(Error::Waiting("another task has told of that store")),
+            facts => Ok(Draft::from(facts)),
+        };
+        match self.publish_with(draft, |_, _| Ok(())).await {
+            Err(Error::Cloned) => Ok(()),
+            told => told.or_else(Error::unless_transient),
+        }
+    }
+
+    /// Takes the place that a store's URL leads to for the store.
+    pub(crate) fn accept_place(&self, store: StoreId) -> Result<()> {
+        let over = self.with(|state| state.suspicions_of(store, Fault::Blank));
+        self.edit_places(|places| {
+            places.settle(&over);
+            places.returned.remove(&store);
+        })
+    }
+
+    /// Expects no sign of a store until it has been given the newest marker.
+    pub(crate) fn vouch_for(&self, store: StoreId) -> Result<()> {
+        self.edit_places(|places| _ = places.vouched.insert(store))
+    }
+
+    pub(crate) fn edit_places(&self, edit: impl FnOnce(&mut Places)) -> Result<()> {
+        self.update(|state, update| {
+            state.places.edit(update, edit);
+            Ok(())
+        })
+    }
+
+    /// One look, whose answers may be stale. It also says whether the place has this device's tag.
+    async fn glimpse(&self, store: StoreId) -> Result<(Sight, bool)> {
+        let (is_suspect, tag, is_vouched) = self.with(|state| {
+            let Places { tags, returned, vouched, .. } = &state.places;
+            let is_suspect = !state.own_suspicions_of(store, Fault::Blank).is_empty();
+            let tag = tags.get(&store).filter(|_| is_suspect || returned.contains(&store));
+            (is_suspect, tag.copied(), vouched.contains(&store))
+        });
+        if is_vouched {
+            if self.serves_intact::<()>(store, &self.top().stratum.key.marker()).await? {
+                self.edit_places(|places| _ = places.vouched.remove(&store))?;
+            }
+            return Ok((Sight::Space, false));
+        }
+        // The tag is put before any sign, so it is asked for last.
+        let has_sign = self.serves_a_sign(store).await?;
+        if let Some(tag) = tag
+            && self.reach.holds(store, tag, Traffic::Control).await?
+        {
+            return Ok((Sight::Blank, true));
+        }
+        let shown = if is_suspect { Sight::Back } else { Sight::Space };
+        Ok((if has_sign { shown } else { Sight::Blank }, false))
+    }
+
+    async fn serves_a_sign(&self, store: StoreId) -> Result<bool> {
+        let shows_a_marker = async |are_live| {
+            for epoch in self.with(|state| state.epochs_on(store, are_live)) {
+                if self.serves_intact::<()>(store, &self.stratum(epoch).key.marker()).await? {
+                    return Ok(true);
+                }
+            }
+            Ok::<_, Error>(false)
+        };
+        Ok(shows_a_marker(true).await?
+            || self.serves_intact::<u64>(store, &self.keys.store_count()).await?
+            || shows_a_marker(false).await?)
+    }
+
+    /// Junk under a sign's name is no sign.
+    async fn serves_intact<T: DeserializeOwned>(
+        &self,
+        store: StoreId,
+        place: &Place,
+    ) -> Result<bool> {
+        let get = || self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+        Ok(self.reach.promptly(store, get).await?.is_some_and(|it| place.open::<T>(it).is_ok()))
+    }
+
+    /// Whether a thief explains a store's lack of markers. Some of the homes that lack them too give this
+    /// device its lease, and so are the right places. No thief can name a count.
+    async fn are_markers_erased(&self, store: StoreId) -> bool {
+        let (has_count, oldest) =
+            self.with(|it| (it.restores.has_count_on(store), it.epochs_on(store, true).pop()));
+        let Some(stratum) = oldest.filter(|_| !has_count).map(|it| self.stratum(it)) else {
+            return false;
+        };
+        let (marker, patience) = (stratum.key.marker(), self.reach.lease_length());
+        let look = |home: &StoreId| {
+            self.clock().timeout(patience, self.serves_intact::<()>(*home, &marker))
+        };
+        let answers = join_all(Vec::from_iter(stratum.homes.iter().map(look))).await;
+        answers.iter().filter(|it| **it == Some(Ok(false))).count() >= write_quorum(answers.len())
+    }
+
+    async fn suspect_blank(&self, store: StoreId) -> Result<()> {
+        self.reach.rare("a store showed nothing of the space");
+        let (fresh, nonce) = (Name::random(&mut self.rng()), self.rng().random());
+        let tag = self.update(|state, update| {
+            // Its user may have spoken during the look.
+            if state.places.vouched.contains(&store) {
+                return Ok(None);
+            }
+            state.suspect(update, store, Fault::Blank, nonce);
+            state.places.edit(update, |places| {
+                places.tags.entry(store).or_insert(fresh);
+                places.returned.remove(&store);
+            });
+            Ok(Some(state.places.tags[&store])
+                .filter(|_| !state.is_kit() && state.is_acting_admin()))
+        })?;
+        let Some(tag) = tag else { return Ok(()) };
+        match self.reach.put(&Cover::READ_LEASE, store, tag, TRIAL, Traffic::Control).await {
+            // A full store takes no sign either, and must not hold up a cut-off.
+            Err(error) if !error.is_full() => Err(error),
+            _ => self.tell_of_places().await,
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! Stores whose deletions prove nothing: one that showed nothing of the space, and so may be another
+//! place, and one that went on serving what it had deleted. Admins tell every device of both.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cranny_format::{
+    DeviceId, Format, Hash, Name, StoreId, encode,
+    enrolment::Role,
+    epoch::{EpochId, StoreState},
+    manifest::Fact,
+    pickup::read_quorum,
+    remark::{Keep, Kind, Remark},
+};
+use cranny_protocol::revocation::{Fault, SuspectStore};
+use serde::{Deserialize, Serialize};
+
+use super::{State, Update};
+use crate::{
+    Db, Result,
+    tables::{self, Table},
+};
+
+/// What this device has found of its stores' places. It is the row of [`Table::Places`].
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Places {
+    /// Stores that have reason to show nothing yet: they are new, or declared wiped, or being emptied.
+    pub vouched: BTreeSet<StoreId>,
+    /// The name of the object by which this device knows each store's blank place again.
+    pub tags: BTreeMap<StoreId, Name>,
+    /// The stores whose own contents came back, so that the tagged place is known to be another.
+    pub returned: BTreeSet<StoreId>,
+    /// The homes on whose deletions each cut-off rests, until it has reached them all.
+    pub cut_on: BTreeMap<DeviceId, BTreeSet<StoreId>>,
+    /// Each store that this admin has added, with one that was out then and may be the same place.
+    pub untried_twins: BTreeSet<(StoreId, StoreId)>,
+    /// Those that proved so, until this admin adds another store.
+    pub twins: BTreeSet<StoreId>,
+    /// How often a store has been seen to keep what it had deleted.
+    pub times_kept: u64,
+    suspicions: Vec<Suspicion>,
+    settled: BTreeSet<Hash>,
+}
+
+/// An admin's word that a store may keep objects of these epochs, whatever is deleted from it.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Suspicion {
+    store: StoreId,
+    fault: Fault,
+    epochs: BTreeSet<EpochId>,
+    /// Tells it from the other times that this has been said.
+    nonce: u64,
+}
+
+/// An admin's word that a [`Suspicion`] is over.
+#[derive(Serialize, Deserialize)]
+struct Settled(Hash);
+
+impl Remark for Suspicion {
+    const KIND: Kind = Kind::new(250, Role::Admin, Keep::Latest);
+    type Subject = Hash;
+
+    fn subject(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}
+
+impl Remark for Settled {
+    const KIND: Kind = Kind::new(251, Role::Admin, Keep::Latest);
+    type Subject = Hash;
+
+    fn subject(&self) -> Hash {
+        self.0
+    }
+}
+
+impl Places {
+    pub fn load(db: &dyn Db) -> Result<Self> {
+        Ok(tables::get(db, &Table::Places.key(()))?.unwrap_or_default())
+    }
+
+    pub fn edit(&mut self, update: &mut Update, edit: impl FnOnce(&mut Self)) {
+        let before = self.clone();
+        edit(self);
+        if *self != before {
+            update.tx.put(Table::Places.key(()), self);
+            update.standing_changed = true;
+        }
+    }
+
+    pub fn settle(&mut self, over: &[Suspicion]) {
+        self.settled.extend(over.iter().map(Suspicion::subject));
+        self.suspicions.retain(|it| !over.contains(it));
+    }
+}
+
+impl State {
+    /// The stores that any admin still suspects.
+    pub fn suspect_stores(&self) -> BTreeSet<StoreId> {
+        self.open_suspicions(&[]).map(|it| it.store).collect()
+    }
+
+    /// What any admin still suspects of a store, or only a revoked one has settled.
+    pub fn suspicions_of(&self, store: StoreId, fault: Fault) -> Vec<Suspicion> {
+        let revoked = Vec::from_iter(self.standing.revoked.iter().copied());
+        self.open_suspicions(&revoked).filter(|it| (it.store, it.fault) == (store, fault)).collect()
+    }
+
+    /// The part of that which this device has found.
+    pub fn own_suspicions_of(&self, store: StoreId, fault: Fault) -> Vec<Suspicion> {
+        let own = self.places.suspicions.iter().filter(|it| (it.store, it.fault) == (store, fault));
+        own.filter(|it| self.is_open(it, &[])).cloned().collect()
+    }
+
+    /// Suspects a store of keeping every epoch that is not known to be gone from it.
+    pub fn suspect(&mut self, update: &mut Update, store: StoreId, fault: Fault, nonce: u64) {
+        let resurfaced = self.local.resurfaced.iter().filter(|it| it.1 == store).map(|it| it.0);
+        let mut epochs = BTreeSet::from_iter(self.live_epochs());
+        epochs.retain(|id| self.epochs.strata[id].stores.contains(&store));
+        epochs.extend(resurfaced);
+        let own = self.own_suspicions_of(store, fault);
+        if !epochs.is_empty() && !own.iter().any(|it| it.epochs.is_superset(&epochs)) {
+            let new = Suspicion { store, fault, epochs, nonce };
+            self.places.edit(update, |places| places.suspicions.push(new));
+        }
+    }
+
+    /// A store that may keep what these devices' keys name.
+    pub fn suspect_store(&self, devices: &[DeviceId]) -> Option<SuspectStore> {
+        let held = |it: &Suspicion| {
+            let strata = it.epochs.iter().filter_map(|id| self.epochs.strata.get(id));
+            Vec::from_iter(strata.filter(|it| devices.iter().any(|id| !it.excluded.contains(id))))
+        };
+        let open = Vec::from_iter(self.open_suspicions(devices).filter(|it| !held(it).is_empty()));
+        let leaves_a_pickup = |homes: &[StoreId], device: &DeviceId| {
+            let counts =
+                |it: &Suspicion| it.fault == Fault::Blank || self.doubts.uncut.contains(device);
+            let is_cut =
+                |home: &&StoreId| self.places.cut_on.get(device).is_none_or(|it| it.contains(home));
+            let is_suspect =
+                |home: &&StoreId| open.iter().any(|it| it.store == **home && counts(it));
+            let cut = || homes.iter().filter(is_cut);
+            let suspect = cut().filter(is_suspect).count();
+            suspect > 0 && suspect + homes.len() - cut().count() >= read_quorum(homes.len())
+        };
+        let urgent = open.iter().find(|it| {
+            let mut homes = held(it).into_iter().map(|epoch| &epoch.homes);
+            homes.any(|all| {
+                all.contains(&it.store) && devices.iter().any(|id| leaves_a_pickup(all, id))
+            })
+        });
+        let Suspicion { store, fault, .. } = urgent.or(open.first())?;
+        let url = self.standing.stores.get(store)?.url.clone();
+        Some(SuspectStore { url, fault: *fault, may_open_a_pickup: urgent.is_some() })
+    }
+
+    /// What this admin has yet to say of its stores' places.
+    pub fn untold_of_places(&self) -> Vec<Fact> {
+        let is_due = |id: &&Hash| {
+            self.is_acting_admin()
+                && self.is_told(id)
+                && self.remarks.about::<Settled>(id).all(|it| it.author != self.me)
+        };
+        let settled = self.places.settled.iter().filter(is_due);
+        settled.map(|id| Fact::remark(&Settled(*id))).chain(self.untold_suspicions()).collect()
+    }
+
+    /// The part of that which holds revocations back.
+    pub fn untold_suspicions(&self) -> Vec<Fact> {
+        let may_tell = || self.is_acting_admin() && self.format() >= Format::Three;
+        let own = self.places.suspicions.iter();
+        own.filter(|it| may_tell() && !self.is_told(&it.subject())).map(Fact::remark).collect()
+    }
+
+    fn is_told(&self, suspicion: &Hash) -> bool {
+        self.remarks.about::<Suspicion>(suspicion).next().is_some()
+    }
+
+    /// A device that is no admin can tell nobody, so its own last only until the admins have looked.
+    fn open_suspicions(&self, lost: &[DeviceId]) -> impl Iterator<Item = Suspicion> {
+        let lasts = |it: &&Suspicion| {
+            self.is_acting_admin() || !it.epochs.is_subset(&self.standing.emptied)
+        };
+        let own = self.places.suspicions.iter().filter(lasts).cloned();
+        let told = self.remarks.all::<Suspicion>().map(|it| it.value);
+        own.chain(told).filter(move |it| self.is_open(it, lost))
+    }
+
+    /// The word of a `lost` device settles nothing.
+    fn is_open(&self, suspicion: &Suspicion, lost: &[DeviceId]) -> bool {
+        let (id, store) = (suspicion.subject(), self.standing.stores.get(&suspicion.store));
+        store.is_some_and(|it| it.state != StoreState::Destroyed)
+            && !self.places.settled.contains(&id)
+            && self.remarks.about::<Settled>(&id).all(|it| lost.contains(&it.author))
+    }
+}

@@ -1,0 +1,26 @@
+# Telling a store from another place
+
+**Problem.** A wiped store, an empty mount point and another account's drive answer alike: every put is taken, and every deletion confirmed. The first should be
+refilled. On the others, a revocation deletes nothing.
+
+| option | why not |
+|---|---|
+| refuse a directory that is a mount point | It misses `serve`, WebDAV and rclone, and refuses containers' volumes. |
+| treat every empty store as out | A wiped home would not be refilled, and a thief who erases markers would stop the move. |
+| require any object of the space | Writers and readers put logs, shares and blobs wherever their URL leads, within seconds. |
+| require a marker | A refill or a change of keys puts one in the wrong place. |
+
+**Chosen.** Markers and an admin's count are the only signs, since only admins put them, and each put follows a look. A place with no sign, in two looks S apart, is
+*suspected* before it is given one. The suspicion is a remark that names the epochs then alive. It changes only the verdict, so the refill, the new keys and the move go on,
+and revocations that were done before stay done. The admin also puts a tag there, under a random name. A sign without the tag means that the old contents are back: they are
+swept as a backup is, and the suspicion ends. Otherwise it ends with `store restored` or `store destroyed`.
+
+A thief can erase markers, but cannot name a count. An admin with no count yet suspects nothing if most homes lack the marker, since its lease shows that some of those are right.
+
+**The exception.** A store for content only, reached by each device in its own way, can hold the only copies, so a save in the wrong place is lost. There a missing sign stops
+puts and deletions, and so the refill too. Letting repairs through was considered: the refill could never end, and would ask for every blob every 10 s.
+
+**A wrong guess.** A card first put its notice on all homes, and counted a notice as proof of the place. Its second attempt then believed the empty mount point.
+
+**Not covered.** A place that is wrong only between two looks. An admin of an earlier release, which refills without telling. A thief who erases most homes' markers while a new admin
+has the wrong place for another store.
