@@ -86,8 +86,10 @@ impl Device {
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {
+            let used = kit.signpost.clone();
             let space = Space::recover_with(env, self.profile()?, kit, recovery.clone()).await?;
-            self.attach(slot.clone(), space, disk).await
+            let session = self.attach(slot.clone(), space, disk).await?;
+            session.note_signpost_used(&used).map(|()| session)
         });
         attempt.settle(recovered.await)
     }

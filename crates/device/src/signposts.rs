@@ -25,12 +25,20 @@ impl Session {
         self.set_note(Note::Signposted, &self.footing(&signpost.homes)?, false)
     }
 
-    /// The kit must reach the home stores, and needs the grants that lead on. A revoked admin can delete
-    /// those, and a store can lose them.
+    /// Notes the signpost that a recovery began from, if the homes are others by now.
+    pub(crate) fn note_signpost_used(&self, used: &Signpost) -> Result<()> {
+        let homes = self.space.home_stores();
+        let is_same = homes.iter().map(|it| it.id).eq(used.homes.iter().map(|it| it.id));
+        if is_same { Ok(()) } else { self.note_signpost(used) }
+    }
+
+    /// The kit must reach the home stores, and needs the grants that lead on. A revoked device that was ever an
+    /// admin can delete those, and a store can lose them.
     fn footing(&self, homes: &[StoreSpec]) -> Result<Hash> {
         let homes: Vec<_> = homes.iter().map(|it| (&it.url, &it.credential)).collect();
         let roster = self.space.devices();
-        let lost = roster.iter().filter(|it| it.revoked && it.role == Role::Admin).count();
+        let lost =
+            roster.iter().filter(|it| it.revoked && self.space.was_ever_admin(it.id)).count();
         let lost = lost + self.space.kit_doubts()? as usize;
         Ok(Hash::of(&zeroize::Zeroizing::new(encode(&(homes, lost)))))
     }

@@ -198,6 +198,7 @@ impl Space {
         // What a closing held may have had nothing after it.
         let given_up = tables::get::<GivenUp>(&*self.db, &Table::GivenUp.key(())).ok().flatten();
         given_up.is_some_and(|it| is_old(it.at) && !state.chains.covers(&it.heads))
+            || state.open_gaps().iter().any(|it| !state.standing.revoked.contains(&it.device))
             || state
                 .chains
                 .waiting

@@ -230,6 +230,9 @@ pub enum Table {
     LateLook = 0x40,
     /// No key: the epochs that have had such rows.
     Watched = 0x41,
+    /// `false`: when this device last looked beyond the logs' ends, and the admins then. `true`, epoch,
+    /// device, position: those three, of a claim beneath which it has yet to read.
+    LogDoubts = 0x43,
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
     /// No key: this admin's count on each store, and what is owed to those that have gone back.

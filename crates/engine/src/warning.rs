@@ -132,7 +132,7 @@ impl Obstacle {
                 "this device was made an admin without the key that cuts others off; bring another admin's device online, or run `cranny recover`"
             }
             Self::ForgottenRevocation => {
-                "saving is paused, because the stores may have forgotten a revocation. `cranny devices` names that device: revoke it again, or run `cranny devices --checked` if it belongs"
+                "saving is paused, because the stores may have forgotten a revocation. `cranny devices` names that device: an admin must revoke it again, or run `cranny devices --checked` if it belongs"
             }
             Self::EarlierRecovery => {
                 "saving is paused, because a store that was out knows of an earlier use of the recovery kit. With every store up, run `cranny recover --used-before` on another computer, or with another --home"

@@ -31,6 +31,10 @@ pub enum Matter {
     Keys,
     /// The content of saves whose records are gone, so that no move knew of it.
     ErasedSaves,
+    /// The same, of the lost device's own saves.
+    OwnSaves,
+    /// What was saved after an earlier recovery, which this admin's own may have missed.
+    Recovery,
     /// The folder of whoever uses the invite.
     Invite,
 }
@@ -72,6 +76,15 @@ impl Witness {
                  still under the old keys. Run `cranny sync` on it, and then here. If it is still named, \
                  make it an admin and run `cranny check --repair` on it."
             ),
+            Matter::OwnSaves => format!(
+                "The records of some saves by {name} are gone from the stores, so those files are missing, \
+                 and their content is still under the old keys. Run `cranny sync` on a device that has \
+                 them, and then here."
+            ),
+            Matter::Recovery => format!(
+                "{name} came in by the recovery kit while a store was out, which may know of other keys. \
+                 Run `cranny sync` on it with every store up, and then here."
+            ),
             Matter::Invite => format!(
                 "A thief can answer the invite {name}, and get the files of whoever joins with it. \
                  Tell its holder not to use it."
@@ -87,6 +100,8 @@ impl fmt::Display for Witness {
             Matter::Loans => write!(f, "the lender {name} to say what it has lent"),
             Matter::Keys => write!(f, "{name} to find the new keys"),
             Matter::ErasedSaves => write!(f, "{name} to publish its erased saves again"),
+            Matter::OwnSaves => write!(f, "a device that has read the erased saves of {name}"),
+            Matter::Recovery => write!(f, "{name} to rule out an earlier use of the recovery kit"),
             Matter::Invite => write!(f, "the unused invite {name} to expire"),
         }
     }

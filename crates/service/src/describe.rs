@@ -146,7 +146,9 @@ pub fn witnesses(absent: &[Witness]) -> Vec<revoke::Witness> {
         matter: match it.matter {
             Matter::Loans => revoke::Matter::Loans,
             Matter::Keys => revoke::Matter::Keys,
-            Matter::ErasedSaves => revoke::Matter::ErasedSaves,
+            Matter::ErasedSaves | Matter::OwnSaves | Matter::Recovery => {
+                revoke::Matter::ErasedSaves
+            }
             Matter::Invite => revoke::Matter::Invite,
         },
     };

@@ -1,4 +1,5 @@
-//! Signs that the stores have forgotten a revocation or a recovery. Each pauses this admin's saves.
+//! Signs that the stores have forgotten a revocation or a recovery. Each pauses this admin's saves, and
+//! is [told to the others](super::qualms).
 //!
 //! A forgotten revocation cannot be obeyed: the thief of an admin that has since been revoked could sign the
 //! same. So the user says whether that device stays. A forgotten recovery is a fork that only the kit can read.
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{DeviceId, Hash, Name, StoreId, chain::Change, limits::RECORD_BYTES_MAX};
 use serde::{Deserialize, Serialize};
 
+use super::qualms::Qualms;
 use crate::{
     Obstacle, Result, Space, Traffic,
     state::{State, Update},
@@ -59,8 +61,18 @@ impl State {
     }
 
     fn open_questions(&self) -> impl Iterator<Item = (DeviceId, DeviceId)> {
-        let questioned = self.authority.misgivings.questioned.iter().map(|(id, by)| (*id, *by));
-        questioned.filter(|(id, _)| !self.standing.revoked.contains(id))
+        let (own, mut all) = (&self.authority.misgivings, self.others_questions());
+        all.retain(|id, _| !own.staying.contains(id) || !self.is_acting_admin());
+        all.extend(&own.questioned);
+        all.into_iter().filter(|(id, _)| !self.standing.revoked.contains(id))
+    }
+
+    /// A recovery asks about every admin, and that need pause nobody else.
+    pub(super) fn qualms(&self) -> Qualms {
+        let Misgivings { mut questioned, staying, recovery } = self.authority.misgivings.clone();
+        questioned.retain(|id, witness| *witness != self.me && !self.standing.revoked.contains(id));
+        let unsure = recovery.filter(|it| !it.is_rivalled || self.has_rival_recovery());
+        Qualms { questioned, staying, recovered_at: unsure.map(|it| it.depth) }
     }
 
     /// Whether an earlier recovery has turned up, and the kit has signed no reset since.
@@ -92,7 +104,11 @@ impl Space {
 
     /// Takes the user's word that a questioned device belongs in the space.
     pub fn keep_device(&self, device: DeviceId) -> Result<()> {
-        self.edit_misgivings(|it| it.staying.extend(it.questioned.remove(&device).map(|_| device)))
+        let is_open = self.with(|state| state.open_questions().any(|(id, _)| id == device));
+        self.edit_misgivings(|it| {
+            it.questioned.remove(&device);
+            it.staying.extend(is_open.then_some(device));
+        })
     }
 
     /// Has the kit leave the device that it lets in what it put as its own grant of this number.

@@ -9,6 +9,7 @@ mod last_look;
 mod mail;
 mod misgivings;
 mod publish;
+mod qualms;
 mod regrant;
 mod sponsors;
 mod stepping_down;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, Hash, Name, Signed, StoreId, chain::Change, encode, envelope::unwrap, epoch::Grant,
-    hold::Hold, keys::Identity,
+    DeviceId, Hash, Name, Signed, StoreId, chain::Change, encode, enrolment::Role,
+    envelope::unwrap, epoch::Grant, hold::Hold, keys::Identity,
 };
 use serde::{Deserialize, Serialize};
 
@@ -111,6 +111,11 @@ impl Space {
     /// device cannot make. The kit needs a signpost after each time.
     pub fn kit_doubts(&self) -> Result<u32> {
         Ok(self.doubts_of_kit()?.count)
+    }
+
+    /// Whether a device is or was an admin, and so may have made grants that lead the kit here.
+    pub fn was_ever_admin(&self, device: DeviceId) -> bool {
+        self.with(|state| state.ever_was(device, Role::Admin))
     }
 
     /// Has the kit start past the grants that no admin can check, once for each of their issuers.

@@ -222,7 +222,8 @@ impl Space {
     /// Resets while a drain turns up a rival chain. Its devices know nothing of the new admin, and
     /// only the kit is heard by all.
     async fn gather_branches(&self, entrant: &Enrolment) {
-        for _ in 0..FOLLOW_UPS_MAX {
+        let mut follow_ups = 0;
+        while follow_ups < FOLLOW_UPS_MAX {
             self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
             let epoch = self.top().id();
             let looked = async {
@@ -230,9 +231,13 @@ impl Space {
                 self.look_for_rivals(epoch).await?;
                 self.let_in(entrant).await
             };
-            // The new device is in, and carries on from here whatever fails.
-            if looked.await.is_ok() && self.top().id() == epoch {
-                return;
+            let is_home = |url: &String| self.home_stores().iter().any(|home| home.url == *url);
+            match looked.await {
+                Ok(()) if self.top().id() == epoch => return,
+                // Nobody but the kit can read its reports, so a look that failed is made again.
+                Err(Error::Unavailable { url, .. }) if is_home(&url) => continue,
+                // The new device is in, and carries on from here whatever else fails.
+                _ => follow_ups += 1,
             }
             self.reach.rare("a recovery had missed a branch");
         }

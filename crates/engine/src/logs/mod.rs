@@ -4,6 +4,7 @@ pub(crate) mod abandoned;
 mod archive;
 mod audit;
 mod bell;
+mod beyond;
 mod bridge;
 mod ends;
 mod forgotten;

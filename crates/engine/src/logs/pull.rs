@@ -10,7 +10,10 @@ use cranny_format::{
     pickup::read_quorum,
 };
 
-use super::scan::{BULKY_BYTES, Bulky, Lengths};
+use super::{
+    scan::{BULKY_BYTES, Bulky, Lengths},
+    unheard::note_if_claim,
+};
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     placement::{Placement, Site},
@@ -287,6 +290,7 @@ impl Space {
                 while let Some(entry) = entries.next_if(|_| bytes < BYTES_PER_COMMIT) {
                     bytes += entry.entry.manifest.size();
                     if state.accept(update, entry, false)? {
+                        note_if_claim(update, &entry.manifest);
                         taken.push(entry);
                     }
                 }

@@ -116,7 +116,8 @@ impl Space {
 
     /// Puts back the entries that are gone from before one that stands, as it does if it was put just
     /// after the loss. The caller has waited out staleness since the first `length` were saved.
-    async fn mend_whole_log(&self, log: Log, length: u64) -> Result<()> {
+    #[boxed]
+    pub(super) async fn mend_whole_log(&self, log: Log, length: u64) -> Result<()> {
         let (epoch, device) = log;
         // With two writers, the other may have just put its own entry there.
         if self.with(|state| state.chains.get(device).forked > 0) {
@@ -216,7 +217,7 @@ impl Space {
     /// changed, as it does when the stores go back to before a save.
     #[boxed]
     pub(crate) async fn watch_own_log(&self) -> Result<Next> {
-        let mut checked = None;
+        let (mut checked, mut rounds) = (None, Vec::new());
         while self.is_resident() {
             self.reach.until_at_ease().await;
             let (bell, ends) = (self.rings().changes, self.latest_ends());
@@ -225,6 +226,16 @@ impl Space {
                 self.mend_logs(ends).await?;
                 checked = Some(bell);
             }
+            // A bell that rings with no news before or after it may be for a save behind a gap.
+            rounds.push((bell, self.with(|state| state.chains.vector())));
+            rounds.drain(..rounds.len().saturating_sub(4));
+            let has_cause = match &rounds[..] {
+                [first, before, after, last] => before.0 != after.0 && first.1 == last.1,
+                early => early.len() == 1,
+            };
+            self.look_for_gaps(has_cause && !self.with(State::is_large)).await?;
+            self.mend_gaps().await?;
+            self.read_beneath_new_claims().await?;
             self.confirm_ends(self.with(State::is_large) && !self.news.is_relaying()).await?;
             let devices = self.with(|state| state.roster.devices.len()) as u32;
             self.clock().sleep(OWN_LOG_PAUSE + OWN_LOG_PAUSE_PER_DEVICE * devices).await;

@@ -14,10 +14,11 @@ use cranny_format::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use super::Log;
 use crate::{
     Result, Space, Traffic, Urgency,
     reach::{Cover, Need},
-    state::{State, Update},
+    state::{State, Update, facts::raise},
     tables::{self, Key, Table},
     tasks::try_concurrently,
 };
@@ -131,6 +132,20 @@ impl Space {
     /// sequence that it had reached.
     #[boxed]
     pub(crate) async fn erased_saves(&self, epochs: &[EpochId]) -> Result<Vec<(DeviceId, u64)>> {
+        let mut saved = BTreeMap::new();
+        for ((_, writer), sequence) in self.tallies_of(epochs).await? {
+            raise(&mut saved, &[(writer, sequence)].into());
+        }
+        self.with(|state| saved.retain(|id, it| *it > state.chains.get(*id).head.sequence));
+        Ok(Vec::from_iter(saved))
+    }
+
+    /// How far each writer has told this admin that it saved in these epochs.
+    #[boxed]
+    pub(super) async fn tallies_of(&self, epochs: &[EpochId]) -> Result<Vec<(Log, u64)>> {
+        if epochs.is_empty() {
+            return Ok(Vec::new());
+        }
         let (writers, top) = self.with(|state| {
             let writers =
                 state.active().filter(|id| *id != self.me && state.ever_was(*id, Role::Writer));
@@ -145,11 +160,9 @@ impl Space {
             let open = |bytes| place.open::<Tally>(bytes).ok();
             let found = self.reach.find(homes, place.name, Need::Quorum, Traffic::Control, open);
             let counts = found.await?.values.into_iter().flatten();
-            let saved = counts.filter(|(epoch, _)| epochs.contains(epoch)).map(|it| it.1).max();
-            Ok((writer.id(), saved.unwrap_or(0)))
+            let counts = counts.filter(|(epoch, _)| epochs.contains(epoch));
+            Ok(Vec::from_iter(counts.map(|(epoch, sequence)| ((epoch, writer.id()), sequence))))
         });
-        let mut saved = try_concurrently(TALLIES_AT_ONCE, looks).await?;
-        self.with(|state| saved.retain(|(id, it)| *it > state.chains.get(*id).head.sequence));
-        Ok(saved)
+        Ok(try_concurrently(TALLIES_AT_ONCE, looks).await?.concat())
     }
 }

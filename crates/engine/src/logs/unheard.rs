@@ -3,11 +3,11 @@
 //! The disk may be a backup, and the entries that it has forgotten may be left on that store alone.
 //! Waiting for the store would let one outage stop every device that starts during it. So the device
 //! writes past it, on the other homes only, and begins with a claim. Whatever lies beneath is read
-//! when the store is back: by the device, or by the admin that closes the epoch.
+//! when the store is back: by the device, by each reader, and by the admin that closes the epoch.
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    DeviceId, Name, StoreId,
     epoch::EpochId,
     manifest::{Fact, Manifest},
     pickup::write_quorum,
@@ -18,7 +18,7 @@ use crate::{
     Error, Result, Space, Traffic,
     leases::EpochLease,
     reach::{Found, Need, Rest},
-    state::{State, chains::ManifestRow},
+    state::{State, Update, chains::ManifestRow},
     tables::{self, Table},
     tasks::try_concurrently,
     upkeep::replenish::Shortfall,
@@ -29,6 +29,14 @@ const CLAIMS_AT_ONCE: usize = 64;
 /// Whether these facts are those of [`Space::draft_claim`].
 pub(super) fn is_claim(facts: &[Fact]) -> bool {
     matches!(facts.first(), Some(Fact::View { beyond, .. }) if beyond.values().any(|it| *it == 0))
+}
+
+/// Has a reader come back to another device's entry, if that is a claim.
+pub(super) fn note_if_claim(update: &mut Update, manifest: &Manifest) {
+    if is_claim(&manifest.facts) {
+        let place = (manifest.epoch, manifest.author, manifest.position);
+        update.tx.put(Table::LogDoubts.key((true, place)), &place);
+    }
 }
 
 impl Space {
@@ -150,6 +158,36 @@ impl Space {
         Ok(differ)
     }
 
+    /// Reads what lies beneath the claims that this device has read, once every home answers.
+    #[boxed]
+    pub(crate) async fn read_beneath_new_claims(&self) -> Result<()> {
+        let claims =
+            tables::values::<(EpochId, DeviceId, u64)>(&self.db, Table::LogDoubts.key(true));
+        let read = |(epoch, device, position)| async move {
+            let homes = self.reach.existing(&self.stratum(epoch).homes);
+            if !self.is_resident() && homes.iter().any(|it| self.reach.is_shunned(*it)) {
+                return Ok(());
+            }
+            let read = self.read_beneath_claim((epoch, device), position);
+            let row = (Table::LogDoubts.key((true, (epoch, device, position))).0, None);
+            match self.clock().timeout(self.reach.lease_length(), read).await {
+                Some(Ok(())) => Ok(self.db.write([row].into(), false)?),
+                Some(Err(error)) => error.unless_transient(),
+                None => Ok(()),
+            }
+        };
+        let reads = claims.collect::<Result<Vec<_>>>()?.into_iter().map(read);
+        try_concurrently(CLAIMS_AT_ONCE, reads).await.map(drop)
+    }
+
+    async fn read_beneath_claim(&self, log: Log, mut position: u64) -> Result<()> {
+        while self.read_beneath(log, position).await? {
+            self.reach.rare("a claim had been put past a forgotten entry");
+            position += 1;
+        }
+        Ok(())
+    }
+
     /// Reads what lies beneath each claim in the epochs that are about to be closed.
     #[boxed]
     pub(super) async fn read_beneath_claims(&self, below: EpochId) -> Result<()> {
@@ -162,13 +200,7 @@ impl Space {
                     .then_some(((epoch, author), position)),
             );
         }
-        let reads = claims.into_iter().map(|(log, mut position)| async move {
-            while self.read_beneath(log, position).await? {
-                self.reach.rare("a claim had been put past a forgotten entry");
-                position += 1;
-            }
-            Ok(())
-        });
+        let reads = claims.into_iter().map(|(log, at)| self.read_beneath_claim(log, at));
         try_concurrently(CLAIMS_AT_ONCE, reads).await.map(drop)
     }
 }

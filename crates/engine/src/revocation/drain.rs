@@ -218,6 +218,7 @@ impl Space {
         if self.with(|state| state.roster.devices.len()) > known {
             self.look_for_rivals(epoch).await?;
         }
+        self.look_for_gaps_in(&below).await?;
         self.empty_hidden_epochs().await?;
         let soonest = self.end_of_held_leases(epoch);
         // The looks may have shown a fork, or a device with a longer lease.

@@ -50,6 +50,13 @@ impl Space {
             let (witness, word) = (WitnessId::Device(writer), Word::Absent(Lack::Saves(sequence)));
             marks.extend(leavers.iter().map(|&lost| Mark { lost, witness, word }));
         }
+        for gap in self.with(State::open_gaps) {
+            let (witness, word) =
+                (WitnessId::Device(gap.device), Word::Absent(Lack::Saves(gap.sequence)));
+            let exposed =
+                leavers.iter().filter(|it| job.from.contains(&gap.epoch) || **it == gap.device);
+            marks.extend(exposed.map(|&lost| Mark { lost, witness, word }));
+        }
         for &lost in leavers.iter().filter(|id| self.with(|it| it.ever_was(**id, Role::Admin))) {
             let known = self.with(|state| state.marks_on(lost));
             for (device, way) in &sleepers {

@@ -23,9 +23,12 @@ impl State {
         let lenders = lenders.map(|it| (WitnessId::Device(it), Matter::Loans));
         let marked = self.marked_absent(lost).into_iter().map(|(device, lack)| match lack {
             Lack::Keys => (WitnessId::Device(device), Matter::Keys),
+            Lack::Saves(_) if device == lost => (WitnessId::Device(device), Matter::OwnSaves),
             Lack::Saves(_) => (WitnessId::Device(device), Matter::ErasedSaves),
         });
-        invites.chain(lenders).chain(marked).collect()
+        let recovered = self.unsure_recoveries(lost).into_iter();
+        let recovered = recovered.map(|it| (WitnessId::Device(it), Matter::Recovery));
+        invites.chain(lenders).chain(marked).chain(recovered).collect()
     }
 
     /// The lenders that have yet to say that they have recalled this much from a lost device, and that

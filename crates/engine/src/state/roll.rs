@@ -72,7 +72,7 @@ impl State {
         all.filter(|(author, mark)| self.may_mark(*author, mark)).map(|(_, mark)| mark).collect()
     }
 
-    /// The devices that are in, and that a revocation has marked absent and not heard.
+    /// The devices that a revocation has marked absent and not heard, if they are in or are its own.
     pub fn marked_absent(&self, lost: DeviceId) -> Vec<(DeviceId, Lack)> {
         let marks = self.marks_on(lost);
         let unheard = |mark: &Mark| {
@@ -80,7 +80,7 @@ impl State {
                 return None;
             };
             let is_over = marks.contains(&Mark { word: Word::Heard(lack), ..*mark })
-                || self.standing.revoked.contains(&device)
+                || device != lost && self.standing.revoked.contains(&device)
                 || lack == Lack::Keys && self.has_retired_all(device);
             (!is_over).then_some((device, lack))
         };

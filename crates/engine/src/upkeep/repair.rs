@@ -46,6 +46,25 @@ impl Space {
     /// brought back, and notes what they have lost for [`Self::replenish`].
     #[boxed]
     pub async fn look_for_restores(&self) -> Result<()> {
+        let logs = async {
+            self.read_beneath_new_claims().await?;
+            self.mend_gaps().await?;
+            self.look_for_gaps(false).await
+        };
+        let (logs, doubts, stores) =
+            tokio::join!(biased; logs, self.share_misgivings(), self.look_at_every_store());
+        stores.and(logs.and(doubts).or_else(Error::unless_transient))
+    }
+
+    /// A home that is still out holds up no other look.
+    async fn share_misgivings(&self) -> Result<()> {
+        let patience = self.reach.lease_length();
+        self.clock().timeout(patience, self.look_for_earlier_recovery()).await;
+        self.tell_of_qualms().await
+    }
+
+    #[boxed]
+    async fn look_at_every_store(&self) -> Result<()> {
         let is_due = |state: &State| {
             let has_deleted = !state.standing.emptied.is_empty() || !state.local.cuts.is_empty();
             state.is_acting_admin() || has_deleted && !state.local.intents.is_empty()
@@ -157,6 +176,7 @@ impl Space {
             }
             // What fails stays due.
             let _ = self.release_left_deposits().await;
+            let _ = self.share_misgivings().await;
             self.tell_of_restores().await?;
             self.watch_emptied_epochs()?;
             let is_admin = self.with(State::is_acting_admin);

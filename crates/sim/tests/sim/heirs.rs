@@ -54,7 +54,10 @@ fn no_admin_closes_for_an_issuer_whose_grants_are_not_on_every_home() {
 fn a_done_that_rests_on_an_issuers_word_is_withdrawn_when_that_one_is_lost() {
     play(setup(), async |cluster| {
         let (ana, [ben, lost]) = team(cluster, [Admin, Writer]).await;
+        // Otherwise Ana may win the ballot, and be the issuer herself.
+        ana.machine().pause();
         rotate(cluster, &ben, &lost, secs(3)).await;
+        ana.machine().resume();
         ben.go_away();
         ana.reach(&lost, Stage::Done).await;
         ana.revoke(&ben).await.unwrap();

@@ -21,7 +21,7 @@ fn second_name(admin: &Node, to: &Node) -> Name {
 
 #[test]
 fn a_write_that_lands_after_the_commit_is_not_called_saved_before_an_early_closing() {
-    play_needing(Safeguard::Hold, Promise::Revocation, setup(), async |cluster| {
+    play_needing_times(12, Safeguard::Hold, Promise::Revocation, setup(), async |cluster| {
         let (_, [admin, lost, writer]) = scene(cluster).await;
         writer.write("first", "").await.unwrap();
         let old = epoch(&admin);

@@ -212,7 +212,7 @@ fn a_sweep_rescues_content_that_no_move_knew_of() {
         writer.write("plan", "secret").await.unwrap();
         behead_log(cluster, &laptop, &writer).await;
         admin.machine().resume();
-        revoke(&admin, &laptop).await;
+        revoke_without(&admin, &laptop, &writer).await;
         // Its blob is still in the emptied epoch, as if a backup had brought it back.
         writer.start_idle();
         writer.opened().await.unwrap();
@@ -288,7 +288,7 @@ fn an_admin_deletes_the_old_copies_that_a_lost_forwarder_leaves() {
         let blobs = Vec::from_iter(puts.caught().iter().map(|put| put.name));
         behead_log(cluster, &laptop, &writer).await;
         admin.machine().resume();
-        revoke(&admin, &laptop).await;
+        revoke_without(&admin, &laptop, &writer).await;
 
         let deletions = named(blobs.clone());
         let stalled = on(cluster, Action::Fail(Unreachable), (&writer, Verb::Delete), deletions);

@@ -291,6 +291,7 @@ fn a_restored_sponsor_does_not_revoke_a_joiner_that_it_has_forgotten_answering()
         let backup = sponsor.snapshot();
         admin.start();
         joiner.opened().await.unwrap();
+        joiner.insist(async |space| space.refresh().await).await.unwrap();
         joiner.write("before", "").await.unwrap();
         revoke(&admin, &former).await;
         sponsor.restore(backup);

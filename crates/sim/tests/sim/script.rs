@@ -52,7 +52,11 @@ pub fn blind_setup() -> Setup {
 
 /// Runs a script on a new cluster, which then has to settle.
 pub fn play(setup: Setup, script: impl AsyncFn(&Cluster)) {
-    for seed in seeds(2) {
+    play_times(2, setup, script);
+}
+
+fn play_times(times: u64, setup: Setup, script: impl AsyncFn(&Cluster)) {
+    for seed in seeds(times) {
         simulate(seed, async |world| {
             let cluster = Cluster::create(&world, setup.clone()).await;
             let ended = tokio::time::timeout(SCRIPT_TIME_MAX, Box::pin(script(&cluster))).await;
@@ -69,9 +73,20 @@ pub fn play_needing(
     setup: Setup,
     script: impl AsyncFn(&Cluster),
 ) {
-    play(setup.clone(), &script);
+    play_needing_times(2, safeguard, promise, setup, script);
+}
+
+/// The same with more seeds, for a script in which only some timings break the promise.
+pub fn play_needing_times(
+    times: u64,
+    safeguard: Safeguard,
+    promise: Promise,
+    setup: Setup,
+    script: impl AsyncFn(&Cluster),
+) {
+    play_times(times, setup.clone(), &script);
     let setup = Setup { adapt: Arc::new(move |env| env.sabotage = Some(safeguard)), ..setup };
-    let outcome = catch_unwind(AssertUnwindSafe(|| play(setup, &script)));
+    let outcome = catch_unwind(AssertUnwindSafe(|| play_times(times, setup, &script)));
     let panic = outcome.expect_err("a checker misses the safeguard");
     let why = panic.downcast_ref::<String>().map_or("no message", String::as_str);
     assert!(why.starts_with(&format!("{promise:?} is broken")), "without {safeguard:?}: {why}");

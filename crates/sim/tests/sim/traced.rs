@@ -129,9 +129,9 @@ fn limit_an_owners_revocation_needs_the_kit_if_the_lost_admin_has_since_let_in_e
     });
 }
 
-/// A reader stops at the first position that is empty, and no device that had read further is left.
+/// No device that had read further is left, so `done` waits for its user's word.
 #[test]
-fn limit_the_kit_does_not_know_of_saves_behind_an_erased_entry() {
+fn limit_the_kit_lacks_the_saves_behind_an_erased_entry() {
     play(setup(), async |cluster| {
         let (stolen, []) = team(cluster, []).await;
         stolen.write("early", "").await.unwrap();
@@ -144,8 +144,12 @@ fn limit_the_kit_does_not_know_of_saves_behind_an_erased_entry() {
         cluster.world().sleep(STALENESS).await;
         let heir = cluster.recover();
         heir.opened().await.unwrap();
-        revoke(&heir, &stolen).await;
+        heir.revoke(&stolen).await.unwrap();
         cluster.world().sleep(secs(600)).await;
+        let (space, witness) = (heir.space(), cranny_engine::WitnessId::Device(stolen.id()));
+        assert_eq!(space.revocation(stolen.id()).unwrap().stage, cranny_engine::Stage::CutOff);
+        space.do_without(stolen.id(), witness).unwrap();
+        revoke(&heir, &stolen).await;
         let shown = ["early", "erased", "behind"].map(|path| heir.entry(path).is_some());
         assert_eq!((shown, heir.space().status().warnings), ([true, false, false], vec![]));
     });

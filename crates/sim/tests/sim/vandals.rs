@@ -70,6 +70,7 @@ async fn sleep_through_an_erased_rotation(cluster: &Cluster) -> [Node; 2] {
     cluster.world().sleep(2 * STALENESS).await;
     sleeper.start();
     sleeper.opened().await.unwrap();
+    do_without(&sleeper, &laptop, &laptop);
     revoke(&sleeper, &laptop).await;
     [sleeper, writer]
 }

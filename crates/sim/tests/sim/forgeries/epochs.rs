@@ -122,6 +122,9 @@ async fn recover_behind_an_erased_entry(cluster: &Cluster, erases_pages: bool) -
     let heir = cluster.recover();
     heir.opened().await.unwrap();
     heir.revoke_all(&[founder, stolen.clone(), reader], Some(0)).await.unwrap();
+    if erases_pages {
+        do_without(&heir, &stolen, &stolen);
+    }
     heir.reach(&stolen, Stage::Done).await;
     assert!(took(cluster, "an epoch was known only from a report"));
     (heir, forger.loot)

@@ -239,7 +239,7 @@ fn a_forwarder_records_a_copy_before_it_puts_one() {
         admin.sync().await.unwrap();
         assert!(admin.space().heads().get(&reader.id()).copied() > before, "no move would find it");
         copy.release();
-        revoke(&admin, &laptop).await;
+        revoke_without(&admin, &laptop, &laptop).await;
     });
 }
 
@@ -259,7 +259,7 @@ fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
                 .collect()
         });
         let any_is_left = || names.iter().any(|name| is_stored(cluster, *name));
-        revoke(&admin, &laptop).await;
+        revoke_without(&admin, &laptop, &laptop).await;
         assert!(any_is_left(), "the move knew of the blobs");
         let copy = on(cluster, Action::Hold, (&reader, Verb::Put), is_move);
         reader.start();

@@ -21,6 +21,9 @@ fn two_copies_of_a_lender_do_not_record_two_loans_at_one_position() {
             two_lenders(cluster, [Admin, ReadOnly, ReadOnly, ReadOnly]).await;
         admin.crash();
         cluster.world().sleep(secs(60)).await;
+        // If both raised the count, the copy might take that for a restore, and stop the other too soon.
+        let count = named([keys(&lender).store_count().name]);
+        on(cluster, Action::Fail(Unreachable), (&lender, Verb::Get), count);
         let copy = cluster.clone_from(lender.snapshot());
         copy.opened().await.unwrap();
         for (deaf, to) in [(&lender, &first), (&lender, &far), (&copy, &near)] {

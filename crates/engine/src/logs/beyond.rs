@@ -1,0 +1,194 @@
+//! Looking beyond what seems the end of a log.
+//!
+//! A reader stops at the first position that is empty or spoiled, so one lost entry hides all later ones.
+//! Whoever finds a later one, or a tally that tells of one, says so in a remark. A device that has the
+//! entry then puts it back. Until then the finder warns, and `done` waits.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use cranny_format::{
+    DeviceId, Format,
+    enrolment::Role,
+    epoch::EpochId,
+    manifest::{Fact, LogEntry},
+    remark::{Keep, Kind, Remark},
+};
+use futures::FutureExt;
+use rand::seq::IteratorRandom;
+use serde::{Deserialize, Serialize};
+
+use super::Log;
+use crate::{
+    Result, Space, Traffic,
+    placement::{Placement, Site},
+    reach::Need,
+    state::{State, chains::Verified, standing::SMALL_SPACE_DEVICES},
+    tables::{self, Table},
+    tasks::try_concurrently,
+};
+
+/// How far beyond an end to ask. That shows any gap of up to 32 entries that as many follow.
+const STEPS: [u64; 6] = [1, 2, 4, 8, 16, 32];
+/// How often a device looks with no cause.
+const PAUSE: Duration = Duration::from_secs(3600);
+const LOGS_AT_ONCE: usize = 64;
+
+/// A device's word that a log lacks an entry before a manifest that was signed for it.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Gap {
+    pub epoch: EpochId,
+    pub device: DeviceId,
+    /// That manifest's.
+    pub sequence: u64,
+    /// The first that is empty.
+    position: u64,
+}
+
+impl Remark for Gap {
+    const KIND: Kind = Kind::new(213, Role::ReadOnly, Keep::Latest);
+    type Subject = Log;
+
+    fn subject(&self) -> Log {
+        (self.epoch, self.device)
+    }
+}
+
+impl State {
+    /// The gaps that this device or an admin has found, and that this one has not read past.
+    pub fn open_gaps(&self) -> Vec<Gap> {
+        let counts = |id| id == self.me || self.acting_admins().any(|admin| admin == id);
+        let gaps = self.remarks.all::<Gap>().filter(|it| counts(it.author)).map(|it| it.value);
+        gaps.filter(|gap| self.chains.get(gap.device).head.sequence < gap.sequence).collect()
+    }
+
+    /// The open logs of the other devices that could save there.
+    fn writers_logs(&self) -> Vec<Log> {
+        let may_save = |id| id != self.me && self.ever_was(id, Role::Writer);
+        let logs = self.open_logs().into_iter().filter(|(_, id)| may_save(*id));
+        logs.filter(|_| self.format() >= Format::Three).collect()
+    }
+}
+
+impl Space {
+    /// Looks beyond some logs' ends: hourly, when there is a new admin, who has no tallies, or `now`.
+    #[boxed]
+    pub(crate) async fn look_for_gaps(&self, now: bool) -> Result<()> {
+        let (key, wall) = (Table::LogDoubts.key(false), self.wall());
+        let (is_admin, is_large) = self.with(|it| (it.is_acting_admin(), it.is_large()));
+        let admins = self.with(|it| BTreeSet::from_iter(it.acting_admins().filter(|_| is_admin)));
+        let last = tables::get::<(u64, BTreeSet<DeviceId>)>(&*self.db, &key)?;
+        let row = (key.0, Some(cranny_format::encode(&(wall, &admins))));
+        if last.is_none() && is_large {
+            // A crowd tends to start together.
+            return Ok(self.db.write([row].into(), false)?);
+        }
+        let is_due = last.is_none_or(|(at, known)| {
+            wall.abs_diff(at) >= PAUSE.as_secs() || !admins.is_subset(&known)
+        });
+        if !(now || is_due) || !self.is_caught_up() || self.reach.are_homes_short() {
+            return Ok(());
+        }
+        // The devices of a large space share the work.
+        let most = if is_large { 1 } else { 2 * SMALL_SPACE_DEVICES };
+        let logs = self.with(State::writers_logs).into_iter().sample(&mut self.rng(), most);
+        let mut tallied = self.with(|state| Vec::from_iter(state.standing.open.clone()));
+        tallied.retain(|_| is_admin && is_due);
+        self.tell_of_gaps(logs, &tallied, Need::Quorum).await?;
+        if is_due { Ok(self.db.write([row].into(), false)?) } else { Ok(()) }
+    }
+
+    /// The same for the logs that are about to be closed, which have been read to their ends. In a large
+    /// space that is for those of revoked devices, and the tallies speak for the others.
+    #[boxed]
+    pub(crate) async fn look_for_gaps_in(&self, epochs: &BTreeSet<EpochId>) -> Result<()> {
+        let logs = self.with(|state| {
+            let is_due = |id| !state.is_large() || state.standing.revoked.contains(&id);
+            let logs = state.writers_logs().into_iter();
+            logs.filter(|(epoch, id)| epochs.contains(epoch) && is_due(*id)).collect()
+        });
+        // An admin that is appointed later has no tallies of these.
+        let mut tallied = self.with(|state| Vec::from_iter(epochs & &state.standing.open));
+        tallied.retain(|_| !self.with(State::owes_move));
+        self.tell_of_gaps(logs, &tallied, Need::All).await
+    }
+
+    async fn tell_of_gaps(&self, logs: Vec<Log>, tallied: &[EpochId], need: Need) -> Result<()> {
+        let looks = logs.into_iter().map(|log| self.sequence_beyond(log, need));
+        let looks = try_concurrently(LOGS_AT_ONCE, looks).boxed();
+        let (mut signs, tallies) = tokio::try_join!(biased; looks, self.tallies_of(tallied))?;
+        signs.extend(tallies);
+        self.with(|it| signs.retain(|((_, id), last)| it.chains.get(*id).head.sequence < *last));
+        if signs.is_empty() || self.format() < Format::Three {
+            return Ok(());
+        }
+        // The entries before it may only have been stale, or new.
+        self.clock().sleep(self.staleness()).await;
+        self.scan(signs.iter().map(|(log, _)| *log).collect(), need).await?;
+        // A job may be deleting them.
+        self.leases.look_afresh().await?;
+        self.look_for_closings().await?;
+        let facts = self.with(|state| {
+            let known = state.open_gaps();
+            let gaps = signs.into_iter().map(|((epoch, device), sequence)| Gap {
+                epoch,
+                device,
+                sequence,
+                position: state.chains.cursor(epoch, device),
+            });
+            let is_news = |gap: &Gap| {
+                state.standing.open.contains(&gap.epoch)
+                    && state.chains.get(gap.device).head.sequence < gap.sequence
+                    && !known
+                        .iter()
+                        .any(|it| it.subject() == gap.subject() && it.sequence >= gap.sequence)
+            };
+            Vec::from_iter(gaps.filter(is_news).map(|gap| Fact::remark(&gap)))
+        });
+        if facts.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a log went on beyond a gap");
+        self.publish(facts).await
+    }
+
+    /// The highest sequence that is found beyond where this device has read a log, or else 0.
+    async fn sequence_beyond(&self, (epoch, device): Log, need: Need) -> Result<(Log, u64)> {
+        let (author, end) = self.with(|it| (it.identity(device), it.chains.cursor(epoch, device)));
+        let (stratum, author) = (&self.stratum(epoch), &author);
+        let looks = STEPS.map(|step| async move {
+            let Site { place, stores } = Placement::of(stratum).entry(device, end + step);
+            let open = |bytes| {
+                let entry = place.open::<LogEntry>(bytes).ok()?;
+                let manifest = Verified::new(entry, self.space, author.as_ref()?)?.manifest;
+                ((manifest.epoch, manifest.position) == (epoch, end + step))
+                    .then_some(manifest.sequence)
+            };
+            Ok(self.reach.find(stores, place.name, need, Traffic::Control, open).await?.values)
+        });
+        let found = try_concurrently(STEPS.len(), looks).await?;
+        Ok(((epoch, device), found.into_iter().flatten().max().unwrap_or(0)))
+    }
+
+    /// Puts back what other devices have found missing from the newest epoch's logs, if this one has it.
+    #[boxed]
+    pub(crate) async fn mend_gaps(&self) -> Result<()> {
+        let gaps = self.with(|state| {
+            let top = state.standing.top.id();
+            let lengths = state.saved_log_lengths().remove(&top).unwrap_or_default();
+            let gaps = state.remarks.all::<Gap>().map(|it| it.value).filter(|gap| {
+                gap.epoch == top
+                    && (gap.device == self.me || state.is_acting_admin() || !state.is_large())
+            });
+            let with_length =
+                |gap: Gap| Some((gap.subject(), gap.position, *lengths.get(&gap.device)?));
+            BTreeSet::from_iter(gaps.filter_map(with_length))
+        });
+        for (log, position, length) in gaps {
+            if position < length && self.read_entry(log, position, Need::Quorum).await?.is_empty() {
+                self.clock().sleep(self.staleness()).await;
+                self.mend_whole_log(log, length).await?;
+            }
+        }
+        Ok(())
+    }
+}
