@@ -348,6 +348,7 @@ impl Filesystem for Requests {
         }
         let (old, new) = (or_reply!(reply, text_of(name)), or_reply!(reply, text_of(new_name)));
         let (from, to) = ((parent.0, &*old), (new_parent.0, &*new));
+        or_reply!(reply, self.volume().and_then(|volume| volume.check_rules_stay(from, to)));
         let program = Program::of_thread(request.pid());
         done(reply, self.tree(|tree| tree.rename(from, to, flags.is_empty(), program)));
     }

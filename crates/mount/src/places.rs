@@ -99,3 +99,27 @@ impl Places {
 pub(crate) fn spools_in(home: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(home.join(SPOOLS)).into_iter().flatten().flatten().map(|entry| entry.path())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cache_goes_though_files_are_being_added() {
+        let home = tempfile::tempdir().unwrap();
+        let places = Places::new(home.path(), 1);
+        for _ in 0..200 {
+            fs::create_dir_all(places.cache()).unwrap();
+            let start = std::sync::Barrier::new(2);
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    start.wait();
+                    (0..50).try_for_each(|it| fs::write(places.cache().join(it.to_string()), "x"))
+                });
+                start.wait();
+                places.clear().unwrap();
+            });
+            assert!(!places.cache().exists());
+        }
+    }
+}

@@ -6,7 +6,7 @@ use std::{
 
 use bytes::Bytes;
 use cranny_engine::{Event, Runtime, Space, VersionRef};
-use cranny_folder::{Folder, vetting};
+use cranny_folder::{Folder, holds_rules, vetting};
 use cranny_format::{DocPath, document::BlobId, manifest::Vector};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -238,6 +238,28 @@ impl Volume {
             vetting::are_harmless(&path, &new, &accepted).then_some(()).ok_or(errno(libc::EACCES))
         });
         vetted.await
+    }
+
+    /// Fails if a rename would take files from under rules that lie in the renamed folder. Those cannot
+    /// follow it, since that would put its new name on the disk.
+    pub fn check_rules_stay(&self, from: (Ino, &str), to: (Ino, &str)) -> Result<()> {
+        let (top, mut moves) = self.tree.lock().ruled_moves(from, to)?;
+        let has_rules = |it: DocPath| {
+            let entries = self.folder.root().join(it.as_str()).read_dir().into_iter().flatten();
+            entries.flatten().any(|entry| holds_rules(&entry.file_name().to_string_lossy()))
+        };
+        moves.retain(|[old, _]| {
+            let above = std::iter::successors(old.parent(), DocPath::parent);
+            above.take_while(|it| it.is_within(&top)).any(has_rules)
+        });
+        if moves.is_empty() {
+            return Ok(());
+        }
+        let rules = self.folder.rules_for(moves.iter().flatten())?;
+        let stays = |[old, new]: &[DocPath; 2]| {
+            rules.allow(old.as_str(), false) || !rules.allow(new.as_str(), false)
+        };
+        moves.iter().all(stays).then_some(()).ok_or(errno(libc::EPERM))
     }
 
     /// Has every write so far survive a power cut, also those to files that are still open.

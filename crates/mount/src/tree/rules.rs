@@ -3,7 +3,7 @@
 use cranny_folder::policy::{Rules, Ruling};
 use cranny_format::DocPath;
 
-use super::{Draft, File, Tree, join};
+use super::{Draft, File, Ino, Tree, below, join};
 use crate::error::Result;
 
 impl Draft {
@@ -46,6 +46,23 @@ impl Tree {
 
     pub fn has_rules_in_doubt(&self) -> bool {
         self.drafts.values().any(|draft| draft.awaits_ruling() && draft.ruling.is_some())
+    }
+
+    /// The paths in a folder that the rules count for, each with where a rename would take it.
+    pub fn ruled_moves(
+        &self,
+        from: (Ino, &str),
+        to: (Ino, &str),
+    ) -> Result<(DocPath, Vec<[DocPath; 2]>)> {
+        let (old, new) = (self.path_in(from.0, from.1)?, self.path_in(to.0, to.1)?);
+        let files = below(&self.drafts, Some(&old)).filter(|(path, draft)| {
+            draft.is_ruled() && self.node_at(path).is_some_and(|node| node.file.is_some())
+        });
+        let moves = files.map(|(path, _)| {
+            Ok([path.clone(), join(Some(&new), &path.as_str()[old.as_str().len() + 1..])?])
+        });
+        let moves = moves.collect::<Result<_>>()?;
+        Ok((old, moves))
     }
 
     pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {
