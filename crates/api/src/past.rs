@@ -117,6 +117,10 @@ pub struct Exposed {
     pub has_mounted: bool,
     /// Only a lender knows.
     pub lent: Option<Vec<Loan>>,
+    /// Whether those are all: no store is out, and no vault has been closed.
+    pub has_all_loans: bool,
+    /// Whether it was a lender, to which the whole vault was open.
+    pub had_vault_key: bool,
     /// The devices that it let in, which count too.
     pub enrolled: Vec<Text>,
     pub since: Option<u64>,

@@ -100,5 +100,5 @@ pub use state::{
     tree::without_conflict_mark,
 };
 pub use superseded::Superseded;
-pub use vault::{Lent, VaultStatus, vault_keys};
+pub use vault::{Lent, Loans, VaultStatus, vault_keys};
 pub use warning::{Obstacle, Warning};

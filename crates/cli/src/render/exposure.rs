@@ -23,7 +23,10 @@ pub fn show(it: &Exposed, out: &mut Printer) {
     lines.extend(held(it, list));
     lines.extend(it.has_mounted.then(|| MOUNTED.to_owned()));
     match &it.lent {
-        Some(loans) => lines.extend(lent(loans, list)),
+        _ if it.had_vault_key => {
+            lines.push("  It was a lender, so the whole vault was within its reach.".into())
+        }
+        Some(loans) => lines.extend(lent(loans, it.has_all_loans, list)),
         None if !it.has_lenders => {}
         None => lines.push("  Run this on a lender to see which older files it was lent.".into()),
     }
@@ -48,7 +51,9 @@ pub fn show(it: &Exposed, out: &mut Printer) {
         "could_hold_unnamed": it.could_hold_unnamed,
         "mounted": it.has_mounted,
         "within_reach": it.within_reach,
-        "lent": it.lent.as_ref().map(|all| Vec::from_iter(all.iter().map(loan))),
+        "lent": it.lent.as_ref().filter(|_| it.has_all_loans).map(|all| Vec::from_iter(all.iter().map(loan))),
+        "lent_at_least": Vec::from_iter(it.lent.iter().flatten().map(loan)),
+        "had_vault_key": it.had_vault_key,
         "limits": LIMITS,
         "enrolled": super::shown(&it.enrolled),
         "changed": Vec::from_iter(changes),
@@ -121,10 +126,14 @@ fn held(exposure: &Exposed, list: bool) -> Vec<String> {
 }
 
 /// What the lenders' records show, which no thief can add to or erase.
-fn lent(loans: &[Loan], list: bool) -> Vec<String> {
+fn lent(loans: &[Loan], are_all: bool, list: bool) -> Vec<String> {
     let files = words::count(BTreeSet::from_iter(loans.iter().map(|it| &it.path)).len(), "file");
     let shown = loans.len().min(if list { usize::MAX } else { NAMED_MAX });
-    let mut lines = vec![format!("  From the vault it was lent {files}, and could open no other.")];
+    let rest = match are_all {
+        true => "could open no other",
+        false => "perhaps more: a store is out, or a vault's records have gone with it",
+    };
+    let mut lines = vec![format!("  From the vault it was lent {files}, and {rest}.")];
     lines.extend(loans[..shown].iter().map(|Loan { path, at, is_fetched }| {
         let fate = if *is_fetched { "fetched" } else { "perhaps fetched" };
         format!("    {}  {path} ({fate})", words::moment(*at))

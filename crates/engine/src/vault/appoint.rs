@@ -125,9 +125,11 @@ impl Space {
         let _alone = self.desk.appointing.lock().await;
         self.refresh().await?;
         if !self.with(State::is_acting_admin) {
-            return (!self.with(State::has_last_key)).then_some(()).ok_or(Error::Forbidden(
+            (!self.with(State::has_last_key)).then_some(()).ok_or(Error::Forbidden(
                 "this device has the last key to the vault; make it an admin again, and then repeat this",
-            ));
+            ))?;
+            // It cannot resign now, and does so for want of the key if it is an admin again.
+            return self.drop_keys();
         }
         for _ in 0..TRIES {
             self.see_deeds_through().await?;

@@ -39,7 +39,7 @@ use cranny_format::epoch::EpochId;
 pub(crate) use self::custody::{Custody, Part};
 pub use self::{
     custody::vault_keys,
-    report::{Lent, VaultStatus},
+    report::{Lent, Loans, VaultStatus},
 };
 use crate::{Result, Space, state::State};
 

@@ -22,6 +22,17 @@ use crate::{
     tables::Table,
 };
 
+/// A report on a lost device waits no longer for a store that is out.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+
+/// What a lender knows to have been lent to one device.
+pub struct Loans {
+    /// The kept versions that it has borrowed any of.
+    pub lent: Vec<Lent>,
+    /// Whether every ledger could be read.
+    pub is_complete: bool,
+}
+
 /// Where a space's content lies.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VaultStatus {
@@ -128,16 +139,17 @@ impl Space {
 
     /// The kept versions that a device has borrowed any of. Only a lender knows.
     #[boxed]
-    pub async fn lent_to(&self, device: DeviceId) -> Result<Option<Vec<Lent>>> {
+    pub async fn lent_to(&self, device: DeviceId) -> Result<Option<Loans>> {
         let vaults = self.with(State::kept_vaults);
         if vaults.is_empty() {
             return Ok(None);
         }
         let mut blobs = BTreeMap::<BlobId, (u64, bool)>::new();
+        let mut is_complete = self.with(|state| state.vaults.all.len()) == vaults.len();
         for vault in &vaults {
-            if self.with(|state| state.is_vault_open(vault.id)) {
-                self.read_ledgers(vault).await?;
-            }
+            // The ledgers go with a vault, and what is lent during its emptying is in none.
+            is_complete &= self.with(|state| state.is_vault_open(vault.id))
+                && self.has_read_ledgers(vault).await?;
             for state in STATES {
                 let is_fetched = matches!(state, LoanState::Fetched | LoanState::Returned);
                 for loan in self.loans(vault.id, state, device)? {
@@ -161,6 +173,19 @@ impl Space {
                 is_fetched,
             }));
         }
-        Ok(Some(lent))
+        Ok(Some(Loans { lent, is_complete }))
+    }
+
+    async fn has_read_ledgers(&self, vault: &Kept) -> Result<bool> {
+        let patience = LEDGER_PATIENCE + 2 * self.staleness();
+        match self.clock().timeout(patience, self.read_ledgers(vault)).await {
+            Some(Err(error)) if !error.is_transient() => Err(error),
+            read => Ok(read == Some(Ok(()))),
+        }
+    }
+
+    /// Whether a device was ever a lender, and so needed no loan.
+    pub fn has_had_a_vault_key(&self, device: DeviceId) -> bool {
+        self.with(|state| state.vaults.all.values().any(|vault| vault.was_appointed(device)))
     }
 }

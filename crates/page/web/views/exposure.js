@@ -54,9 +54,11 @@ const held = (it) => {
       p(
         "It had mounted the space, so any other file could be in its encrypted cache. That stays shut unless somebody used the device, unlocked, before it was cut off.",
       ),
+    it.had_vault_key && p("It was a lender, so the whole vault was within its reach."),
     it.lent &&
+      !it.had_vault_key &&
       folded(
-        `From the vault it had ${count(it.lent.length, "loan")}, and could open nothing else`,
+        `From the vault it had ${count(it.lent.length, "loan")}, and ${it.has_all_loans ? "could open nothing else" : "perhaps more"}`,
         bullets(it.lent.map(loanWords)),
       ),
     !it.lent && it.has_lenders && aside("Only a lender can tell which older files it was lent."),

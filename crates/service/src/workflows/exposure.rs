@@ -19,10 +19,12 @@ pub async fn run(args: Exposure, cx: &Context) -> Result<()> {
         let exposure = session.folder.exposure(suspects(&args.lost, &device, args.since, cx));
         let exposure = cx.showing(|| Progress::ReadingHistory, exposure).await?;
         let roster = session.space.devices();
-        let mut loans = Some(Vec::new());
+        let (mut loans, mut has_all_loans, mut had_vault_key) = (Some(Vec::new()), true, false);
         for id in exposure.enrolled.iter().chain([&device.id]) {
             let more = cx.retry(|| session.space.lent_to(*id)).await?;
-            loans = loans.zip(more).map(|(all, more)| all.into_iter().chain(more).collect());
+            has_all_loans &= more.as_ref().is_some_and(|it| it.is_complete);
+            had_vault_key |= session.space.has_had_a_vault_key(*id);
+            loans = loans.zip(more).map(|(all, more)| all.into_iter().chain(more.lent).collect());
         }
         let loan =
             |it: Lent| Loan { path: Text::of(it.path), at: it.at, is_fetched: it.is_fetched };
@@ -44,6 +46,8 @@ pub async fn run(args: Exposure, cx: &Context) -> Result<()> {
                 .any(|id| cranny_mount::has_mounted(&session.space, *id)),
             has_lenders: !session.space.status().vault.lenders.is_empty(),
             lent: loans.map(|all| all.into_iter().map(loan).collect()),
+            has_all_loans,
+            had_vault_key,
             enrolled: exposure.enrolled.iter().map(|id| describe::name_in(&roster, *id)).collect(),
             since: args.since.map(|since| since.seconds(cx.now())),
             changed: exposure.changed.iter().map(change).collect(),

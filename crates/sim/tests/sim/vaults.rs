@@ -59,7 +59,7 @@ fn a_revocation_moves_only_what_its_device_borrowed() {
             assert_eq!(large_puts(cluster) - puts, 3);
             let lent = lender.call(async |space| space.lent_to(reader.id()).await).await;
             let lent = Vec::from_iter(
-                lent.unwrap().unwrap().into_iter().map(|it| (it.path, it.is_fetched)),
+                lent.unwrap().unwrap().lent.into_iter().map(|it| (it.path, it.is_fetched)),
             );
             assert_eq!(lent, [("old/small".parse().unwrap(), true)]);
             reads_all(&other).await;
