@@ -48,5 +48,11 @@ pub enum Standing {
         device: Text,
         member: Text,
         spaces: Vec<LocalPath>,
+        /// Those that an earlier copy of this disk opens without the passphrase.
+        open_to_old_copies: Vec<LocalPath>,
+        /// Whether such a copy may open a space that this device has left.
+        has_abandoned_keys: bool,
+        /// The folders of earlier spaces, which a journey has yet to clear.
+        leftovers: Vec<LocalPath>,
     },
 }

@@ -66,6 +66,8 @@ pub struct Unused {
     pub role: Role,
     pub expires: u64,
     pub is_for_paired_device: bool,
+    /// Whether it holds a credential that has been replaced, and so stops when that is cancelled.
+    pub has_old_credential: bool,
 }
 
 /// What cancelling an invite has done.

@@ -37,6 +37,9 @@ pub struct Page {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Unshare {
     pub file: LocalPath,
+    /// With a [`Link::id`], only that link ends, and `file` need only be in its space.
+    #[serde(default)]
+    pub only: Option<String>,
 }
 
 /// Fetches a link's file. It needs no device, so it is no [`crate::Request`], but a function of the service.
@@ -71,8 +74,10 @@ pub enum Reply {
     },
     /// The page is in this file now.
     PageWritten(LocalPath),
-    /// Links to these, if they are on that store, stop working once its old credential is cancelled.
+    /// Links to these stop working once that store's old credential is cancelled.
     ShareAgain(Vec<Text>),
+    /// Links to these are on no other store than the one that is to go.
+    EndWithStore(Vec<Text>),
     /// That link is one that `sharer` made earlier, so all who hold it get the new version.
     Updated {
         sharer: Text,
@@ -88,6 +93,8 @@ pub enum Reply {
     /// The link may still open.
     Ending,
     Ended(Text),
+    /// The link that was picked has ended. Nothing is said of any other that shows this path.
+    OneEnded(Text),
     NoLink {
         path: Text,
         was_shared: bool,
@@ -101,6 +108,10 @@ pub enum Reply {
 /// A link that may open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Link {
+    /// It opens nothing.
+    pub id: String,
+    /// Whether it was made with a credential that has been replaced, and so stops when that is cancelled.
+    pub has_old_credential: bool,
     pub path: Text,
     pub is_ending: bool,
     pub follows: bool,

@@ -59,6 +59,8 @@ pub struct Device {
     pub claimed_enrolled_at: Option<u64>,
     /// When this device first saw its latest record.
     pub active_at: Option<u64>,
+    /// When it made that record, by its own clock. A thief can choose this.
+    pub claimed_active_at: Option<u64>,
     /// Whether it is revoked, or being revoked.
     pub is_revoked: bool,
 }
@@ -117,6 +119,8 @@ pub struct Notices {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Chore {
+    /// The user may never have got the recovery kit.
+    Kit,
     /// The recovery kit may not work without a new signpost.
     Signpost,
     /// What is read back from the disk may open the space without the passphrase.

@@ -57,6 +57,9 @@ pub struct Keep {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CheckKit {
     pub kit_file: LocalPath,
+    /// The space that it must be for.
+    #[serde(default)]
+    pub folder: Option<LocalPath>,
 }
 
 /// Syncs a space's folder again after it was moved, emptied or replaced.
@@ -74,7 +77,8 @@ pub enum Reply {
         is_owed: bool,
     },
     Created(LocalPath),
-    /// It is sent only once. Unless the client then says that it has caught up, the space is dropped.
+    /// It is sent only once. If the client then fails to catch up, the space is dropped. If it goes
+    /// without a word, a [`crate::people::Chore::Kit`] stays.
     Kit(String),
     KitFile(LocalPath),
     KitHandedOver,
@@ -93,6 +97,8 @@ pub enum Reply {
     EarlierSignpost,
     /// The space has other admins, and its stores may have forgotten that one was revoked.
     OtherAdmins,
+    /// An earlier recovery on this device was stopped, and the entry that it left is being revoked.
+    EarlierTryRevoked,
     AdminsNotCutOff(Failure),
     Recovered {
         folder: LocalPath,

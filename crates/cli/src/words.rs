@@ -34,7 +34,6 @@ pub fn ago(moment: u64) -> String {
 
 /// When a device was let in. One that was off hears of that late, and then has only others' word.
 pub fn enrolled(device: &Device) -> String {
-    const NEWS_SECONDS: u64 = 10;
     let seen = ago(device.enrolled_at);
     match device.claimed_enrolled_at {
         Some(claimed) if claimed.saturating_add(NEWS_SECONDS) >= device.enrolled_at => seen,
@@ -42,6 +41,21 @@ pub fn enrolled(device: &Device) -> String {
         None => format!("at an unknown time (first seen here {seen})"),
     }
 }
+
+/// When a device last wrote a record. This one may have read that much later.
+pub fn last_seen(device: &Device) -> String {
+    let Some(seen_at) = device.active_at else { return enrolled(device) };
+    let seen = ago(seen_at);
+    match device.claimed_active_at.filter(|at| at.saturating_add(NEWS_SECONDS) < seen_at).map(ago) {
+        Some(claimed) if claimed != seen => {
+            format!("{claimed} by its own account (first seen here {seen})")
+        }
+        _ => seen,
+    }
+}
+
+/// News takes this long in any case.
+const NEWS_SECONDS: u64 = 10;
 
 /// A moment, given in seconds from 1970, in local time and as `--at` takes it.
 pub fn moment(moment: u64) -> String {

@@ -5,12 +5,21 @@
 
 use cranny_format::keys::Secret;
 
-use crate::{Result, Session};
+use crate::{Device, Result, Session, SlotId};
 
 /// Stands for the exposed pickup once this disk has moved away from it. That the present one differs
 /// shows nothing: a restored disk is forwarded to a pickup that later backups name.
 fn renewed() -> Secret {
     Secret::from([0; 32])
+}
+
+impl Device {
+    /// [`Session::has_old_copies`], for a space that need not be open.
+    pub fn has_old_copies(&self, slot: SlotId) -> bool {
+        self.home()
+            .read(|file| file.memos.get(&slot).is_some_and(|it| it.exposed_pickup.is_some()))
+            .unwrap_or(false)
+    }
 }
 
 impl Session {

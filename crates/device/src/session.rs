@@ -48,6 +48,8 @@ pub(crate) enum Note {
     Directory = 0xFB,
     /// The bandwidth limits on files.
     FileLimits = 0xFC,
+    /// Whether the user has yet to say that they have the recovery kit.
+    KitUnconfirmed = 0xFE,
 }
 
 /// An open space. Clones refer to the same one.

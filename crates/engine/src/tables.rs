@@ -200,6 +200,8 @@ pub enum Table {
     KitDoubts,
     /// Device: the head of its chain, once that entry has been read again too late for a copy to replace it.
     ConfirmedEnd = 0x66,
+    /// Device: the sequence of its latest manifest that was read here, and the time that this claims.
+    HeadDate = 0x67,
     /// Request name: what was known of revocations when that invite was made.
     Gate = 0x68,
     /// Device: the device, and the date that its sponsor gave its enrolment.

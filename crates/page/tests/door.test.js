@@ -115,7 +115,7 @@ test("`cranny ui` starts one program, and hands its address to the browser", asy
   fs.chmodSync(`${computer.dir}/.bin/xdg-open`, 0o755);
   const printed = await computer.command("ui");
   await until("the browser is opened", () => computer.read("../opened")?.endsWith("\n"));
-  const opened = computer.read("../opened").trim();
+  const opened = `${computer.read("../opened")}`.trim();
   const led = await fetch(opened, { redirect: "manual" });
   assert.equal(`${led.headers.get("location")}\n`, printed);
   assert.equal((await fetch(`${opened}0`, { redirect: "manual" })).status, 403);

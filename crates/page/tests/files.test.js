@@ -62,7 +62,7 @@ test("files are paged, found, freed, fetched, restored and shared", async (t) =>
   assert.equal(ana.read("../opened"), "first\n");
   await tab.press("Links");
   await tab.press("End the link");
-  await tab.finish("No link opens");
+  await tab.finish("That link to harbour/Draft.md has ended");
   await assert.rejects(ana.json("open", link, "again"));
 
   const deleted = async () => (await ana.json("ls", "--deleted", ana.space)).map((it) => `${it.path} ${it.deleted_by}`);

@@ -44,8 +44,13 @@ test("a space is made, joined, and recovered with its kit", async (t) => {
   await desk.sees("Cranny is locked");
   assert.equal(await desk.code(), kit, "the kit stays until the user has it");
   await desk.enter({ "I have printed": true });
-  await desk.press("OK");
+  await Promise.all([desk.page.waitForEvent("load"), desk.press("Close")]);
   await desk.press("Unlock");
+  await desk.press("Newsroom Safe · 1 thing needs you");
+  await desk.press("Test my copy…");
+  await desk.enter({ "Recovery kit": kit });
+  await desk.press("Test it");
+  await desk.finish("The kit works");
   await desk.press("Newsroom Safe");
   await desk.isIn("in-sync");
 

@@ -32,8 +32,14 @@ pub fn device(device: &DeviceInfo) -> people::Device {
         enrolled_at: device.enrolled_at,
         claimed_enrolled_at: device.claimed_enrolled_at,
         active_at: device.active_at,
+        claimed_active_at: None,
         is_revoked: device.revoked,
     }
+}
+
+/// The same, for a reply that tells when the device was last seen.
+pub fn dated_device(entry: &DeviceInfo, space: &cranny_engine::Space) -> people::Device {
+    people::Device { claimed_active_at: space.claimed_active_at(entry.id), ..device(entry) }
 }
 
 pub fn notice(notice: &Notice, roster: &[DeviceInfo]) -> people::Notice {

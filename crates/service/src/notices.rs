@@ -12,6 +12,7 @@ pub fn of(session: &Session) -> Notices {
     let is_temporary =
         |it: &StoreSpec| it.state == StoreState::Active && has_temporary_credential(it);
     let chores = [
+        session.is_kit_unconfirmed().then_some(Chore::Kit),
         session.signpost_owed().ok().flatten().map(|_| Chore::Signpost),
         session.has_old_copies().then_some(Chore::OldCopies),
         session.space.stores().iter().any(is_temporary).then_some(Chore::TemporaryKey),

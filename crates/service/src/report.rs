@@ -6,7 +6,7 @@ use cranny_api::{
     status::{Conflict, Details, Report, Revocation, State, Store},
 };
 use cranny_device::{Home, Session, Slot};
-use cranny_engine::{LinkInfo, LinkStage};
+use cranny_engine::{LinkInfo, LinkStage, Space};
 use cranny_folder::{ConflictKind, FolderStatus, PAUSED};
 use cranny_format::{DeviceId, Format};
 
@@ -145,14 +145,14 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         moving: status.moving.map(describe::moving),
         is_compacting: space.is_compacting(),
         stores: stores.collect(),
-        links: space.links().into_iter().filter_map(link).collect(),
+        links: space.links().into_iter().filter_map(|it| link(it, space)).collect(),
         page: space.page().map(Text),
         vault: describe::vault(&status.vault, &roster),
         held_garbage: held.map(|held| describe::held_garbage(&roster, &held)),
     }
 }
 
-fn link(link: LinkInfo) -> Option<Link> {
+fn link(link: LinkInfo, space: &Space) -> Option<Link> {
     let showing = match link.showing {
         cranny_engine::Showing::Present => Showing::Present,
         cranny_engine::Showing::Earlier => Showing::Earlier,
@@ -160,8 +160,10 @@ fn link(link: LinkInfo) -> Option<Link> {
         cranny_engine::Showing::Nothing => Showing::Nothing,
         cranny_engine::Showing::Unknown => Showing::Unknown,
     };
-    let is_ending = link.stage == LinkStage::Ending;
+    let is_ending = link.stage == LinkStage::Ending || space.is_asked_to_end(&link);
     Some(Link {
+        id: link.id.to_string(),
+        has_old_credential: space.is_link_outdated(&link),
         path: Text::of(link.path?),
         is_ending,
         follows: link.follows,

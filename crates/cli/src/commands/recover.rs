@@ -36,7 +36,7 @@ impl Args {
             Some(folder) => {
                 Request::Recover(Recover { folder: folder.into(), kit_file, keep, used_before })
             }
-            None => Request::CheckKit(CheckKit { kit_file }),
+            None => Request::CheckKit(CheckKit { kit_file, folder: None }),
         }
     }
 }

@@ -14,6 +14,6 @@ pub struct Args {
 
 impl Args {
     pub fn request(self) -> Request {
-        Request::Unshare(Unshare { file: self.file.into() })
+        Request::Unshare(Unshare { file: self.file.into(), only: None })
     }
 }

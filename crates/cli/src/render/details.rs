@@ -103,6 +103,7 @@ fn link(link: &Link) -> Value {
     json!({
         "path": link.path,
         "ending": link.is_ending,
+        "old_credential": link.has_old_credential,
         "follows": link.follows,
         "expires": link.expires,
         "changed": (link.showing != Showing::Unknown).then_some(link.showing == Showing::Earlier),
@@ -114,6 +115,9 @@ fn link(link: &Link) -> Value {
 fn link_line(link: &Link) -> String {
     let remark = match link.showing {
         _ if link.is_ending => " (being ended; it may still open)",
+        _ if link.has_old_credential => {
+            " (it stops with the old credential that made it; share it again)"
+        }
         Showing::Nothing if link.follows => {
             " (no file now; it will show the next that is saved there)"
         }

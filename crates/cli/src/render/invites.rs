@@ -69,12 +69,14 @@ pub fn show(reply: Reply, out: &mut Printer) {
 }
 
 fn unused(
-    Unused { id, by, role, expires, is_for_paired_device: paired }: Unused,
+    Unused { id, by, role, expires, is_for_paired_device: paired, has_old_credential }: Unused,
     out: &mut Printer,
 ) {
+    let remark =
+        if has_old_credential { " (it stops with the old credential that it holds)" } else { "" };
     let purpose = if paired { " for a paired device" } else { "" };
     out.say(
         json!({"id": id, "by": by.to_string(), "role": role.to_string(), "expires": expires, "paired": paired}),
-        format!("{id}  {role}, from {by}{purpose}, until {}", words::moment(expires)),
+        format!("{id}  {role}, from {by}{purpose}, until {}{remark}", words::moment(expires)),
     );
 }

@@ -66,6 +66,11 @@ pub fn show(reply: Reply, out: &mut Printer) {
              cancelled. Share these again: {}.",
             super::shown(&paths).join(", ")
         )),
+        Reply::EndWithStore(paths) => out.warn(format!(
+            "The links to these end with that store. Share them again afterwards: {}.",
+            super::shown(&paths).join(", ")
+        )),
+        Reply::OneEnded(path) => out.explain(format!("That link to {path} has ended.")),
         Reply::HiddenLeftOut(paths) => out.warn(format!(
             "The link leaves out what is hidden: {}. To send one of those, share it by itself.",
             super::shown(&paths).join(", ")

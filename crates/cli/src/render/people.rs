@@ -14,6 +14,10 @@ const NEXT_STEP: &str = "Revoke any that should not be in, with `cranny revoke D
 pub const SIGNPOST_OWED: &str = "The RECOVERY KIT may no longer work. Run `cranny signpost FOLDER`, and \
                                  keep what it prints with the kit.";
 
+const KIT_UNCONFIRMED: &str = "You may have NO RECOVERY KIT: its showing was broken off. Test your copy \
+                               with `cranny recover --check --kit-file FILE`. With none, make the \
+                               space anew.";
+
 const OLD_COPIES: &str = "What is read back from this disk can still open this space without the \
                           passphrase. A sync with every store up ends that, once any earlier entry \
                           of this device in `cranny devices` is revoked. If it does not, \
@@ -81,6 +85,7 @@ pub fn notice_lines(notices: &Notices) -> Vec<String> {
 
 pub fn chore(chore: &Chore) -> String {
     String::from(match chore {
+        Chore::Kit => KIT_UNCONFIRMED,
         Chore::Signpost => SIGNPOST_OWED,
         Chore::OldCopies => OLD_COPIES,
         Chore::TemporaryKey => TEMPORARY_KEY,
@@ -101,7 +106,7 @@ fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
         };
         let activity = match device.active_at {
             _ if it.is_this_device => "this device".to_owned(),
-            Some(moment) => format!("last seen {}", words::ago(moment)),
+            Some(_) => format!("last seen {}", words::last_seen(device)),
             None => format!("joined {}", words::enrolled(device)),
         };
         let (name, Device { id, role, person, .. }) = (name(it), device);

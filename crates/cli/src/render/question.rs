@@ -135,7 +135,7 @@ pub fn confirmation(what: Confirmation) -> String {
             "Does {} ({:.8}, last seen {}) stay? Say no if it is lost, or was ever revoked.",
             admin.name(),
             admin.id,
-            words::ago(admin.active_at.unwrap_or(admin.enrolled_at))
+            words::last_seen(&admin)
         ),
         Confirmation::RecoverWithout { url, refuses } => {
             let trouble = match refuses {

@@ -103,7 +103,7 @@ pub fn lost_since(who: &Text, let_in: &[Device]) -> String {
 fn leaver(Leaver { device, folder, let_in_by }: &Leaver) -> String {
     let why = match let_in_by {
         Some(sponsor) => format!("let in by {sponsor} {}", words::enrolled(device)),
-        None => format!("last seen {}", words::ago(device.active_at.unwrap_or(device.enrolled_at))),
+        None => format!("last seen {}", words::last_seen(device)),
     };
     format!("  {} ({}, {why}) in {folder}", device.name(), device.role)
 }

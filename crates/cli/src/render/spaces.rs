@@ -47,6 +47,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
             "The stores have no trace of the latest signpost, so the kit starts from an earlier \
              one. If they went back to a backup, later changes may be missing.",
         ),
+        Reply::EarlierTryRevoked => out.warn("An earlier recovery on this device was stopped. The entry that it left is being revoked."),
         Reply::OtherAdmins => out.explain(
             "The space has other admins. If its stores went back to a backup, they may have \
              forgotten that one was revoked.",

@@ -144,7 +144,7 @@ impl Space {
         entry.map_or(Ok(None), |entry| self.revision(entry.version))
     }
 
-    fn describe_link(&self, kept: Kept) -> LinkInfo {
+    pub(super) fn describe_link(&self, kept: Kept) -> LinkInfo {
         let compared = (kept.stage != LinkStage::Ended).then(|| self.compare_with_file(&kept).ok());
         let (path, showing) = compared.flatten().unwrap_or((None, Showing::Nothing));
         LinkInfo {

@@ -9,7 +9,7 @@ use cranny_format::{
     pickup::{Notice, Ticket},
 };
 
-use super::Kept;
+use super::{Kept, is_meant};
 use crate::{
     Error, LinkStage, Result, Safeguard, Space, Traffic,
     logs::Draft,
@@ -44,7 +44,7 @@ impl Space {
         }
         let stated = self.publish_unshares(&docs).await;
         if stated.as_ref().is_err_and(Error::is_full) {
-            for kept in self.kept_links().iter().filter(|it| docs.contains(&it.doc)) {
+            for kept in self.kept_links().iter().filter(|it| is_meant(&docs, it.id, it.doc)) {
                 let Some(ticket) = self.link_ticket(kept) else { continue };
                 self.delete_copy(&ticket, &self.reach.existing(&ticket.homes)).await?;
             }
@@ -56,8 +56,9 @@ impl Space {
         // A link that another device made a moment ago must end too.
         self.refresh().await?;
         let draft = |state: &State| {
-            let wanted = state.links.all.iter().filter(|(_, row)| {
-                row.stage != LinkStage::Ended && row.doc().is_some_and(|doc| docs.contains(&doc))
+            let wanted = state.links.all.iter().filter(|(id, row)| {
+                row.stage != LinkStage::Ended
+                    && row.doc().is_some_and(|doc| is_meant(docs, **id, doc))
             });
             Ok(Draft::from(Vec::from_iter(
                 wanted.map(|(id, _)| Fact::Unshare { link: *id, finished: false }),

@@ -26,7 +26,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocId, DocPath, VersionId,
+    DeviceId, DocId, DocPath, StoreId, VersionId,
     enrolment::Role,
     epoch::{StoreSpec, StoreState},
     link::{LinkId, Shared},
@@ -41,7 +41,7 @@ pub(crate) use self::choice::Linked;
 pub use self::{open::open_link, packing::Selection, snapshot_reader::SnapshotReader};
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,
-    state::{State, links::LinkRow},
+    state::{State, handouts::Handout, links::LinkRow},
     tasks::concurrently,
     upkeep::{Duty, Next},
 };
@@ -110,7 +110,45 @@ impl Kept {
     }
 }
 
+/// What stands for one link alone in a request to unshare, which is otherwise for a document.
+fn handle_of(link: LinkId) -> DocId {
+    DocId(std::array::from_fn(|index| link.0[index]))
+}
+
+/// Whether one of these requests is for a link to `doc`.
+fn is_meant(requests: &BTreeSet<DocId>, link: LinkId, doc: DocId) -> bool {
+    requests.contains(&doc) || requests.contains(&handle_of(link))
+}
+
+impl LinkInfo {
+    /// What [`Space::unshare`] and [`Space::unsharing`] take for this link alone.
+    pub fn handle(&self) -> DocId {
+        handle_of(self.id)
+    }
+}
+
 impl Space {
+    /// Whether a request to end a link waits on this device.
+    pub fn is_asked_to_end(&self, link: &LinkInfo) -> bool {
+        self.with(|state| is_meant(&state.local.unshares, link.id, link.doc))
+    }
+
+    /// Whether a link for a browser was made with a credential that the space has replaced since.
+    pub fn is_link_outdated(&self, link: &LinkInfo) -> bool {
+        self.with(|state| state.has_old_credential(link.sharer, Handout::Link(link.id)))
+    }
+
+    /// The open links that this device keeps on a store, each with whether another store has it too.
+    pub fn links_on(&self, store: StoreId) -> Vec<(LinkInfo, bool)> {
+        let open = self.kept_links().into_iter().filter(|kept| kept.stage == LinkStage::Open);
+        let found = open.filter_map(|kept| {
+            let ticket = self.link_ticket(&kept).filter(|it| it.homes.contains(&store))?;
+            let is_elsewhere = self.link_stores(&ticket).iter().any(|it| it.id != store);
+            Some((self.describe_link(kept), is_elsewhere))
+        });
+        found.collect()
+    }
+
     /// Records durably that every link to a document is to end. [`Self::run`] or [`Self::tend`]
     /// carries it out, and [`Self::unsharing`] says what it waits for.
     pub fn unshare(&self, doc: DocId) -> Result<()> {
@@ -121,8 +159,12 @@ impl Space {
     /// What the end of a document's links waits for, in words for people. `None` means that no
     /// store can serve any link to it that was to end.
     pub fn unsharing(&self, doc: DocId) -> Option<String> {
-        let is_ending = |link: &LinkInfo| link.doc == doc && link.stage == LinkStage::Ending;
-        let mut ending = self.kept_links().into_iter().filter(|kept| kept.doc == doc);
+        let asked = BTreeSet::from([doc]);
+        let is_ending = |link: &LinkInfo| {
+            is_meant(&asked, link.id, link.doc) && link.stage == LinkStage::Ending
+        };
+        let mut ending =
+            self.kept_links().into_iter().filter(|kept| is_meant(&asked, kept.id, kept.doc));
         if let Some((_, step)) =
             ending.find_map(|it| self.keeper.held_up.lock().get(&it.id).cloned())
         {
@@ -133,7 +175,7 @@ impl Space {
         } else if self
             .kept_links()
             .iter()
-            .any(|kept| kept.doc == doc && kept.stage == LinkStage::Ending)
+            .any(|kept| is_meant(&asked, kept.id, kept.doc) && kept.stage == LinkStage::Ending)
         {
             "every store to confirm that the link's copy is gone"
         } else {

@@ -15,7 +15,7 @@ use cranny_format::{
 use parking_lot::Mutex;
 
 use super::Selection;
-use crate::{Error, LinkStage, Result, Space};
+use crate::{Error, LinkStage, Result, Space, state::handouts::Handout};
 
 /// How often a put is tried. A link that is given up has to start from its first byte.
 const ATTEMPTS: u32 = 4;
@@ -62,6 +62,10 @@ impl Space {
         self.edit_link(signer.id(), |row| row.unswept = true)?;
         self.reach.wake_duties();
         self.confirm_link_recorded(signer.id()).await?;
+        self.publish(vec![
+            self.with(|state| state.made_with(Handout::Link(signer.id()), &[store])),
+        ])
+        .await?;
         self.put_snapshot(&ticket, selection, permit).await?;
         Ok(Link { key, signer, stores: self.link_stores(&ticket) })
     }

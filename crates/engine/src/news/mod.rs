@@ -7,6 +7,7 @@
 //!
 //! A device that nobody waits for rests between polls for as long as the promise allows.
 
+mod activity;
 mod attention;
 mod backlog;
 mod cadence;

@@ -15,6 +15,7 @@ pub(crate) mod doubts;
 pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod forks;
+pub(crate) mod handouts;
 pub(crate) mod histories;
 pub(crate) mod invites;
 pub(crate) mod jobs;

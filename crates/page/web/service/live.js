@@ -75,7 +75,7 @@ export const whileShown = (element, onNews) => {
   observe(update);
 };
 
-/** @type {() => { device: string, member: string, spaces: string[] } | undefined} */
+/** @type {() => Extract<desktop.Standing, object>["Ready"] | undefined} */
 export const thisDevice = () => only(live.about ? [live.about.standing] : [], "Ready")[0];
 
 /** @type {() => string[]} */

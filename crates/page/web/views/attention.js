@@ -12,6 +12,7 @@ import { detailsOf, watch } from "../service/live.js";
 import { CHORES, noticeWords } from "../words/people.js";
 import { compare } from "./conflict.js";
 import { history } from "./history.js";
+import { testKit } from "./settings.js";
 
 /** @import { status } from "#api" */
 
@@ -82,6 +83,10 @@ const questions = (folder, it) => {
       row(
         "key",
         ...CHORES[chore],
+        chore === "Kit" && [
+          button("Test my copy…", () => testKit(folder)),
+          button("I have none…", () => task("Stop syncing", { Forget: { folder, force: true } })),
+        ],
         chore === "Signpost" && button("Print a signpost…", () => task("Signpost", { Signpost: { folder } })),
       ),
     ),

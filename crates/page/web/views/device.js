@@ -1,6 +1,6 @@
 // This device: its lock, its passphrase, and its owner's other devices.
 
-import { ROLES } from "../lib/format.js";
+import { baseName, ROLES } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { aside, button, list, note, p, row, section } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
@@ -8,6 +8,7 @@ import { field, select } from "../parts/form.js";
 import { task } from "../parts/task.js";
 import { live, thisDevice, watch } from "../service/live.js";
 import { showReply } from "../words/replies.js";
+import { revokedTick } from "./travel.js";
 
 /** @type {() => HTMLElement[]} */
 export const device = () => [
@@ -15,7 +16,7 @@ export const device = () => [
   section(
     "If someone gets hold of it",
     null,
-    watch(() => Boolean(live.about?.has_passphrase), protection),
+    watch(() => [live.about?.has_passphrase, thisDevice()], protection),
     watch(
       () => live.status.filter((it) => it === "MaySwap" || only([it], "SleepUnguarded").length > 0),
       (all) => all.map((it) => note("plain", p(showReply({ Status: it })))),
@@ -35,16 +36,23 @@ export const device = () => [
   ),
 ];
 
-/** @type {(hasPassphrase: boolean) => HTMLElement} */
-const protection = (hasPassphrase) => {
+/** @type {() => import("../lib/dom.js").Child} */
+const protection = () => {
+  const hasPassphrase = live.about?.has_passphrase;
+  const { open_to_old_copies = [], has_abandoned_keys } = thisDevice() ?? {};
+  const stillOpen = [...open_to_old_copies.map(baseName), ...(has_abandoned_keys ? ["a space that it has left"] : [])];
+  const revoked = revokedTick();
   /** @type {(label: string, remove: boolean) => HTMLElement} */
-  const change = (label, remove) => button(label, () => task("Passphrase", { Passphrase: { remove, revoked: false } }));
-  return list(
+  const change = (label, remove) =>
+    button(label, () => task("Passphrase", { Passphrase: { remove, revoked: revoked.box.checked } }));
+  const rows = list(
     hasPassphrase
       ? row(
           "key",
           "It has a passphrase",
-          "Its disk opens no space without that. Fetched files are not covered.",
+          stillOpen.length > 0
+            ? `What is read back from its disk can still open ${stillOpen.join(", ")} without that.`
+            : "Its disk opens no space without that. Fetched files are not covered.",
           change("Change…", false),
           change("Remove…", true),
         )
@@ -61,6 +69,7 @@ const protection = (hasPassphrase) => {
       button("Lock now", () => task("Locking", "Lock")),
     ),
   );
+  return [rows, has_abandoned_keys && revoked.element];
 };
 
 const pair = () => {

@@ -99,7 +99,7 @@ const openLinks = (folder) =>
   );
 
 /** @type {(folder: string, link: api.links.Link) => HTMLElement} */
-const linkRow = (folder, { path, is_ending, follows, showing, expires }) => {
+const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, showing, expires }) => {
   const file = join(folder, path);
   /** @type {Record<api.links.Showing, string>} */
   const shows = {
@@ -114,10 +114,14 @@ const linkRow = (folder, { path, is_ending, follows, showing, expires }) => {
   return row(
     "link",
     [path, is_ending && badge("Being ended; it may still open", "warn")],
-    expires ? `Opens in a browser until ${moment(expires)}.` : shows[showing],
+    has_old_credential
+      ? "It was made with a store’s old key, and stops working with that. Share it again."
+      : expires
+        ? `Opens in a browser until ${moment(expires)}.`
+        : shows[showing],
     showing === "Earlier" &&
       !is_ending &&
       button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: false } })),
-    button("End the link", () => task("Ending the link", { Unshare: { file } })),
+    button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } })),
   );
 };

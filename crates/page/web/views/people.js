@@ -1,7 +1,7 @@
 // Who is in a space, by person, and the invites that could let more in.
 
 import { fill, h } from "../lib/dom.js";
-import { ago, count, deviceName, duration, moment, ROLES, safe } from "../lib/format.js";
+import { count, deviceName, duration, moment, ROLES, safe } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { aside, badge, button, longList, row, section, stack } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
@@ -10,7 +10,7 @@ import { query } from "../parts/query.js";
 import { STAGES } from "../parts/stages.js";
 import { task } from "../parts/task.js";
 import { detailsOf, whileShown } from "../service/live.js";
-import { enrolled } from "../words/people.js";
+import { enrolled, lastSeen } from "../words/people.js";
 import { revokeFrom } from "./revocation.js";
 
 /** @import * as api from "#api" */
@@ -102,7 +102,7 @@ const person = (folder, own, reload) => {
 
 /** @type {(folder: string, listed: api.people.Listed, reload: () => unknown) => HTMLElement} */
 const deviceRow = (folder, { device, stage, is_this_device }, reload) => {
-  const seen = device.active_at ? `last seen ${ago(device.active_at)}` : `joined ${enrolled(device)}`;
+  const seen = device.active_at ? `last seen ${lastSeen(device)}` : `joined ${enrolled(device)}`;
   const state =
     stage &&
     (stage === "Done" ? badge("Revoked") : badge(`Revoking: ${STAGES[stage].name.toLowerCase()}`, STAGES[stage].tone));
@@ -152,10 +152,10 @@ const invite = (folder, reload) => {
 };
 
 /** @type {(folder: string, invite: api.invites.Unused, reload: () => unknown) => HTMLElement} */
-const inviteRow = (folder, { id, by, role, expires, is_for_paired_device }, reload) =>
+const inviteRow = (folder, { id, by, role, expires, is_for_paired_device, has_old_credential }, reload) =>
   row(
     "mail",
     `${ROLES[role]}, from ${by}${is_for_paired_device ? " for a paired device" : ""}`,
-    `${id} · until ${moment(expires)}`,
+    `${id} · ${has_old_credential ? "It holds a store’s old key, and stops working with that. Make a new one." : `until ${moment(expires)}`}`,
     button("Cancel", () => task("Cancelling the invite", { CancelInvite: { folder, id } }).then(reload)),
   );

@@ -23,7 +23,7 @@ export const settings = (folder) => [
         "key",
         "Test your copy",
         "Type it in, to see that it would restore this space.",
-        button("Test…", () => withKit("Test the recovery kit", "Test it", { CheckKit: { kit_file: "-" } })),
+        button("Test…", () => testKit(folder)),
       ),
       row(
         "file",
@@ -124,6 +124,9 @@ export const settings = (folder) => [
 
 /** @type {(label: string, title: string, request: Request) => HTMLElement} */
 const run = (label, title, request) => button(label, () => task(title, request));
+
+/** @type {(folder: string) => void} */
+export const testKit = (folder) => withKit("Test the recovery kit", "Test it", { CheckKit: { kit_file: "-", folder } });
 
 /** @type {(title: string, label: string, request: Request) => void} */
 const withKit = (title, label, request) => {

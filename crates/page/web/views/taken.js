@@ -1,17 +1,18 @@
 // "My laptop was taken."
 
 import { fill, h } from "../lib/dom.js";
-import { ago, count, deviceName } from "../lib/format.js";
+import { count, deviceName } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { aside, badge, longList, section, stack } from "../parts/blocks.js";
 import { field, folded, form, input, momentField, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { detailsOf, live, spaces, watch, whileShown } from "../service/live.js";
+import { lastSeen } from "../words/people.js";
 import { showRemembered } from "../words/revoke.js";
 import { revocationCard, revoke } from "./revocation.js";
 
 /** @import { people, revoke as api, status } from "#api" */
-/** @typedef {{ name: string, picks: api.Pick[], isMine: boolean, seen: number, spaces: number }} Candidate */
+/** @typedef {{ name: string, picks: api.Pick[], isMine: boolean, latest: people.Device, spaces: number }} Candidate */
 
 const CANDIDATES_MAX = 5;
 
@@ -61,7 +62,7 @@ const lossForm = () => {
       chosen = it;
       typed.value = it.name;
     };
-    const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${ago(it.seen)}`);
+    const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${lastSeen(it.latest)}`);
     return tick([it.name, it.isMine && badge("Yours", "good"), about], {
       type: "radio",
       name: "device",
@@ -148,10 +149,13 @@ const candidates = (rosters) => {
           name: deviceName(first) + (namesakes.length > 1 ? ` (${first.id.slice(0, 8)})` : ""),
           picks: isTagShared ? own.map((it) => ({ Entry: it.id })) : [{ Device: first.tag }],
           isMine: own.some((it) => it.isMine),
-          seen: Math.max(...own.map((it) => it.active_at ?? it.enrolled_at)),
+          latest: own.toSorted(latestFirst)[0],
           spaces: new Set(own.map((it) => it.folder)).size,
         };
       }),
     )
-    .sort((a, b) => Number(b.isMine) - Number(a.isMine) || b.seen - a.seen);
+    .sort((a, b) => Number(b.isMine) - Number(a.isMine) || latestFirst(a.latest, b.latest));
 };
+
+/** @type {(a: people.Device, b: people.Device) => number} */
+const latestFirst = (a, b) => (b.active_at ?? b.enrolled_at) - (a.active_at ?? a.enrolled_at);

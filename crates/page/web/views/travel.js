@@ -2,11 +2,11 @@
 
 import { h } from "../lib/dom.js";
 import { baseName } from "../lib/format.js";
-import { aside, empty, warning } from "../parts/blocks.js";
+import { aside, badge, empty, warning } from "../parts/blocks.js";
 import { shortPath } from "../parts/folder-field.js";
 import { folded, form, tick } from "../parts/form.js";
 import { task } from "../parts/task.js";
-import { spaces } from "../service/live.js";
+import { spaces, thisDevice, watch } from "../service/live.js";
 
 /**
  * The service's refusals name these by their options.
@@ -14,19 +14,51 @@ import { spaces } from "../service/live.js";
  */
 const override = (label, option) => tick([`${label} `, h("code", {}, option)]);
 
-/** @type {() => import("../lib/dom.js").Child} */
-export const travel = () => {
-  if (spaces().length === 0)
+/** @type {() => ReturnType<typeof tick>} */
+export const revokedTick = () =>
+  override("This device has been revoked from each space that it left earlier", "--revoked");
+
+/** @type {() => HTMLElement} */
+export const travel = () =>
+  watch(
+    () => ({
+      all: [...new Set([...spaces(), ...(thisDevice()?.leftovers ?? [])])],
+      hasKeysLeft: thisDevice()?.has_abandoned_keys,
+    }),
+    ({ all, hasKeysLeft }) => [
+      hasKeysLeft &&
+        warning("Older backups of this device may still open a space that it has left, until it is revoked there."),
+      all.length === 0 && hasKeysLeft ? keysForm() : journeyForm(all),
+    ],
+  );
+
+const keysForm = () => {
+  const revoked = revokedTick();
+  revoked.box.required = true;
+  const Travel = { folders: [], offline: false, delete_unsynced: false, force: false, revoked: true };
+  return form(revoked.element, "Note that", () => task("Noting that", { Travel }));
+};
+
+/** @type {(all: string[]) => HTMLElement | HTMLElement[]} */
+const journeyForm = (all) => {
+  if (all.length === 0)
     return empty("suitcase", "No space is on this device", "To get yours back, choose “Add a space”.");
-  const chosen = spaces().map((folder) => ({
+  const chosen = all.map((folder) => ({
     folder,
-    ...tick([baseName(folder), h("small", { class: "muted" }, shortPath(folder))], { checked: true }),
+    ...tick(
+      [
+        baseName(folder),
+        !spaces().includes(folder) && badge("Files are left", "warn"),
+        h("small", { class: "muted" }, shortPath(folder)),
+      ],
+      { checked: true },
+    ),
   }));
   const overrides = [
     override("No store can be reached. I will revoke this device from another", "--offline"),
     override("Also delete the files that were never synced", "--delete-unsynced"),
     override("Go ahead despite any risk, even with no way back but the recovery kit", "--force"),
-    override("This device has been revoked from each space that it left earlier", "--revoked"),
+    revokedTick(),
   ];
   const submit = async () => {
     const picked = chosen.filter((it) => it.box.checked).map((it) => it.folder);

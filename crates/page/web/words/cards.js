@@ -50,6 +50,7 @@ export const cards = {
         h("strong", {}, "never keep it with this device."),
         " It is not shown again.",
       ),
+      p("It is switched on once you tick the box. Rely on it only when Cards says that it works."),
       page && p("On a phone, scan it", named(`, or enter it on ${page}`)),
       aside(named(`It carries the keys of ${stores.join(", ")}, and works while those do.`)),
     ),

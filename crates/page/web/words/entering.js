@@ -31,6 +31,7 @@ export const spaces = {
     warning(
       "The stores have no trace of the latest signpost, so the kit starts from an earlier one. If they went back to a backup, later changes may be missing.",
     ),
+  EarlierTryRevoked: () => "An earlier recovery on this device was stopped. The entry that it left is being revoked.",
   Joined: ({ folder, role }) => `${folder} has joined the space (${roleName(role)}).`,
   Kit: (code) =>
     codeToKeep(

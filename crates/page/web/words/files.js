@@ -80,8 +80,11 @@ export const links = {
   Ended: (path) => `No link opens ${path} now.`,
   Ending: () => "The link may still open until this has finished.",
   HiddenLeftOut: (paths) => warning(`The link leaves out what is hidden: ${paths.join(", ")}.`),
+  EndWithStore: (paths) =>
+    warning(`The links to these end with that store. Share them again afterwards: ${paths.join(", ")}.`),
   InnerLinksStay: () => warning("Other links, to what lies in it, stay."),
   NoLink: ({ path }) => `${path} has no link.`,
+  OneEnded: (path) => `That link to ${path} has ended.`,
   Opened: ({ outfile }) => `Fetched ${outfile}.`,
   OthersStay: () => "Another link to this file stays as it is.",
   Page: ({ url }) => url && `Links open on ${url}`,

@@ -19,10 +19,20 @@ export const people = {
  * When a device was let in. A thief can choose the claimed time, so it never stands alone.
  * @type {(device: api.people.Device) => string}
  */
-export const enrolled = ({ enrolled_at, claimed_enrolled_at }) => {
-  const [seen, claimed] = [ago(enrolled_at), ago(Math.min(claimed_enrolled_at ?? enrolled_at, enrolled_at))];
+export const enrolled = (device) => byBothClocks(device.enrolled_at, device.claimed_enrolled_at);
+
+/** @type {(seenAt: number, claimedAt: number | null) => string} */
+const byBothClocks = (seenAt, claimedAt) => {
+  const [seen, claimed] = [ago(seenAt), ago(Math.min(claimedAt ?? seenAt, seenAt))];
   return seen === claimed ? seen : `${claimed} by its own account, first seen here ${seen}`;
 };
+
+/**
+ * When a device last wrote a record. This one may have read that much later.
+ * @type {(device: api.people.Device) => string}
+ */
+export const lastSeen = (device) =>
+  device.active_at ? byBothClocks(device.active_at, device.claimed_active_at) : enrolled(device);
 
 /** @type {(notice: api.people.Notice) => string} */
 export const noticeWords = ({ device, cause }) => {
@@ -38,6 +48,10 @@ export const noticeWords = ({ device, cause }) => {
 
 /** @type {Record<api.people.Chore, [string, string]>} */
 export const CHORES = {
+  Kit: [
+    "You may have no recovery kit",
+    "Its showing was broken off. Test your copy. With none, stop syncing this folder and make the space anew.",
+  ],
   Signpost: ["The recovery kit may no longer work", "Print a new signpost, and keep it with the kit."],
   OldCopies: [
     "This disk can still open the space without the passphrase",

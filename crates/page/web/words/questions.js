@@ -1,8 +1,9 @@
 // What needs a yes, or a secret.
 
-import { ago, count, deviceName, roleName, sentence, size } from "../lib/format.js";
+import { count, deviceName, roleName, sentence, size } from "../lib/format.js";
 import { match } from "../lib/variants.js";
 import { bullets, warning } from "../parts/blocks.js";
+import { lastSeen } from "./people.js";
 import { showGoing } from "./revoke.js";
 
 /** @import { Confirmation, Secret } from "#api" */
@@ -29,7 +30,7 @@ export const confirmation = (what) =>
     AdminStays: (it) => ({
       ...plain(
         "It stays",
-        `Does ${deviceName(it)} (${it.id.slice(0, 8)}, last seen ${ago(it.active_at ?? it.enrolled_at)}) stay? Revoke it if it is lost, or was ever revoked.`,
+        `Does ${deviceName(it)} (${it.id.slice(0, 8)}, last seen ${lastSeen(it)}) stay? Revoke it if it is lost, or was ever revoked.`,
       ),
       no: "Revoke it",
     }),

@@ -1,10 +1,10 @@
 // Revocations, and what a person must do for one to hold.
 
-import { ago, baseName, deviceName, roleName } from "../lib/format.js";
+import { baseName, deviceName, roleName } from "../lib/format.js";
 import { match } from "../lib/variants.js";
 import { aside, bullets, p, prose, stack, warning } from "../parts/blocks.js";
 import { STAGES } from "../parts/stages.js";
-import { CHORES, enrolled } from "./people.js";
+import { CHORES, enrolled, lastSeen } from "./people.js";
 
 /** @import * as api from "#api" */
 
@@ -60,9 +60,7 @@ export const showGoing = ({ leavers, unread, takes_unknown }) =>
 
 /** @type {(leaver: api.revoke.Leaver) => string} */
 const leaverWords = ({ device, folder, let_in_by }) => {
-  const why = let_in_by
-    ? `let in by ${let_in_by} ${enrolled(device)}`
-    : `last seen ${ago(device.active_at ?? device.enrolled_at)}`;
+  const why = let_in_by ? `let in by ${let_in_by} ${enrolled(device)}` : `last seen ${lastSeen(device)}`;
   return `${deviceName(device)} (${roleName(device.role)}, ${why}) in ${baseName(folder)}`;
 };
 

@@ -51,6 +51,8 @@ pub async fn run(args: Create, cx: &Context) -> Result<()> {
     let stores = reports.into_iter().map(|report| report.spec).collect();
     let new = NewSpace { stores, lease, history: args.history };
     let (session, kit) = cx.retry(|| cx.device().create(&folder, new.clone())).await?;
+    // This may be dropped or killed while it waits for the user.
+    session.note_kit(false)?;
     cx.reply(Reply::Created(session.root().into()));
     let handed = match kit_file {
         Some(file) => file.write(&kit, cx),
@@ -62,6 +64,7 @@ pub async fn run(args: Create, cx: &Context) -> Result<()> {
         let failure = Failure::error(format!("cannot hand over the recovery kit: {error:#}"));
         return Err(failure.hint("No space was created.").into());
     }
+    session.note_kit(true)?;
     cx.reply(Reply::KitHandedOver);
     declared.into_iter().try_for_each(|store| session.space.declare_undelete(store))?;
     super::store::warn_unless_told(&session, cx).await;

@@ -29,6 +29,14 @@ pub async fn about(cx: &Context) -> Result<()> {
             device: Text(profile.device),
             member: Text(profile.member),
             spaces: cx.slots(None)?.iter().map(|slot| slot.folder().into()).collect(),
+            open_to_old_copies: cx
+                .slots(None)?
+                .iter()
+                .filter(|slot| cx.device().has_old_copies(slot.id))
+                .map(|slot| slot.folder().into())
+                .collect(),
+            has_abandoned_keys: cx.device().has_abandoned_keys()?,
+            leftovers: cx.device().leftovers()?.iter().map(|it| it.folder().into()).collect(),
         },
     };
     cx.reply(Reply::About(About {

@@ -37,7 +37,7 @@ fn roster(session: &Session) -> Roster {
         let revocation = device.revoked.then(|| session.space.revocation(device.id)).flatten();
         let stage = revocation.as_ref().map_or(Stage::Done, |it| it.stage);
         Listed {
-            device: describe::device(device),
+            device: describe::dated_device(device, &session.space),
             stage: device.revoked.then(|| describe::stage(stage)),
             is_moved: revocation.map(|it| it.is_moved),
             is_this_device: device.id == session.space.device(),

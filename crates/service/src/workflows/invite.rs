@@ -73,6 +73,7 @@ pub async fn list(args: ListInvites, cx: &Context) -> Result<()> {
         role: describe::role(it.role),
         expires: it.expires,
         is_for_paired_device: it.only.is_some(),
+        has_old_credential: session.space.is_invite_outdated(&it),
     });
     let are_only_own = session.space.format() < Format::Three;
     cx.reply(Reply::Unused { invites: invites.collect(), are_only_own });

@@ -23,7 +23,7 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     cx.confirm_adoption(&folder, invite.space).await?;
     let earlier = device.slot_of(&folder).ok().map(|slot| slot.id);
     let requested = cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone()));
-    let slot = super::travel::replacing_entry(&folder, requested, cx).await?;
+    let slot = super::travel::replacing_entry(&folder, requested, cx).await.map_err(if_outdated)?;
     if let Some(chosen) = chosen.as_ref().filter(|_| earlier == Some(slot.id)) {
         cx.retry(|| device.choose_before_entry(slot.id, chosen.clone())).await?;
     }
@@ -65,6 +65,14 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
         cx.reply(Reply::NothingFetchesYet);
     }
     super::store::shed_shared(cx).await
+}
+
+fn if_outdated(failure: Failure) -> Failure {
+    match failure.cure {
+        Some(cranny_api::Cure::Login(_)) => failure
+            .and_hint("If it changed after the invite was made, ask for a new invite.".into()),
+        _ => failure,
+    }
 }
 
 /// The paths that a new device is to keep, unless the request leaves that open.

@@ -9,6 +9,7 @@ use cranny_device::{Session, resolve};
 use cranny_engine::{Error, Recovery, StoreErrorKind};
 use cranny_folder::Selection;
 use cranny_format::{code::Kit, epoch::StoreSpec};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
 use crate::{
@@ -111,7 +112,11 @@ pub async fn run(args: Recover, cx: &Context) -> Result<()> {
     let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, obstacle, cx).await?;
     let recovery =
         Recovery { hears_every_home, questions_admins: cx.will_ask(), ..Recovery::default() };
+    let earlier_start = cx.device().begin_recovery()?;
     let session = enter(&kit, &folder, &selection, recovery, obstacle, cx).await?;
+    if cx.device().end_recovery(&session, earlier_start)? {
+        cx.reply(Reply::EarlierTryRevoked);
+    }
     finish(&session, cx).await
 }
 
@@ -166,7 +171,8 @@ async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
     let mut going = Vec::new();
     for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
         cx.reply_once(Reply::OtherAdmins);
-        let question = Confirmation::AdminStays(Box::new(describe::device(admin)));
+        let question =
+            Confirmation::AdminStays(Box::new(describe::dated_device(admin, &session.space)));
         match cx.is_told_yes(question).await? {
             true => session.space.keep_device(admin.id)?,
             false => going.push(admin.id),
@@ -264,12 +270,19 @@ pub async fn check(args: CheckKit, cx: &Context) -> Result<()> {
         .unwrap_or_default()
         .into_iter()
         .find(|it| it.space() == Some(kit.signpost.space));
-    let mut present = None;
-    if let Some(slot) = &slot {
-        present = Some(cx.current(slot).await?.space.status().epoch);
+    if let Some(folder) = &args.folder
+        && cx.whole_slot(folder)?.space() != Some(kit.signpost.space)
+    {
+        let failure =
+            Failure::error(format!("that is another space's kit, and would not restore {folder}"));
+        return Err(failure.hint("Each space has a kit of its own.").into());
     }
+    let session =
+        OptionFuture::from(slot.as_ref().map(|slot| cx.current(slot))).await.transpose()?;
+    let present = session.as_ref().map(|it| it.space.status().epoch);
     let tried = obstacle.retry(kit, &[], || cx.device().try_kit(kit), cx);
     let reached = cx.showing(|| Progress::TryingKit, tried).await.map_err(if_outdated)?;
+    session.map(|it| it.note_kit(true)).transpose()?;
     if reached < present {
         return Err(Failure::error("the kit does not lead to the space's present keys")
             .hint("Run `cranny signpost FOLDER`, and put what it prints after the kit.")

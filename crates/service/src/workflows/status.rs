@@ -43,6 +43,11 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
         cx.reply(Reply::Status(report));
     }
     super::mount::report(&slots, cx)?;
+    // An open space has this among its notices.
+    let closed = slots.iter().filter(|slot| cx.device().open_session(slot.id).is_none());
+    for slot in closed.filter(|it| it.anchor().is_some() && cx.device().has_old_copies(it.id)) {
+        cx.reply(cranny_api::device::Reply::OldCopiesOpen(slot.folder().into()));
+    }
     warn_of_requests(cx)?;
     card::own::review(health?, cx).await?;
     if !cx.is_running() && cx.slots(None)?.iter().any(|slot| slot.anchor().is_some()) {

@@ -8,7 +8,7 @@ use cranny_api::{
 use cranny_device::Session;
 use cranny_engine::{Grounds, LinkInfo, LinkStage, Space};
 use cranny_folder::Folder;
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DocId, DocPath, epoch::StoreSpec};
 
 use crate::{
     context::Context,
@@ -34,6 +34,9 @@ pub async fn run(args: Unshare, cx: &Context) -> Result<()> {
 }
 
 async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result<()> {
+    if let Some(id) = &args.only {
+        return end_one(args, id, is_recorded, cx).await;
+    }
     let (session, path, target) = locate(args, cx).await?;
     let space = &session.space;
     let paths = Vec::from_iter([&path].into_iter().chain(&target));
@@ -84,6 +87,38 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
         return Ok(());
     }
 
+    await_end(space, &docs, cx).await?;
+    require_unshown(space, &path, Grounds::UntilRenewed, cx).await?;
+    cx.reply(Reply::Ended(Text::of(&path)));
+    let mut others = space.links().into_iter().filter(|link| link.stage == LinkStage::Open);
+    if others.any(|link| link.path.is_some_and(|it| it != path && it.is_within(&path))) {
+        cx.reply(Reply::InnerLinksStay);
+    }
+    Ok(())
+}
+
+/// Ends one link, and leaves any other to the same file.
+async fn end_one(args: &Unshare, id: &str, is_recorded: &mut bool, cx: &Context) -> Result<()> {
+    let session = cx.session(&args.file).await?;
+    let (space, links) = (&session.space, session.space.links());
+    let link = links.iter().find(|it| it.id.to_string() == id);
+    let Some((link, path)) = link.and_then(|it| Some((it, Text::of(it.path.as_ref()?)))) else {
+        return Err(Failure::error("that link has ended already").into());
+    };
+    space.unshare(link.handle())?;
+    session.note_errands()?;
+    *is_recorded = true;
+    cx.retry(|| space.read_saved()).await?;
+    await_end(space, &[link.handle()].into(), cx).await?;
+    cx.reply(Reply::OneEnded(path));
+    if space.links().iter().any(|it| it.stage != LinkStage::Ended && it.path == link.path) {
+        cx.reply(Reply::OthersStay);
+    }
+    Ok(())
+}
+
+/// Carries out the requests that are recorded for these.
+async fn await_end(space: &Space, docs: &BTreeSet<DocId>, cx: &Context) -> Result<()> {
     let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
     let step = || async {
         space.take_up_unshares().await?;
@@ -107,13 +142,18 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
         }
         .into());
     }
-    require_unshown(space, &path, Grounds::UntilRenewed, cx).await?;
-    cx.reply(Reply::Ended(Text::of(&path)));
-    let mut others = space.links().into_iter().filter(|link| link.stage == LinkStage::Open);
-    if others.any(|link| link.path.is_some_and(|it| it != path && it.is_within(&path))) {
-        cx.reply(Reply::InnerLinksStay);
-    }
     Ok(())
+}
+
+/// Says which links no other store has.
+pub fn name_those_that_end_with(session: &Session, store: &StoreSpec, cx: &Context) {
+    let links = session.space.links_on(store.id).into_iter();
+    let paths = BTreeSet::from_iter(
+        links.filter_map(|(it, is_elsewhere)| it.path.filter(|_| !is_elsewhere)),
+    );
+    if !paths.is_empty() {
+        cx.reply(Reply::EndWithStore(paths.iter().map(Text::of).collect()));
+    }
 }
 
 /// Whether `path` was shared as a folder, and every link to it or to anything in it has ended.

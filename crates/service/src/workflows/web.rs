@@ -8,7 +8,7 @@ use cranny_api::{
     links::{Reply, ShareOnWeb},
 };
 use cranny_device::Session;
-use cranny_engine::{Entry, LinkStage, LinkTerms, Selection, Store, StoreErrorKind, Traffic};
+use cranny_engine::{Entry, LinkTerms, Selection, Store, StoreErrorKind, Traffic};
 use cranny_format::{
     DocPath, Name,
     epoch::StoreSpec,
@@ -71,10 +71,10 @@ pub async fn run(args: ShareOnWeb, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// Says which links a store's credential may have signed.
-pub fn name_those_to_share_again(session: &Session, cx: &Context) {
-    let open = session.space.links().into_iter().filter(|link| link.stage == LinkStage::Open);
-    let paths = BTreeSet::from_iter(open.filter_map(|link| link.snapshot.and(link.path)));
+/// Says which links a store's credential has made.
+pub fn name_those_to_share_again(session: &Session, store: &StoreSpec, cx: &Context) {
+    let links = session.space.links_on(store.id).into_iter();
+    let paths = BTreeSet::from_iter(links.filter_map(|(link, _)| link.snapshot.and(link.path)));
     if !paths.is_empty() {
         cx.reply(Reply::ShareAgain(paths.iter().map(Text::of).collect()));
     }

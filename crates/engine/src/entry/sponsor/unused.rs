@@ -11,6 +11,7 @@ use cranny_protocol::witness::{InviteId, WitnessId};
 use super::{Gate, Offered, REMARKS_AT_ONCE, Stage};
 use crate::{
     Error, Result, Space,
+    state::handouts::Handout,
     state::{
         State, Update,
         invites::{Barred, Entrant, Spent, UnusedInvite},
@@ -63,9 +64,18 @@ impl Space {
         };
         match self.with(is_stated) {
             true => self.flush().await?,
-            false => self.publish(vec![Fact::remark(&made)]).await?,
+            false => {
+                let homes = Vec::from_iter(invite.homes.iter().map(|home| home.id));
+                let basis = self.with(|state| state.made_with(Handout::Invite(made.id), &homes));
+                self.publish(vec![Fact::remark(&made), basis]).await?
+            }
         }
         self.put_counterfoils(&made).await
+    }
+
+    /// Whether an invite holds a credential that the space has replaced since.
+    pub fn is_invite_outdated(&self, invite: &UnusedInvite) -> bool {
+        self.with(|state| state.has_old_credential(invite.by, Handout::Invite(invite.id)))
     }
 
     /// Notes which invites are from before format 3, if the first since is being made.

@@ -211,6 +211,9 @@ impl State {
             self.calendar.witness(manifest.time);
         }
         self.chains.raise(update, author, head, row.seen_at);
+        if self.chains.get(author).head == head {
+            update.tx.put(Table::HeadDate.key(author), &(sequence, manifest.time));
+        }
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
         let withheld = self.withhold(update, row, manifest, matches!(trust, Trust::Carried(_)))?;
         if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {

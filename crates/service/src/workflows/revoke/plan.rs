@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use cranny_api::{
     Confirmation, LocalPath, Progress, Text,
-    people::NAMESAKE,
+    people::{self, NAMESAKE},
     revoke::{self, Going, Pick, Picked, Reply, Revoke},
 };
 use cranny_device::{Name, Request, Session, Slot, Target};
@@ -46,6 +46,7 @@ pub struct Leaver {
     pub folder: LocalPath,
     /// Who let it in, if it goes only for that reason.
     pub let_in_by: Option<Text>,
+    described: people::Device,
 }
 
 impl Plan {
@@ -56,10 +57,14 @@ impl Plan {
 }
 
 impl Leaver {
+    fn new(session: &Session, device: DeviceInfo, let_in_by: Option<Text>) -> Self {
+        let described = describe::dated_device(&device, &session.space);
+        Self { device, folder: session.root().into(), let_in_by, described }
+    }
+
     /// These devices, and then those that go with them.
     pub fn all(session: &Session, lost: &[DeviceInfo], since: Option<u64>) -> Vec<Self> {
-        let folder = LocalPath::from(session.root());
-        let leaver = |device, let_in_by| Self { device, folder: folder.clone(), let_in_by };
+        let leaver = |device, let_in_by| Self::new(session, device, let_in_by);
         let along = session.revoked_along(lost, since);
         let involved = [lost, &along].concat();
         let along = along.into_iter().map(|device| {
@@ -70,8 +75,8 @@ impl Leaver {
     }
 
     pub fn describe(&self) -> revoke::Leaver {
-        let Self { device, folder, let_in_by } = self.clone();
-        revoke::Leaver { device: describe::device(&device), folder, let_in_by }
+        let Self { described, folder, let_in_by, .. } = self.clone();
+        revoke::Leaver { device: described, folder, let_in_by }
     }
 }
 
@@ -233,7 +238,7 @@ async fn check(args: &Revoke, requests: &[Request], sessions: &[Session]) -> Res
         }
         let allowed = Leaver::all(session, &allowed, since).into_iter();
         let refused = refused.into_iter().map(|(device, why)| {
-            let leaver = Leaver { device, folder: session.root().into(), let_in_by: None };
+            let leaver = Leaver::new(session, device, None);
             Verdict { leaver, refusal: Some(why) }
         });
         let allowed = allowed.map(|leaver| Verdict { leaver, refusal: None });

@@ -52,7 +52,7 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
         return Ok(());
     }
     if new.credential != old.credential {
-        crate::workflows::web::name_those_to_share_again(&session, cx);
+        crate::workflows::web::name_those_to_share_again(&session, &old, cx);
         card::own::name_those_to_print_again(&old, cx).await?;
     }
     session.space.note_strong_logins(old.id)?;

@@ -94,6 +94,7 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
     let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
     if store.state == StoreState::Active {
         advise_backup(&session, &store, cx);
+        crate::workflows::unshare::name_those_that_end_with(&session, &store, cx);
         cx.confirm(Confirmation::RemoveStore(Text::of(&store.url))).await?;
     }
     let state = store.state.max(StoreState::Retired);
@@ -180,6 +181,7 @@ async fn await_lender(
 
 pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
+    crate::workflows::unshare::name_those_that_end_with(&session, &store, cx);
     cx.confirm(Confirmation::StoreDestroyed(Text::of(&store.url))).await?;
     restate(
         &session,

@@ -1,0 +1,42 @@
+//! A recovery that is stopped may have enrolled an admin whose keys are gone. The next one revokes that.
+
+use std::{fs, path::PathBuf};
+
+use crate::{Device, Error, Result, Session};
+
+impl Device {
+    /// Notes that a recovery begins. If earlier ones never ended, returns when the first of those began.
+    pub fn begin_recovery(&self) -> Result<Option<u64>> {
+        let mark = self.recovery_mark();
+        let earlier = fs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
+        if earlier.is_none() {
+            let now = self.options().runtime.wall().as_secs();
+            fs::write(&mark, now.to_string()).map_err(Error::at(&mark))?;
+        }
+        Ok(earlier)
+    }
+
+    /// Revokes the other entries that the kit has given this device since `earlier_start`, and says
+    /// whether there were any.
+    pub fn end_recovery(&self, session: &Session, earlier_start: Option<u64>) -> Result<bool> {
+        let (space, tag) = (&session.space, self.profile()?.tag);
+        let mut left = space.devices();
+        left.retain(|it| {
+            it.profile.tag == tag && it.sponsor.is_none() && !it.revoked && it.id != space.device()
+        });
+        left.retain(|it| {
+            let last_record = space.claimed_active_at(it.id).or(it.active_at);
+            earlier_start.is_some_and(|start| last_record.is_none_or(|at| at >= start))
+        });
+        if !left.is_empty() {
+            space.revoke(&Vec::from_iter(left.iter().map(|it| it.id)), None)?;
+        }
+        // Another recovery may have removed it.
+        let _ = fs::remove_file(self.recovery_mark());
+        Ok(!left.is_empty())
+    }
+
+    fn recovery_mark(&self) -> PathBuf {
+        self.home().dir().join("recovering")
+    }
+}
