@@ -8,8 +8,7 @@ downloading. No history had it.
 **Cause.** The file was read when the fetch was planned, and a large one's hash was kept through every wait. At the swap only its stamp was compared.
 
 **Fix.** A displaced file is hashed in the staging directory, on every disk, and goes back if it differs. Its staging name holds the hash, so a later
-run does the same after a kill. A kept hash ends when its writer lets go, or its turn for reading comes. Dropping it at every skip was tried first:
-`sync` then never ended.
+run does the same after a kill. A kept hash ends when its writer lets go, or its turn for reading comes.
 
 **Cost.** Every replaced, deleted or evicted file is read once more. On a disk that cannot swap names, its path is empty for that long.
 

@@ -35,6 +35,9 @@ pub struct Deletions {
     pub verdict: Option<Verdict>,
     /// How many deletions and overwrites the user saw. If those have changed, the verdict is refused.
     pub shown: Option<(u64, u64)>,
+    /// The same by the `digest` of [`Reply::Held`], which also tells lists of one length apart.
+    #[serde(default)]
+    pub digest: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -75,6 +78,7 @@ pub enum Reply {
         deletions: u64,
         overwrites: u64,
         holds: Vec<Hold>,
+        digest: String,
     },
     Confirmed {
         deleted: u64,

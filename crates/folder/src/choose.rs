@@ -4,9 +4,10 @@ use cranny_engine::databases::logs_of;
 use cranny_format::{DocId, DocPath};
 
 use crate::{
-    Error, Evicted, Folder, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
+    Error, Evicted, Folder, Question, Result, Selection, SkipReason, Skipped, WaitReason, Waiting,
     database::holds_rows,
     disk::{Local, Stamp},
+    folder::Shared,
     ignores::IGNORE_FILE,
     plan::Wish,
     workers::offload,
@@ -21,6 +22,20 @@ pub struct LocalCopy {
     doc: DocId,
     /// The recorded file, if another has taken its place. Its user may have saved over it, or moved it.
     displaced: Option<Stamp>,
+}
+
+/// A command's wishes for files that were here. They end with it, or they would undo a later deletion.
+struct Wishes<'a>(&'a Shared, Vec<DocPath>);
+
+impl Drop for Wishes<'_> {
+    fn drop(&mut self) {
+        let wishes = &mut self.0.state.lock().wishes;
+        for path in &self.1 {
+            if wishes.get(path) == Some(&Wish::Get) {
+                wishes.remove(path);
+            }
+        }
+    }
 }
 
 impl Folder {
@@ -95,25 +110,51 @@ impl Folder {
         if !shared.space.is_caught_up() {
             shared.space.refresh().await?;
         }
-        let mut paths: Vec<_> = match shared.space.entry(path)?.filter(|e| e.file.is_some()) {
-            Some(entry) => vec![entry.path],
+        let mut wanted: Vec<_> = match shared.space.entry(path)?.filter(|e| e.file.is_some()) {
+            Some(entry) => vec![(entry.path, entry.version.doc)],
             None => shared
                 .space
                 .entries(Some(path))
-                .map(|e| e.map(|e| e.path))
+                .map(|e| e.map(|e| (e.path, e.version.doc)))
                 .collect::<Result<_, _>>()?,
         };
-        let count = paths.len() as u64;
+        let count = wanted.len() as u64;
         if count == 0 {
             return Err(Error::NotFound(path.clone()));
         }
+        self.check_going()?;
         shared.space.note_holding([Some(path.clone())])?;
         if let Some((version, SkipReason::WouldRun)) = shared.index.failures()?.remove(path) {
             shared.state.lock().accepted.insert(version);
         }
+        let mut deleted = None;
+        while !wanted.is_empty() {
+            self.fetch(wanted.iter().map(|(path, _)| path.clone()).collect()).await?;
+            for (path, doc) in std::mem::take(&mut wanted) {
+                let is_there = shared.space.entry(&path)?.is_some();
+                if self.holds(&path)? || is_there && count > 1 {
+                    continue;
+                } else if is_there {
+                    return Err(left_out(&path));
+                }
+                // Somebody has renamed or deleted it meanwhile.
+                let live = shared.space.history(doc)?.into_iter().filter(|it| it.live);
+                let mut names = Vec::from_iter(live.filter_map(|it| it.path));
+                deleted = deleted.or(names.is_empty().then_some(path));
+                names.retain(|it| shared.space.entry(it).is_ok_and(|it| it.is_some()));
+                wanted.extend(names.into_iter().map(|name| (name, doc)));
+            }
+        }
+        deleted.filter(|_| count == 1).map_or(Ok(count), |path| Err(Error::NotFound(path)))
+    }
+
+    /// Wishes for these paths, and waits until each has been dealt with.
+    async fn fetch(&self, mut paths: Vec<DocPath>) -> Result<()> {
+        let held = paths.iter().filter(|it| self.holds(it) == Ok(true));
+        let _wishes = Wishes(&self.0, held.cloned().collect());
         self.wish(&paths, Wish::Get);
         let all = paths.clone();
-        shared
+        self.0
             .drive(|state| {
                 while paths.pop_if(|path| !state.queue.contains(path)).is_some() {}
                 if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
@@ -133,13 +174,7 @@ impl Folder {
                     None => state.failure.clone().map(Err),
                 }
             })
-            .await?;
-        match &all[..] {
-            [only] if !self.holds(only)? && shared.space.entry(only)?.is_some() => {
-                Err(left_out(only))
-            }
-            _ => Ok(count),
-        }
+            .await
     }
 
     /// Follows a folder or a file from now on, and fetches it. `None` is the whole space.
@@ -151,6 +186,7 @@ impl Folder {
         {
             return Err(left_out(path));
         }
+        self.check_going()?;
         self.0.space.note_holding([path.cloned()])?;
         if let Some(path) = path {
             // A rename that the user knew of must not bring an earlier eviction back here.
@@ -249,9 +285,17 @@ impl Folder {
         is_verified: bool,
     ) -> Result<Evicted> {
         let _driver = self.0.driver();
+        self.check_going()?;
+        let before = self.selection();
         self.select(|selection| selection.set(path, false))?;
+        let after = self.selection();
         self.0.state.lock().surveys.insert(path.cloned());
-        self.settle().await?;
+        if let Err(error) = self.settle().await {
+            // Nothing is removed, so it stays followed, unless another choice has been made since.
+            return self
+                .select(|now| *now = if *now == after { before } else { now.clone() })
+                .and(Err(error));
+        }
         let mut held = self.recorded(path).await?;
         if let Some(record) = path.map(|path| self.0.index.record(path)).transpose()?.flatten() {
             // A database's logs go with it.
@@ -296,15 +340,26 @@ impl Folder {
     /// Publishes the deletions that the brake holds, and counts their files.
     #[boxed]
     pub async fn confirm_deletions(&self) -> Result<u64> {
+        self.confirm_deletions_in(&Question::ANY).await
+    }
+
+    #[boxed]
+    pub(crate) async fn confirm_deletions_in(&self, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
         let count = {
             let state = &mut *self.0.state.lock();
+            let is_meant = |path: &DocPath| asked.covers(path, None);
             // One that was overwritten first would be held anew at the next look.
-            state.vanished.held().iter().for_each(|path| state.overwrites.settle(path));
-            let saved = state.doubted_deletions().count() as u64;
-            state.hindsight.confirm();
-            saved + state.vanished.confirm()
+            state
+                .vanished
+                .held()
+                .iter()
+                .filter(|it| is_meant(it))
+                .for_each(|it| state.overwrites.settle(it));
+            let saved = state.doubted_deletions().filter(|it| asked.names(it)).count() as u64;
+            state.hindsight.confirm(asked);
+            saved + state.vanished.confirm(is_meant)
         };
         self.0.store_hindsight()?;
         self.settle().await.map(|()| count)
@@ -313,14 +368,33 @@ impl Folder {
     /// Brings back the files whose deletion is held, and counts them.
     #[boxed]
     pub async fn undo_deletions(&self) -> Result<u64> {
+        self.undo_deletions_in(&Question::ANY).await
+    }
+
+    #[boxed]
+    pub(crate) async fn undo_deletions_in(&self, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
-        let (paths, count): (Vec<_>, _) = {
+        let (paths, count) = {
             let state = self.0.state.lock();
-            (state.vanished.held().iter().cloned().collect(), state.held_deletions())
+            let is_meant = |path: &&DocPath| asked.covers(path, None);
+            let files = state.vanished.files_held().chain(state.doubted_deletions());
+            let paths = state.vanished.held().iter().filter(is_meant).cloned();
+            (Vec::from_iter(paths), files.filter(is_meant).count() as u64)
         };
+        // These first, since they are remembered only while the others are held.
+        let (passed, done) = self.undo_saved_deletions(asked).await?;
         self.wish(&paths, Wish::Get);
-        self.undo_saved_deletions().await.map(|()| count)
+        self.settle().await?;
+        done.check().map(|()| count + passed)
+    }
+
+    /// Fails if no file can be saved or fetched, before a command has changed anything.
+    pub(crate) fn check_going(&self) -> Result<()> {
+        match self.is_paused()? {
+            true => Err(Error::Paused(crate::PAUSED.into())),
+            false => self.0.open_tree().map(drop),
+        }
     }
 
     pub(crate) fn wish(&self, paths: &[DocPath], wish: Wish) {

@@ -10,7 +10,9 @@ use cranny_engine::VersionRef;
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Event, Folder, Restored, Result, Rewrite, folder::Shared, state::State};
+use crate::{
+    Event, Folder, Question, Restored, Result, Rewrite, folder::Shared, plan::Wish, state::State,
+};
 
 /// How long a backup program may take from a deletion to the first sign of its restore.
 const WINDOW: Duration = Duration::from_secs(600);
@@ -52,17 +54,19 @@ impl Hindsight {
         self.has_changed |= self.deletions.remove(path).is_some();
     }
 
-    /// Forgets those in doubt, since the user meant them.
-    pub fn confirm(&mut self) {
-        self.keep(Option::is_some);
-    }
-
     fn expire(&mut self, wall: Duration) {
-        self.keep(|at| at.is_none_or(|at| at.abs_diff(wall) < WINDOW));
+        let is_old = |it: &Deletion| it.at.is_some_and(|at| at.abs_diff(wall) >= WINDOW);
+        self.has_changed |= self.deletions.extract_if(.., |_, it| is_old(it)).count() > 0;
     }
 
-    fn keep(&mut self, stays: impl Fn(&Option<Duration>) -> bool) {
-        self.has_changed |= self.deletions.extract_if(.., |_, it| !stays(&it.at)).count() > 0;
+    /// Forgets those in doubt that the user meant.
+    pub fn confirm(&mut self, asked: &Question) {
+        let meant = self.deletions.extract_if(.., |path, it| it.at.is_none() && asked.names(path));
+        self.has_changed |= meant.count() > 0;
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &DocPath> {
+        self.deletions.keys()
     }
 
     fn doubted(&self) -> impl Iterator<Item = (&DocPath, VersionRef)> {
@@ -112,13 +116,20 @@ impl Shared {
 }
 
 impl Folder {
-    /// Brings back, for everyone, what the deletions in doubt took. The caller holds a driver.
+    /// Brings back, for everyone, what the deletions in doubt took, and those that began a held
+    /// burst. It counts the latter. The caller holds a driver.
     #[boxed]
-    pub(crate) async fn undo_saved_deletions(&self) -> Result<()> {
-        let doubted = {
-            let hindsight = &self.0.state.lock().hindsight;
-            Vec::from_iter(hindsight.doubted().map(|(path, version)| (path.clone(), version)))
+    pub(crate) async fn undo_saved_deletions(&self, asked: &Question) -> Result<(u64, Restored)> {
+        let (mut doubted, burst) = {
+            let State { hindsight, vanished, .. } = &*self.0.state.lock();
+            let doubted = hindsight.doubted().map(|(path, version)| (path.clone(), version));
+            (BTreeMap::from_iter(doubted), Vec::from_iter(vanished.brake.burst().cloned()))
         };
+        doubted.retain(|path, _| asked.names(path));
+        let listed = doubted.len();
+        for path in burst.into_iter().filter(|path| asked.names(path)) {
+            doubted.extend(self.0.last_deleted_at(&path)?.map(|version| (path, version)));
+        }
         let (mut rewrites, mut done) = (Vec::new(), Restored::default());
         for (path, version) in &doubted {
             let history = self.0.space.history(version.doc)?;
@@ -134,6 +145,7 @@ impl Folder {
         let done = self.rewrite(rewrites, done).await?;
         doubted.iter().for_each(|(path, _)| self.0.state.lock().hindsight.forget(path));
         self.0.store_hindsight()?;
-        done.failed.into_iter().next().map_or(Ok(()), |failed| Err(Error::Skipped(failed)))
+        self.wish(&done.restored, Wish::Get);
+        Ok(((doubted.len() - listed) as u64, done))
     }
 }

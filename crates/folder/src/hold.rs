@@ -1,9 +1,16 @@
 //! The changes that wait for their user's word, and the one answer that settles them all.
 
-use cranny_format::DocPath;
+use std::collections::HashMap;
+
+use cranny_engine::databases::database_of;
+use cranny_format::{DocPath, Hash, encode};
 use serde::{Deserialize, Serialize};
 
-use crate::{Folder, FolderStatus, Result, WaitReason, Waiting};
+use crate::{
+    Error, Folder, FolderStatus, Result, WaitReason, Waiting,
+    disk::{Local, Stamp},
+    workers::offload,
+};
 
 /// A local change that is neither published nor undone until the user answers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,18 +85,91 @@ impl FolderStatus {
     }
 }
 
+/// The local changes of one moment. An [`Answer`] may have to wait, and settles none that came later.
+#[derive(Clone)]
+pub struct Question {
+    /// Each changed path, with the file that was there.
+    changes: Option<HashMap<DocPath, Option<Stamp>>>,
+    /// The empty folders among them.
+    folders: Vec<Stamp>,
+}
+
+impl Question {
+    /// Whatever is held when the answer takes effect.
+    pub(crate) const ANY: Self = Self { changes: None, folders: Vec::new() };
+
+    /// Tells these holds, as they were at that moment, from any others.
+    pub fn digest(&self, holds: impl Iterator<Item = Hold>) -> String {
+        let stamp = |path: &DocPath| *self.changes.as_ref()?.get(path)?;
+        let mut all =
+            Vec::from_iter(holds.map(|it| encode(&(stamp(&it.path), it.path, it.change))));
+        all.sort();
+        Hash::of(&encode(&all)).to_string()
+    }
+
+    pub(crate) fn names(&self, path: &DocPath) -> bool {
+        self.changes.as_ref().is_none_or(|all| all.contains_key(path))
+    }
+
+    pub(crate) fn covers(&self, path: &DocPath, file: Option<Stamp>) -> bool {
+        let is_it =
+            |was: &Option<Stamp>| *was == file || file.is_some_and(|it| self.folders.contains(&it));
+        self.changes.as_ref().is_none_or(|all| {
+            // A log that is gone goes by its main file's stamp.
+            let main = database_of(path).filter(|_| all.get(path) == Some(&None));
+            all.get(path).is_some_and(is_it) || main.is_some()
+        })
+    }
+}
+
 impl Folder {
+    /// Looks for changes, and gives the status with them. A folder that cannot be looked at fails.
+    #[boxed]
+    pub async fn question(&self) -> Result<(FolderStatus, Question)> {
+        let (status, shared) = (self.scan().await?, self.0.clone());
+        if let Some(reason) = status.paused {
+            return Err(Error::Paused(reason));
+        }
+        let mut paths = Vec::from_iter(status.holds().map(|it| it.path));
+        {
+            let state = shared.state.lock();
+            let passed = state.vanished.brake.passed().chain(state.overwrites.brake.passed());
+            paths.extend(state.queued.keys().chain(passed).chain(state.hindsight.paths()).cloned());
+        }
+        offload(&*self.0.runtime, move || {
+            let tree = shared.open_tree()?;
+            let mut folders = Vec::new();
+            let look = |path| match tree.look(&path) {
+                Local::File(stamp) => (path, Some(stamp)),
+                Local::Folder { empty: true } => {
+                    folders.extend(tree.folder_at(&path).map(Stamp::from));
+                    (path, None)
+                }
+                _ => (path, None),
+            };
+            let changes = Some(paths.into_iter().map(look).collect());
+            Ok((status, Question { changes, folders }))
+        })
+        .await
+    }
+
     /// Settles all that is held.
     pub async fn answer(&self, answer: Answer) -> Result<Answered> {
+        self.answer_to(&self.question().await?.1, answer).await
+    }
+
+    /// Settles what is held of the changes in a question.
+    #[boxed]
+    pub async fn answer_to(&self, asked: &Question, answer: Answer) -> Result<Answered> {
         Ok(match answer {
             Answer::Confirm => Answered {
-                deletions: self.confirm_deletions().await?,
-                overwrites: self.confirm_overwrites().await?,
+                deletions: self.confirm_deletions_in(asked).await?,
+                overwrites: self.answer_overwrites(answer, asked).await?,
             },
             // An overwritten file that was renamed is known for one only while its old path is empty.
             Answer::Undo => Answered {
-                overwrites: self.undo_overwrites().await?,
-                deletions: self.undo_deletions().await?,
+                overwrites: self.answer_overwrites(answer, asked).await?,
+                deletions: self.undo_deletions_in(asked).await?,
             },
         })
     }

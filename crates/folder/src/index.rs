@@ -354,6 +354,7 @@ impl Index {
             (brake.alone, brake.marks) = doubts;
         }
         brakes[1].copied = self.get(&[BRAKES, 2])?.unwrap_or_default();
+        brakes[0].packed = self.get(&[BRAKES, 4])?.unwrap_or_default();
         Ok(brakes)
     }
 
@@ -363,6 +364,7 @@ impl Index {
             (vec![BRAKES], Some(encode(brakes))),
             (vec![BRAKES, 1], Some(encode(&doubts))),
             (vec![BRAKES, 2], Some(encode(&brakes[1].copied))),
+            (vec![BRAKES, 4], Some(encode(&brakes[0].packed))),
         ];
         Ok(self.0.write(batch.into(), true)?)
     }

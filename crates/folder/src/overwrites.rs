@@ -12,7 +12,7 @@ use std::{
 use cranny_format::DocPath;
 
 use crate::{
-    Answer, Event, Folder, HeldChange, Result, WaitReason,
+    Answer, Event, Folder, HeldChange, Question, Result, WaitReason,
     disk::Stamp,
     examine::{Case, Examiner},
     limits::BRAKE_WINDOW,
@@ -64,6 +64,11 @@ impl Overwrites {
         true
     }
 
+    /// Whether the user has said that a file is to be saved as it is.
+    pub fn is_confirmed(&self, case: &Case) -> bool {
+        case.facts.stamp().is_some_and(|it| self.confirmed.contains(&(case.path.clone(), it)))
+    }
+
     /// Whether the user has given up these bytes.
     pub fn is_undone(&self, path: &DocPath, stamp: Stamp) -> bool {
         !self.undone.is_empty() && self.undone.contains(&(path.clone(), stamp))
@@ -86,6 +91,14 @@ impl State {
         if stops && !was_on {
             self.emit(Event::OverwritesHeld);
         }
+        stops
+    }
+
+    /// The same for files that were renamed too, each with its old path, which is then held with it.
+    pub fn brake_renamed(&mut self, files: &[(DocPath, Box<Case>)], wall: Duration) -> bool {
+        let stamped = files.iter().filter_map(|(_, to)| Some((to.path.clone(), to.facts.stamp()?)));
+        let stops = !files.is_empty() && self.brake(&Vec::from_iter(stamped), true, wall);
+        self.vanished.brake.held.extend(files.iter().filter(|_| stops).map(|it| it.0.clone()));
         stops
     }
 
@@ -203,35 +216,41 @@ impl Folder {
     /// Saves the files that the brake on overwriting holds, and counts them.
     #[boxed]
     pub async fn confirm_overwrites(&self) -> Result<u64> {
-        Ok(self.release_overwrites(Answer::Confirm).await?.len() as u64)
+        self.answer_overwrites(Answer::Confirm, &Question::ANY).await
     }
 
     /// Replaces those files with their saved versions, and counts them. One that was renamed here is
     /// only removed, and comes back with its deletion.
     #[boxed]
     pub async fn undo_overwrites(&self) -> Result<u64> {
-        let mut count = 0;
-        for (path, was_synced) in self.release_overwrites(Answer::Undo).await? {
-            count += u64::from(was_synced || self.0.space.entry(&path)?.is_some());
-        }
-        Ok(count)
+        self.answer_overwrites(Answer::Undo, &Question::ANY).await
     }
 
-    /// Gives each path, with whether the index had a record of it.
-    async fn release_overwrites(&self, answer: Answer) -> Result<Vec<(DocPath, bool)>> {
+    #[boxed]
+    pub(crate) async fn answer_overwrites(&self, answer: Answer, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
         self.settle().await?;
-        let (held, old) = {
+        let (mut held, mut old, burst) = {
             let state = self.0.state.lock();
             let held = state.held_overwrites(|it| it.held_change() == Some(HeldChange::Overwrite));
-            (held, state.held_overwrites(|it| it == WaitReason::OldCopy))
+            let burst = Vec::from_iter(state.overwrites.brake.burst().cloned());
+            (held, state.held_overwrites(|it| it == WaitReason::OldCopy), burst)
         };
+        for files in [&mut held, &mut old] {
+            files.retain(|(path, stamp)| asked.covers(path, Some(*stamp)));
+        }
+        let mut count = 0;
+        if answer == Answer::Undo && !held.is_empty() {
+            count = self.undo_saved_overwrites(burst, asked).await?;
+        }
         if answer == Answer::Undo && !old.is_empty() {
             let shared = self.0.clone();
             offload(&*self.0.runtime, move || shared.keep_last_copies(&old)).await?;
         }
-        let recorded = |(path, _): &(DocPath, _)| Ok((path.clone(), self.holds(path)?));
-        let paths = held.iter().map(recorded).collect::<Result<_>>()?;
+        for (path, _) in &held {
+            let counts = answer == Answer::Confirm || self.holds(path)?;
+            count += u64::from(counts || self.0.space.entry(path)?.is_some());
+        }
         {
             let State { overwrites, queue, .. } = &mut *self.0.state.lock();
             queue.mark(held.iter().map(|(path, _)| path.clone()));
@@ -245,6 +264,6 @@ impl Folder {
                 Answer::Undo => overwrites.undone.extend(held),
             }
         }
-        self.settle().await.map(|()| paths)
+        self.settle().await.map(|()| count)
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     index::{Edit, Record},
     intent,
     job::Report,
-    plan::Step,
+    plan::{Step, Wish},
     pull::Incoming,
     workers::map_all,
 };
@@ -260,7 +260,10 @@ impl Placing<'_> {
             report.settled.push(path);
         } else {
             // Nobody may be watching, and the file that was set aside has to be listed.
-            self.shared.state.lock().surveys.insert(path.parent());
+            let mut state = self.shared.state.lock();
+            state.surveys.insert(path.parent());
+            // Its record may have been all that kept the path in step.
+            state.wishes.insert(path.clone(), Wish::Get);
             report.again.push(path);
         }
         report.edits.push(change.case.edit(record));

@@ -43,6 +43,9 @@ pub struct Rereading {
     /// The large files that look unchanged and are left to jobs, with their sizes. They are no changes
     /// yet, and count as unread.
     pub under_way: BTreeMap<DocPath, u64>,
+    /// The settled files whose hashes are kept while others are read. The sides of a conflict are looked
+    /// at together, and would otherwise be read in turn for ever.
+    pub spent: HashSet<DocPath>,
     /// The files that were about to be replaced, and were not as their stamps said.
     pub belied: HashSet<DocPath>,
     /// It is stored only once the files before it have been read.

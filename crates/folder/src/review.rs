@@ -9,12 +9,13 @@ use std::{
 };
 
 use cranny_format::DocPath;
+use parking_lot::Mutex;
 
 use crate::{
     Error, Event, Item, Result, SkipReason,
     adoption::Adoption,
     backup, copied,
-    disk::Tree,
+    disk::{Local, Tree},
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
@@ -147,9 +148,12 @@ fn survey_with_rules(
             Foreign::note(&shared.index, &shared.root)?;
         }
         paths.append(&mut found);
-        let ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
+        let mut ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
+        let is_watching = shared.state.lock().hindsight.is_watching;
+        let lingering = is_watching.then(|| ignores.keep_lingering(&shared.index, &shared.root));
         ignores.check_whole(&shared.index, tree, &shared.root)?;
-        let differences = survey(&ignores)?;
+        let mut differences = survey(&ignores)?;
+        differences.bad_names.extend(lingering.transpose()?.into_iter().flatten());
         if differences.new_rule_files.is_empty() {
             return Ok((ignores, differences));
         }
@@ -205,6 +209,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
             tally::mend(&shared.root, &fingerprints);
         }
     }
+    hold_newly_covered(shared, tree, &ignores, &differences)?;
     shared.adopt_if_uncovered(&ignores)?;
     if differences.changed.is_empty() && differences.new.is_empty() {
         copied::end_if_over(&shared.index)?;
@@ -213,6 +218,8 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     differences.stale.extend(shared.due_for_reading(tree, acting)?);
     differences.stale.extend(shared.mapped_files(tree)?);
     recall_changed(shared, tree, &differences);
+    // No watcher tells when a deleted rule file stops counting.
+    let are_rules_passing = !ignores.are_current(&shared.root);
     let mut state = shared.state.lock();
     if loaded {
         state.holdings.unfollowed.extend(holdings.unfollowed);
@@ -220,12 +227,36 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
         (state.holdings, state.loaded) = (holdings, true);
     }
     state.ignores = Arc::new(ignores);
-    state.has_blind_spots = differences.has_hard_links || !tree.is_on_local_disk();
+    state.has_blind_spots =
+        differences.has_hard_links || !tree.is_on_local_disk() || are_rules_passing;
     state.surveyed_at = shared.runtime.now();
     state.survey_time = state.surveyed_at - started;
     mark(&mut state, vec![(None, differences)], shared.runtime.now());
     brakes.into_iter().for_each(|brakes| state.load_brakes(brakes));
     Ok(())
+}
+
+/// Holds the deletion of the files that have moved under a new rule. Ignoring a file deletes nothing,
+/// and moving it to an ignored place does, and nothing says which came first.
+fn hold_newly_covered(
+    shared: &Shared,
+    tree: &Tree,
+    ignores: &Ignores,
+    found: &Differences,
+) -> Result<()> {
+    let last =
+        shared.index.rules()?.pop().filter(|it| it != ignores.text() && !found.left.is_empty());
+    let Some(last) = last.map(|text| Ignores::parse(text, &shared.root)) else { return Ok(()) };
+    let left = found.left.iter().filter(|it| tree.look(&it.path) == Local::Absent);
+    let (left, moved) =
+        (BTreeMap::from_iter(left.map(|it| (it.file, &it.path))), Mutex::new(Vec::new()));
+    tree.walk(None, &last, &|path, local| {
+        if let Local::File(stamp) = local {
+            let from = left.get(&stamp.id()).filter(|_| ignores.covers(path.as_str(), false));
+            moved.lock().extend(from.copied());
+        }
+    })?;
+    shared.hold_deletions(moved.into_inner().into_iter())
 }
 
 /// Finds what changed on the disk, and leaves the paths that are known to be amiss as they are.
@@ -328,6 +359,9 @@ fn mark(state: &mut State, found: Vec<(Option<&DocPath>, Differences)>, now: Dur
         }
         bad_names.into_iter().for_each(|bad| state.skip(bad));
 
+        for path in stale.iter().filter(|path| state.rereading.spent.remove(*path)) {
+            state.hashes.remove(path);
+        }
         let (changed, new) = count_changes(state, changed, new);
         recorded.extend(changed.into_iter().chain(stale));
         others.extend(new.into_iter().chain(lacking));

@@ -18,8 +18,9 @@ use crate::{
     index::Record,
     job::{Job, RESOLVERS_MAX, Report, Work},
     knots,
-    limits::{PROMPT_FILE_BYTES_MAX, ROUND_PATHS_MAX},
+    limits::{BRAKE_WINDOW, PROMPT_FILE_BYTES_MAX, ROUND_PATHS_MAX},
     plan::{Step, Wish},
+    policy::OVERWRITE_WINDOW,
     pull::{self, Incoming},
     push::Outgoing,
     shuffles,
@@ -48,6 +49,8 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
     let status = shared.space.status();
     let (fresh, paths, is_last, selection, ignores) = {
         let mut state = shared.state.lock();
+        state.vanished.brake.expire(BRAKE_WINDOW, shared.runtime.wall());
+        state.overwrites.brake.expire(OVERWRITE_WINDOW, shared.runtime.wall());
         let (fresh, paths) = (state.queue.fresh(), state.queue.take());
         (fresh, paths, state.queue.waiting() == 0, state.selection.clone(), state.ignores.clone())
     };
@@ -237,10 +240,14 @@ impl Round<'_> {
     /// Why a fetch failed when it was last tried, or cannot succeed now.
     fn would_fail(&self, case: &Case) -> Option<SkipReason> {
         let entry = case.facts.entry.as_ref()?;
-        match self.shared.state.lock().failures.get(&case.path) {
-            Some((version, reason)) if *version == entry.version => Some(reason.clone()),
-            _ => (entry.file?.size > self.room?).then_some(SkipReason::DiskFull),
+        let failure = self.shared.state.lock().failures.get(&case.path).cloned();
+        if let Some((_, reason)) = failure.filter(|(version, _)| *version == entry.version) {
+            return Some(reason);
         }
+        let size = Some(entry.file?.size).filter(|size| Some(*size) > self.room)?;
+        let blank = self.shared.space.blank_size(entry.version).unwrap_or(0);
+        let needed = self.examiner.tree.room_for(entry.version.doc, size, blank);
+        (needed > self.room?).then_some(SkipReason::DiskFull)
     }
 
     /// `is_last` says that no marked path is left for a later round.
@@ -544,9 +551,13 @@ impl Round<'_> {
     }
 
     fn note_deleted(&self, case: &Case) {
-        let record = case.facts.record.as_ref().filter(|_| !self.is_git_housekeeping(&case.path));
+        let is_housekeeping = self.is_git_housekeeping(&case.path);
+        let record = case.facts.record.as_ref().filter(|_| !is_housekeeping);
         let mut state = self.shared.state.lock();
         let is_confirmed = state.vanished.get(&case.path).is_some_and(|gone| gone.is_confirmed);
+        if !is_confirmed && crate::repository(&case.path).is_some() {
+            state.vanished.brake.packed.insert(case.path.clone(), self.shared.runtime.wall());
+        }
         if let Some(record) = record.filter(|_| !is_confirmed) {
             state.hindsight.note(&case.path, record.version, self.shared.runtime.wall());
         }
@@ -609,18 +620,21 @@ impl Round<'_> {
             // The files may be gone because the whole folder has gone since the round began.
             self.shared.open_tree()?;
         }
+        let mut renamed_noise = Vec::new();
         for case in gone {
             if case.step != Step::Vanish || !due.contains(&case.path) {
                 self.report.again.push(case.path);
             } else if let Some(to) = moves.remove(&case.path) {
-                // Ransomware renames what it encrypts. As a deletion, that meets the other brake.
+                // Ransomware renames what it encrypts. Each half of that meets its own brake.
                 if self.examiner.destroys(&to, &case)? {
                     let state = &mut *self.shared.state.lock();
                     state.vanished.note_no_move(&to.path);
                     if state.overwrites.follow_rename(&case.path, &to) {
                         self.report.troubles.push((to.path, WaitReason::OverwriteBrake.into()));
-                    } else {
+                    } else if state.overwrites.is_confirmed(&to) {
                         pushes.push(Outgoing::new(to, None));
+                    } else {
+                        renamed_noise.push((case.path.clone(), to));
                     }
                     self.report.again.push(case.path);
                 } else {
@@ -632,6 +646,14 @@ impl Round<'_> {
             } else {
                 self.note_deleted(&case);
                 pushes.push(Outgoing::new(case, None));
+            }
+        }
+        let wall = self.shared.runtime.wall();
+        let are_held = self.shared.state.lock().brake_renamed(&renamed_noise, wall);
+        for (_, to) in renamed_noise {
+            match are_held {
+                true => self.report.troubles.push((to.path, WaitReason::OverwriteBrake.into())),
+                false => pushes.push(Outgoing::new(to, None)),
             }
         }
         self.report.again.extend(moves.into_values().map(|case| case.path));

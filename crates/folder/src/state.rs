@@ -287,7 +287,7 @@ impl State {
             self.skipped.remove(path.as_str());
             self.waiting.remove(path);
             self.halves.remove(path);
-            self.hashes.remove(path);
+            self.rereading.spent.extend(self.hashes.contains_key(path).then(|| path.clone()));
             self.rereading.under_way.remove(path);
             self.rereading.belied.remove(path);
             self.overwrites.settle(path);
@@ -296,6 +296,9 @@ impl State {
             for retry in self.retries() {
                 retry.paths.remove(path);
             }
+        }
+        if self.rereading.under_way.is_empty() {
+            self.rereading.spent.drain().for_each(|path| _ = self.hashes.remove(&path));
         }
         for (path, trouble) in report.troubles {
             self.vanished.note_trouble(&path);

@@ -114,7 +114,7 @@ impl Vanished {
         self.ripe.append(&mut self.postponed);
         if self.held.len() == self.brake.held.len() && self.files_held().next().is_none() {
             // Folders are held only for the sake of files.
-            self.confirm();
+            self.confirm(|_| true);
         }
     }
 
@@ -270,14 +270,15 @@ impl Vanished {
     }
 
     /// Lets the held deletions go, and counts their files.
-    pub fn confirm(&mut self) -> u64 {
-        let (count, held) = (self.held_files(), take(&mut self.held));
+    pub fn confirm(&mut self, is_meant: impl Fn(&DocPath) -> bool) -> u64 {
+        let (count, held) =
+            (self.held_files(), BTreeSet::from_iter(self.held.extract_if(.., is_meant)));
         for path in &held {
             self.brake.release(path);
             self.paths.entry(path.clone()).and_modify(|gone| gone.is_confirmed = true);
         }
         self.release(held);
-        count
+        count - self.held_files()
     }
 
     /// The paths whose deletion is held.

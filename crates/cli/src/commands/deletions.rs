@@ -22,6 +22,11 @@ impl Args {
     pub fn request(self) -> Request {
         let verdict =
             self.confirm.then_some(Verdict::Confirm).or(self.undo.then_some(Verdict::Undo));
-        Request::Deletions(Deletions { folder: self.folder.into(), verdict, shown: None })
+        Request::Deletions(Deletions {
+            folder: self.folder.into(),
+            verdict,
+            shown: None,
+            digest: None,
+        })
     }
 }

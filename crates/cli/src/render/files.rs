@@ -35,7 +35,9 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Reply::Following { typed, path } => {
             out.say(json!({"following": path}), format!("{typed} is now kept on this device."))
         }
-        Reply::Held { deletions, overwrites, holds } => held(deletions, overwrites, &holds, out),
+        Reply::Held { deletions, overwrites, holds, .. } => {
+            held(deletions, overwrites, &holds, out)
+        }
         Reply::Confirmed { deleted, overwritten } => {
             let also = (overwritten > 0).then(|| format!(" and overwrote {overwritten}"));
             let text = format!(

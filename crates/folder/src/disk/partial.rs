@@ -34,6 +34,11 @@ pub(super) fn doc_in(name: &str) -> Option<DocId> {
 }
 
 impl Tree {
+    /// The room that a download still needs, if so many of its bytes are `blank`.
+    pub fn room_for(&self, doc: DocId, size: u64, blank: u64) -> u64 {
+        size.saturating_sub(self.staging.stat(&kept_name(doc)).map_or(0, |it| it.size).max(blank))
+    }
+
     /// Keeps a download for the next attempt, or removes it if one is kept already.
     pub(super) fn keep_partial(&self, name: &str, doc: DocId) {
         let kept = kept_name(doc);

@@ -184,11 +184,11 @@ pub fn put_back(index: &Index, root: &Path) -> Result<()> {
     Ok(())
 }
 
-fn last_text(index: &Index) -> Result<String> {
+pub(super) fn last_text(index: &Index) -> Result<String> {
     Ok(index.rules()?.pop().unwrap_or_default())
 }
 
-fn absent<'a>(text: &'a str, root: &Path) -> impl Iterator<Item = (&'a str, &'a str)> {
+pub(super) fn absent<'a>(text: &'a str, root: &Path) -> impl Iterator<Item = (&'a str, &'a str)> {
     super::sections(text).filter(|(path, text)| {
         let found = locate(root, path).symlink_metadata();
         !text.is_empty() && found.is_err_and(|error| error.kind() == ErrorKind::NotFound)
@@ -241,7 +241,7 @@ fn decode(bytes: &[u8]) -> Option<String> {
 }
 
 /// Where a path is on the disk, whose names may not be UTF-8.
-fn locate(root: &Path, path: &str) -> PathBuf {
+pub(super) fn locate(root: &Path, path: &str) -> PathBuf {
     path.split('/').fold(root.into(), |above: PathBuf, name| {
         let raw = stood_for(name).filter(|_| !above.join(name).exists());
         above.join(raw.unwrap_or_else(|| name.into()))

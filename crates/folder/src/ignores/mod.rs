@@ -6,6 +6,7 @@
 mod files;
 mod foreign;
 mod former;
+mod lingering;
 mod naming;
 
 use std::{

@@ -13,7 +13,7 @@ use super::{
     rewrite::{Restored, Rewrite},
     tampering::review,
 };
-use crate::{Folder, Result, Selection, workers::offload};
+use crate::{Folder, Result, Selection, SkipReason, Skipped, workers::offload};
 
 /// Whose changes are not to be trusted, and from when.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,11 +101,28 @@ impl Folder {
         let _driver = self.0.driver();
         self.sync().await?;
         let space = self.0.space.clone();
-        let (exposure, rewrites) =
+        let (exposure, mut rewrites) =
             offload(&*self.0.runtime, move || suspects.weigh(&space, spares_doubts)).await?;
         let mut done = Restored::default();
         let permanent = exposure.changed.iter().filter(|one| one.fate == Fate::Permanent);
-        permanent.flat_map(|one| &one.after).for_each(|path| done.note_expired(path));
+        permanent
+            .clone()
+            .flat_map(|one| one.after.as_ref().or(one.before.as_ref()))
+            .for_each(|path| done.note_expired(path));
+        let deletions = permanent.filter(|one| one.after.is_none());
+        if let nameless @ 1.. = deletions.clone().filter(|one| one.before.is_none()).count() {
+            let why = format!(
+                "{nameless} of the files that it deleted are past the history period, names and all"
+            );
+            done.failed.push(Skipped { path: ".".into(), reason: SkipReason::Failed(why) });
+        }
+        if deletions.count() > 0 {
+            let added = exposure.changed.iter().filter(|one| one.before.is_none());
+            let added = BTreeSet::from_iter(added.flat_map(|one| &one.after));
+            for one in rewrites.extract_if(.., |it| it.like.is_none() && added.contains(&it.path)) {
+                done.note_failed(&one.path, "it may be the last copy of a file that the device deleted; look at it, and delete it yourself");
+            }
+        }
         done.left_alone.extend(
             exposure
                 .changed

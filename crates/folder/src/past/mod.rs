@@ -8,6 +8,7 @@ mod exposure;
 mod history;
 mod horizon;
 pub mod lineage;
+mod outset;
 mod ranks;
 mod restore;
 mod rewind;

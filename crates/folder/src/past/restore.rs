@@ -6,6 +6,7 @@ use cranny_format::DocPath;
 use super::{
     Rewind,
     history::{Holders, history_at},
+    outset::Outset,
     rewrite::{Restored, Rewrite},
 };
 use crate::{Error, Folder, Result, WaitReason, plan::Wish, workers::offload};
@@ -72,9 +73,15 @@ impl Folder {
     #[boxed]
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
         let _driver = self.0.driver();
+        self.0.space.refresh().await?;
+        let (shared, scope) = (self.0.clone(), rewind.scope.clone());
+        let outset = offload(&*self.0.runtime, move || Outset::of(&shared, scope.as_ref())).await?;
         let undeleted = self.clear_way(rewind.scope.as_ref()).await?;
-        let (space, ignores) = (self.0.space.clone(), self.0.state.lock().ignores.clone());
-        let plan = move || rewind.plan_sparing(&space, &ignores);
+        let (shared, ignores) = (self.0.clone(), self.0.state.lock().ignores.clone());
+        let plan = move || {
+            let (mut rewrites, mut done) = rewind.plan_sparing(&shared.space, &ignores)?;
+            outset.spare(&shared, &mut rewrites, &mut done).map(|()| (rewrites, done))
+        };
         let (rewrites, mut done) = offload(&*self.0.runtime, plan).await?;
         let is_final = |path: &DocPath| rewrites.iter().all(|one| one.path != *path);
         done.restored.extend(undeleted.restored.into_iter().filter(is_final));

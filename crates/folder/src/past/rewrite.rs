@@ -60,6 +60,11 @@ impl Rewrite {
 }
 
 impl Restored {
+    /// Fails with the first path that could not be brought back.
+    pub(crate) fn check(&self) -> Result<()> {
+        self.failed.first().map_or(Ok(()), |it| Err(crate::Error::Skipped(it.clone())))
+    }
+
     /// Notes a path whose earlier state is past the history period.
     pub(crate) fn note_expired(&mut self, path: &DocPath) {
         self.note_failed(path, "its earlier version is no longer kept");

@@ -19,6 +19,7 @@ impl Folder {
         keeps_second: bool,
     ) -> Result<Restored> {
         let _driver = self.0.driver();
+        self.check_going()?;
         let mut shown: Vec<Entry> = Vec::new();
         for (path, seen) in &sides {
             let entry = self.0.space.entry(path)?.filter(|it| it.version.id.to_string() == *seen);

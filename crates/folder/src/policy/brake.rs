@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     limits::BRAKE_FILES_MAX,
     old_copies::{Copied, Mark},
+    repository,
 };
 
 /// How far back the brake on overwriting counts. Encrypting a file takes longer than deleting it.
@@ -32,6 +33,9 @@ pub struct Brake {
     /// Where those lie that would undo a colleague's work, edited or not. This has its own row too.
     #[serde(skip)]
     pub(crate) copied: BTreeMap<DocPath, Copied>,
+    /// The files of repositories that have gone uncounted since the last lull. So has this.
+    #[serde(skip)]
+    pub(crate) packed: BTreeMap<DocPath, Duration>,
 }
 
 impl Brake {
@@ -42,9 +46,37 @@ impl Brake {
         window: Duration,
         now: Duration,
     ) -> bool {
-        self.passed.retain(|_, at| at.abs_diff(now) < window);
+        self.expire(window, now);
         let fresh = files.filter(|path| !self.passed.contains_key(*path)).count();
-        self.held.len() > self.alone.len() || fresh + self.passed.len() > BRAKE_FILES_MAX
+        self.is_closed() || fresh + self.passed.len() > BRAKE_FILES_MAX
+    }
+
+    /// Forgets what passed before the `window`, unless that began a burst which is held.
+    pub fn expire(&mut self, window: Duration, now: Duration) {
+        if !self.is_closed() {
+            self.passed.retain(|_, at| at.abs_diff(now) < window);
+            if self.packed.values().all(|at| at.abs_diff(now) >= window) {
+                self.packed.clear();
+            }
+        }
+    }
+
+    /// What passed just before the brake closed. Undoing the burst undoes these too.
+    pub fn burst(&self) -> impl Iterator<Item = &DocPath> {
+        let has_lost_head = |path: &&DocPath| {
+            let head = repository(path).map(|it| format!("{it}/HEAD")).unwrap_or_default();
+            self.held.contains(&*head) || self.passed.contains_key(&*head)
+        };
+        let all = self.passed.keys().chain(self.packed.keys().filter(has_lost_head));
+        all.filter(|_| self.is_closed())
+    }
+
+    pub(crate) fn passed(&self) -> impl Iterator<Item = &DocPath> {
+        self.passed.keys().chain(self.packed.keys())
+    }
+
+    fn is_closed(&self) -> bool {
+        self.held.len() > self.alone.len()
     }
 
     /// Counts files that go out unasked.
@@ -68,5 +100,6 @@ impl Brake {
     /// Counts from nothing, since the user has seen what happened.
     pub fn reset(&mut self) {
         self.passed.clear();
+        self.packed.clear();
     }
 }

@@ -16,21 +16,25 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
     cx.catch_up(&session).await?;
     let folder = &session.folder;
     session.mount.apply_brakes()?;
-    let status = session.mount.add_to(folder.scan().await?);
+    let (status, asked) = folder.question().await?;
+    let status = session.mount.add_to(status);
+    let digest = asked.digest(status.holds());
     let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
-    if args.shown.is_some_and(|shown| shown != (deletions, overwrites)) {
+    if args.shown.is_some_and(|shown| shown != (deletions, overwrites))
+        || args.digest.is_some_and(|seen| seen != digest)
+    {
         bail!("the held changes are no longer those that you saw; look at them again");
     }
     if args.verdict == Some(Verdict::Confirm) {
         let Answered { deletions: deleted, overwrites: overwritten } =
-            cx.retry(|| folder.answer(Answer::Confirm)).await?;
+            cx.retry(|| folder.answer_to(&asked, Answer::Confirm)).await?;
         let mounted = session.mount.answer(Answer::Confirm)?;
         let (deleted, overwritten) =
             (deleted + mounted.deletions, overwritten + mounted.overwrites);
         passes::pass(cx, &session).await?;
         cx.reply(Reply::Confirmed { deleted, overwritten });
     } else if args.verdict == Some(Verdict::Undo) {
-        let undone = cx.retry(|| folder.answer(Answer::Undo)).await?;
+        let undone = cx.retry(|| folder.answer_to(&asked, Answer::Undo)).await?;
         let both = [undone, session.mount.answer(Answer::Undo)?];
         let files = both.iter().map(|it| it.deletions + it.overwrites).sum();
         let others =
@@ -44,7 +48,7 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
             is_deletion: it.change == HeldChange::Deletion,
             reason: describe::reason(&it.reason),
         });
-        cx.reply(Reply::Held { deletions, overwrites, holds: holds.collect() });
+        cx.reply(Reply::Held { deletions, overwrites, holds: holds.collect(), digest });
     }
     Ok(())
 }

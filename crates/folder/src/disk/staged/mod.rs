@@ -129,8 +129,7 @@ impl Staged {
     /// Finding out by writing would leave other files and programs no room meanwhile.
     pub fn claim_room(&self, room: &mut u64) {
         let Some(doc) = self.doc else { return };
-        let kept = self.tree.staging.stat(&partial::kept_name(doc)).map_or(0, |node| node.size);
-        match room.checked_sub(self.size.saturating_sub(kept.max(self.blank))) {
+        match room.checked_sub(self.tree.room_for(doc, self.size, self.blank)) {
             Some(left) => *room = left,
             None => drop(self.cause.note::<()>(Err(SkipReason::DiskFull.into()))),
         }

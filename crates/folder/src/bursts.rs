@@ -1,0 +1,77 @@
+//! Finding what a burst of deletions or noise replaced before the brake closed on it.
+
+use cranny_engine::{Revision, VersionRef};
+use cranny_format::DocPath;
+
+use crate::{
+    Folder, Question, Restored, Result, Rewrite,
+    disk::{Local, Tree},
+    folder::Shared,
+    policy::{self, Parent, noise},
+    workers::offload,
+};
+
+/// In how many saves a program may have destroyed one file.
+const SAVES_MAX: usize = 4;
+
+impl Shared {
+    /// The version that this device last took from a path which is empty now.
+    pub fn last_deleted_at(&self, path: &DocPath) -> Result<Option<VersionRef>> {
+        let own = self.space.superseded_at(path)?.into_iter().filter(|it| it.1.by == self.device);
+        let last = own.max_by_key(|(_, old)| old.sequence).map(|(version, _)| version);
+        Ok(if self.space.entry(path)?.is_none() { last } else { None })
+    }
+
+    /// How to take back a file that this device has saved, if it is still destroyed.
+    fn undoing(&self, tree: &Tree, path: DocPath, asked: &Question) -> Result<Option<Rewrite>> {
+        let (Some(entry), Local::File(stamp)) = (self.space.entry(&path)?, tree.look(&path)) else {
+            return Ok(None);
+        };
+        let saved = self.index.record(&path)?.filter(|it| it.is_shown_by(&entry));
+        let is_saved = saved.and_then(|it| it.file).is_some_and(|it| it.stamp == stamp);
+        if entry.author != self.device || !is_saved || !asked.covers(&path, Some(stamp)) {
+            return Ok(None);
+        }
+        let (history, base) = (self.space.history(entry.version.doc)?, vec![entry.version]);
+        let find = |id| history.iter().find(|it| it.version.id == id);
+        let parent =
+            |it: &&Revision| find(*it.parents.first().filter(|_| it.author == self.device)?);
+        let line = Vec::from_iter(
+            std::iter::successors(find(entry.version.id), parent).take(SAVES_MAX + 1),
+        );
+        for old in line.iter().skip(1) {
+            let Some((was_at, file)) = old.path.as_ref().zip(old.file) else { break };
+            let parent = Parent { path: was_at, version: old.version, size: file.size };
+            if policy::destroys(&self.space, parent, stamp.size, tree.reader(&path, &stamp))? {
+                return Ok(Some(Rewrite { base, path, like: Some(Revision::clone(old)) }));
+            }
+        }
+        // Noise under a new name is a new document. Its original comes back with the deletions.
+        let is_new = history.len() == 1
+            && history[0].parents.is_empty()
+            && noise::is_noise(&tree.head(&path, &stamp, noise::SAMPLE_BYTES));
+        Ok(is_new.then_some(Rewrite { base, path, like: None }))
+    }
+}
+
+impl Folder {
+    /// Takes back, for everyone, the noise at these paths, and counts it. The caller holds a driver.
+    #[boxed]
+    pub(crate) async fn undo_saved_overwrites(
+        &self,
+        paths: Vec<DocPath>,
+        asked: &Question,
+    ) -> Result<u64> {
+        let (shared, asked) = (self.0.clone(), asked.clone());
+        let plan = move || {
+            let tree = shared.open_tree()?;
+            paths
+                .into_iter()
+                .filter_map(|it| shared.undoing(&tree, it, &asked).transpose())
+                .collect()
+        };
+        let done =
+            self.rewrite(offload(&*self.0.runtime, plan).await?, Restored::default()).await?;
+        done.check().map(|()| done.restored.len() as u64)
+    }
+}

@@ -1,0 +1,13 @@
+# `undo` exited 0 over a deletion past the history
+
+**Found by.** The tester of clients, a model.
+
+**How it showed.** It named nothing, and deleted the last copy of a file that the lost device had moved by copying.
+
+**Cause.** Permanent changes were reported by their new path, and a deletion has none.
+
+**Fix.** They fail the command, by name or by number. The device's new files then stay, and are named.
+
+**Cost.** The user has to look at those herself.
+
+**Tests.** The case of this name.
