@@ -8,6 +8,6 @@
 
 **Fix.** The card says `pending` where a space's latest sheet is such a one. That is the reader's rule, so it holds for printed cards too. `pair` tells the card as `join` does.
 
-**Cost.** None.
+**Cost.** After a `join` or `create` that failed, the card says `pending` until the device's next `sync`. If release 0.3.0 ran that, it takes a new card.
 
-**Tests.** The cases `disk-joins-again-after-a-cards-cut-off` and `card-exits-0-and-tells-no-admin-after-pair`.
+**Tests.** The cases `card-outlasts-a-refused-join`, `disk-joins-again-after-a-cards-cut-off` and `card-exits-0-and-tells-no-admin-after-pair`.

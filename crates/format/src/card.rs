@@ -67,6 +67,9 @@ pub enum Mark {
     Broken,
     /// A copy of this disk must not read on, so the next record is a [`Record::Fork`].
     Copied,
+    /// Its latest sheet of the space with this trace has no audience. A [`Record::Left`] with this mark's
+    /// id says that the device has given that entry up.
+    Entering(u16),
 }
 
 /// What a device remembers of a [`Sheet`].

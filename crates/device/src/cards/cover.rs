@@ -60,7 +60,12 @@ impl Device {
         let reached = Vec::from_iter(reached.map(Record::Reached));
         let untold = unreached.into_iter().filter(|(it, _)| !stub.has(Mark::ToldUnreached(*it)));
         let untold = untold.map(|(trace, it)| Record::Unreached { trace, folder: name_of(it) });
-        for record in Vec::from_iter(untold.chain(reached)) {
+        let has_keys = self.unreached(|_| true, |_| true)?;
+        let is_given_up = |it| !has_keys.contains_key(&it) && !has_keys.contains_key(&UNTRACEABLE);
+        let given_up =
+            stub.marks().filter(|mark| matches!(mark, Mark::Entering(it) if is_given_up(*it)));
+        let given_up = Vec::from_iter(given_up.map(|mark| Record::Left(mark.id())));
+        for record in Vec::from_iter(given_up.into_iter().chain(untold).chain(reached)) {
             self.wallet().append(&stub.card, record).await?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    card::{Card, Cursor, Record, Sheet, Tie, trace_of},
+    card::{Card, Cursor, Mark, Record, Sheet, Tie, trace_of},
     keys::Identity,
 };
 
@@ -130,8 +130,14 @@ impl CardLog {
     /// Why destroying an entry's pickups would not cut the device off from its space.
     pub(super) fn doubt_of(&self, entry: &Sheet) -> Option<Doubt> {
         // A later entry ends the invite of an earlier one.
-        let latest = self.sheets().filter(|it| it.space == entry.space).last()?;
-        if latest.device == entry.device && latest.audience.is_none() && !self.has_left(entry) {
+        let ids = [entry.space, Mark::Entering(trace_of(entry.space)).id()];
+        let latest = self.records().into_iter().rfind(|record| match record {
+            Record::Sheet(sheet) => sheet.space == entry.space,
+            Record::Left(id) => ids.contains(id),
+            _ => false,
+        });
+        if matches!(latest, Some(Record::Sheet(it)) if it.device == entry.device && it.audience.is_none())
+        {
             return Some(Doubt::Entering);
         }
         self.unreached().contains_key(&trace_of(entry.space)).then_some(Doubt::Unreached)

@@ -7,7 +7,7 @@ use std::{
 
 use cranny_format::{
     Hash, SpaceId,
-    card::{Card, Cursor, Mark, Record, Recorded, Sheet, Stub},
+    card::{Card, Cursor, Mark, Record, Recorded, Sheet, Stub, trace_of},
     encode,
     enrolment::Profile,
     epoch::StoreSpec,
@@ -240,12 +240,18 @@ impl Wallet {
             send(&homes, &mut stub).await?;
         }
         queue(&mut stub, &record);
+        let entering = space.map(|id| Mark::of(id).unwrap_or(Mark::Entering(trace_of(id))));
+        let is_entering = matches!(&record, Record::Sheet(sheet) if sheet.audience.is_none());
+        if let Some(mark) = entering.filter(|mark| is_entering || Some(mark.id()) == space) {
+            stub.set(mark, true);
+        }
         if let Record::Unreached { trace, .. } | Record::Reached(trace) = record {
             stub.set(Mark::Unreached(trace), true);
             stub.set(Mark::ToldUnreached(trace), false);
         }
         save(&stub)?;
         send(&homes, &mut stub).await?;
+        entering.into_iter().for_each(|mark| stub.set(mark, is_entering));
         match record {
             Record::Unreached { trace, .. } => stub.set(Mark::ToldUnreached(trace), true),
             Record::Reached(trace) => stub.set(Mark::Unreached(trace), false),
