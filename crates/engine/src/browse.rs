@@ -10,6 +10,7 @@ use cranny_format::{DeviceId, DocId, DocPath};
 use crate::{
     Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
     state::{
+        calendar::Reading,
         catalogue::{VersionRow, file_info, version_of},
         tree,
     },
@@ -208,12 +209,7 @@ impl Space {
     /// whether it is. That is no damage. Full stores take the deletion of garbage and not the word of
     /// it, and the admin that owes that word may be lost before they do.
     pub(crate) fn let_lapse(&self, version: VersionRef) -> Result<bool> {
-        let (period, now) = (self.top().settings.history.as_secs(), self.wall());
-        let ended_at = self.version_row(version)?.superseded.map(|by| by.time.min(by.seen_at));
-        // The space's history never had it, so no admin would put it back or drop it.
-        let is_unarchived = self.db.get(&Table::Unarchived.key(version).0)?.is_some();
-        let has_lapsed =
-            ended_at.is_some_and(|at| is_unarchived || at.saturating_add(period) <= now);
+        let has_lapsed = self.may_lapse(version)?;
         if has_lapsed {
             self.histories.write(
                 &*self.db,
@@ -222,6 +218,31 @@ impl Space {
             )?;
         }
         Ok(has_lapsed)
+    }
+
+    /// Lists those again that an earlier release has let lapse by another device's clock.
+    pub(crate) fn list_young_versions_again(&self) -> Result<()> {
+        for row in tables::rows(&self.db, Table::Lapsed.key(())) {
+            let (key, _) = row?;
+            let version = version_of(&key);
+            if self.version_row(version)?.body.is_some() && !self.may_lapse(version)? {
+                self.histories.write(&*self.db, Batch::from([(key, None)]), false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn may_lapse(&self, version: VersionRef) -> Result<bool> {
+        // The space's history never had it, so no admin would put it back or drop it.
+        let is_unarchived = self.db.get(&Table::Unarchived.key(version).0)?.is_some();
+        let by = self.version_row(version)?.superseded;
+        Ok(by.is_some_and(|by| is_unarchived || by.seen_at <= self.history_cutoff()))
+    }
+
+    /// What was superseded by this time is past the history period.
+    pub(crate) fn history_cutoff(&self) -> u64 {
+        let now = Reading::of(self.clock());
+        self.with(|state| state.calendar.cutoff(now, state.standing.top.settings.history))
     }
 }
 

@@ -169,6 +169,12 @@ impl Space {
         let (spare, reservation) = wants_spare.then(|| transfer.spare(epoch)).unzip();
         facts.extend(reservation);
         self.look_behind(self.hold_cleared_epoch(&transfer.clearance).await?.epoch.id()).await?;
+        let uploads = facts.iter().filter_map(|fact| match fact {
+            Fact::Upload(upload) => Some(upload),
+            _ => None,
+        });
+        let uploads = Vec::from_iter(uploads);
+        transfer.confirm(uploads).await?;
         let commit = |_: &mut _, update: &mut Update| {
             update.tx.batch.append(&mut remember(&outcomes));
             Ok(())
@@ -191,6 +197,7 @@ impl Space {
             return Err(SEAT_TAKEN);
         }
         spare.into_iter().for_each(|spare| transfer.keep_spare(spare));
+        self.vouch(&|upload| used.contains(upload)).await?;
         Ok(outcomes)
     }
 

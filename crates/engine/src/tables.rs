@@ -157,6 +157,12 @@ pub enum Table {
     LentCredential = 0x4f,
     /// Hash of a blob's name: pieces that this device is to delete.
     BlobLitter = 0x3c,
+    /// Upload: the id of one whose blobs the stores are to be asked for.
+    Unvouched = 0x3d,
+    /// Blob: one that this device has found lost, until it has said so.
+    UntoldLoss = 0x3e,
+    /// Upload, author, sequence: nothing, once this device has heeded that word of a loss.
+    HeardLoss = 0x3f,
     /// Upload: its `Slot` in a bundle, and its [`UploadRow`].
     Member = 0x56,
     /// Epoch, its hash: a `Bundle`.

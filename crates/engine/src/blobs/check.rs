@@ -119,6 +119,23 @@ impl Space {
         Ok(is_short)
     }
 
+    /// Whether a store serves something that does not open in place of its piece of a blob.
+    #[boxed]
+    pub(crate) async fn is_spoiled_on(&self, store: StoreId, blob: BlobId) -> Result<bool> {
+        let row = self.upload_row(blob.upload)?;
+        for epoch in self.with(|state| state.holders(&row)) {
+            let layout = Arc::new(Layout::new(&self.stratum(epoch), blob));
+            let rank = self.ranks(&layout).into_iter().find(|rank| layout.stores[*rank] == store);
+            if let Some(rank) = rank
+                && self.read_piece(&layout, rank, Traffic::Move).await?.is_none()
+                && self.reach.holds(store, layout.name(), Traffic::Move).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Reads down the ranks until as many true pieces are found as should be kept.
     #[boxed]
     pub(crate) async fn holdings(

@@ -32,6 +32,10 @@ impl Space {
         for blob in blobs {
             if !self.is_lost(blob)? {
                 rows.insert(Table::Loss.key(blob).0, Some(encode(&Loss { blob, documents: None })));
+                // Devices that hear of a loss, and find the same, must not keep telling each other.
+                let is_echo = tables::any(&*self.db, &Table::Unvouched.key(blob.upload))?
+                    && self.with(|state| state.is_told_lost(blob.upload));
+                rows.insert(Table::UntoldLoss.key(blob).0, (!is_echo).then(|| encode(&blob)));
                 new.push(Shortfall::Blob(blob));
             }
         }
@@ -46,15 +50,17 @@ impl Space {
     /// Notes that the stores have a blob.
     pub(crate) fn note_found(&self, blob: BlobId) -> Result<()> {
         if self.is_lost(blob)? {
-            self.db.write(Batch::from([(Table::Loss.key(blob).0, None)]), false)?;
+            let rows = [Table::Loss, Table::UntoldLoss].map(|table| (table.key(blob).0, None));
+            self.db.write(Batch::from(rows), false)?;
             self.reach.announce_change();
         }
         Ok(())
     }
 
-    /// Whether any blob of an upload is lost.
+    /// Whether any blob of an upload is lost, or may be.
     pub(crate) fn is_damaged(&self, upload: UploadId) -> Result<bool> {
-        tables::any(&*self.db, &Table::Loss.key(upload))
+        Ok(tables::any(&*self.db, &Table::Loss.key(upload))?
+            || self.with(|state| state.is_told_lost(upload)))
     }
 
     /// Those of these blobs that nothing may be built on: they are lost, freed or given up.

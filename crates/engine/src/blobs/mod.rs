@@ -19,7 +19,9 @@ mod remains;
 mod resume;
 mod sizes;
 mod throttle;
+mod told;
 mod transfer;
+mod vouching;
 mod way;
 
 use std::sync::Arc;

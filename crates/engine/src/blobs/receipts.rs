@@ -11,7 +11,7 @@ use std::{
 use cranny_format::{
     StoreId,
     content_only::Size,
-    document::{BlobId, UploadId},
+    document::{BlobId, Upload, UploadId},
     epoch::EpochId,
     layout::Layout,
     manifest::{Fact, Manifest},
@@ -23,7 +23,7 @@ use crate::{Result, Space, Traffic, tasks::concurrently};
 /// Puts overlap, so the last to be acknowledged need not be the last that a store got.
 const WITNESSES: usize = 4;
 /// A manifest that is saved later than this may have sat out an outage that this run never saw.
-const QUEUE_SECONDS_MAX: u64 = 5;
+pub(super) const QUEUE_SECONDS_MAX: u64 = 5;
 
 /// A blob that enough stores had acknowledged by a moment.
 type Receipt = (BlobId, EpochId, Duration);
@@ -38,7 +38,8 @@ pub(super) struct OpenReceipts(Mutex<BTreeMap<UploadId, Weak<Receipts>>>);
 
 #[derive(Default)]
 struct Tally {
-    count: usize,
+    /// When each blob was acknowledged.
+    times: BTreeMap<BlobId, Duration>,
     latest: VecDeque<Receipt>,
     /// [`Space::refusals_of_sole_stores`] at the latest.
     refusals: u64,
@@ -54,12 +55,12 @@ impl Receipts {
             open.insert(blob.upload, Arc::downgrade(self));
         }
         let (now, refusals_now) = (space.now(), space.refusals_of_sole_stores());
-        let Tally { count, latest, doubted, refusals } = &mut *self.0.lock();
+        let Tally { times, latest, doubted, refusals } = &mut *self.0.lock();
         // The client sits out such an outage by itself, so no put fails.
         if std::mem::replace(refusals, refusals_now) != refusals_now {
             doubted.extend(latest.drain(..));
         }
-        *count += 1;
+        times.insert(blob, now);
         // Blobs of the other size may be on another store.
         let mut alike = 0;
         latest.retain(|(earlier, ..)| {
@@ -72,9 +73,22 @@ impl Receipts {
 
     /// Notes that a put has failed, and returns how many have not.
     pub fn note_outage(&self) -> usize {
-        let Tally { count, latest, doubted, .. } = &mut *self.0.lock();
+        let Tally { times, latest, doubted, .. } = &mut *self.0.lock();
         doubted.extend(latest.drain(..));
-        *count
+        times.len()
+    }
+
+    /// The blobs of an upload that are old enough to show, if it has stood still or the keys have changed.
+    pub fn doubtful(&self, upload: &Upload, space: &Space) -> Vec<BlobId> {
+        let (now, top) = (space.now(), space.top().id());
+        let staleness = space.staleness_for(Size::of(upload.id));
+        let times = &self.0.lock().times;
+        let moments = Vec::from_iter(BTreeSet::from_iter(times.values().copied().chain([now])));
+        let pause_max = staleness + Duration::from_secs(QUEUE_SECONDS_MAX);
+        let has_waited = moments.windows(2).any(|pair| pair[1] - pair[0] > pause_max);
+        let is_old = |blob: &BlobId| times.get(blob).is_none_or(|at| now >= *at + staleness);
+        let count = if has_waited || upload.epochs != [top] { upload.blobs.len() } else { 0 };
+        (0..count as u32).map(|index| upload.id.blob(index)).filter(is_old).collect()
     }
 
     /// The latest receipts, if the store's count of refusals has come to `refusals` since.
@@ -159,7 +173,7 @@ impl Space {
                 return Some(true);
             }
         }
-        // A move deletes the blobs of an older epoch on purpose.
+        // A move deletes the blobs of an older epoch on purpose. They are asked for before the signing.
         (held + unknown < quorum).then(|| self.top().id() != epoch)
     }
 }

@@ -145,6 +145,22 @@ impl Transfer {
         self.large_file(upload).map_or(Ok(()), |file| file.give_up(&self.space))
     }
 
+    /// Fails if these uploads, which are about to be signed, have waited and the stores have lost some meanwhile.
+    #[boxed]
+    pub async fn confirm(&self, uploads: Vec<&Upload>) -> Result<()> {
+        for upload in uploads {
+            if self.space.lacks_any_of(upload, self.receipts.doubtful(upload, &self.space)).await? {
+                return self.fail_for_a_loss();
+            }
+        }
+        Ok(())
+    }
+
+    fn fail_for_a_loss<T>(&self) -> Result<T> {
+        self.large.values().try_for_each(|file| file.doubt(&self.space))?;
+        Err(Error::Waiting("a store has lost part of an upload, which is put again"))
+    }
+
     /// Keeps the blobs of the uploads that a manifest is about to complete.
     pub fn keep(&self, uploads: &BTreeSet<UploadId>) {
         self.loose.iter().for_each(|loose| loose.lock().retain(|it, _| !uploads.contains(it)));
@@ -347,8 +363,7 @@ impl Blobs for Transfer {
             offload(&self.space.runtime(), move || keeper.keep(blob, &plain)).await;
         }
         if !self.receipts.still_hold(&self.space).await {
-            self.large.values().try_for_each(|file| file.doubt(&self.space))?;
-            return Err(Error::Waiting("a store has lost part of an upload, which is put again"));
+            return self.fail_for_a_loss();
         }
         file.map(|file| file.note_put(&self.space, blob, Put { hash, size, epoch })).transpose()?;
         Ok(epoch)

@@ -252,6 +252,10 @@ impl Space {
             if self.leases.landed_in_time(&lease).await? && self.has_kept_seat().await? {
                 Box::pin(self.mend_log_before(&manifest)).await?;
                 Box::pin(self.doubt_uploads_if_held_up(&manifest)).await?;
+                for carried in entry.carried.iter().filter_map(|it| it.unverified().ok()) {
+                    self.question_if_late(&carried)?;
+                }
+                self.question_if_late(&manifest)?;
                 if is_loud(&manifest) {
                     self.rings.lock().entry_sent = first_sent;
                 }
@@ -317,6 +321,7 @@ impl Space {
         if !draft.facts.is_empty() {
             draft.facts.extend(self.state_holdings(update, sequence, state.format())?);
         }
+        draft.facts.extend(state.tell_of_losses(update)?);
         let manifest = Manifest {
             author: self.me,
             sequence,

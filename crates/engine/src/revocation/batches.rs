@@ -242,6 +242,22 @@ impl Space {
         self.for_each_name(names, holds).await
     }
 
+    /// The same for only the logs of one epoch, or only its members.
+    #[boxed]
+    pub(super) async fn sweep_batches_of(
+        &self,
+        epoch: EpochId,
+        store: StoreId,
+        logs: bool,
+    ) -> Result<()> {
+        for batch in self.batches(&[epoch].into()).await? {
+            if matches!(batch.subject, Subject::Logs(_)) == logs {
+                self.sweep_batch(&batch, &[store]).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes a request for each name on each store, at a move's pace, and returns those that say yes.
     async fn for_each_name<F: Future<Output = Result<bool>> + Send + 'static>(
         &self,

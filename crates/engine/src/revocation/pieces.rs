@@ -443,7 +443,9 @@ impl Round {
         for task in space.insist(missing, &space.stores_of(self.job.from.clone()), look).await? {
             let Task::Blob(row, blob) = task else { continue };
             space.reach.rare("a move found a blob lost");
-            lost.extend(row.complete.as_ref().map(|_| blob));
+            // An emptying announces its copies before it makes them, and reports its own losses.
+            let is_shelved = space.with(|state| state.vault_of(&row, blob)).is_some();
+            lost.extend((row.complete.is_some() && !is_shelved).then_some(blob));
             pieces.extend(self.old_pieces(&row, blob));
         }
         space.note_lost(lost)?;

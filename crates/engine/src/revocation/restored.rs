@@ -7,7 +7,7 @@ use cranny_format::{
     document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
     limits::UNFINISHED_BLOBS_MAX,
-    manifest::Job,
+    manifest::{Job, Vector},
     pickup::read_quorum,
 };
 use futures::FutureExt;
@@ -18,7 +18,8 @@ use crate::{
     Result, Space, Traffic,
     reach::Object,
     state::{State, uploads},
-    tasks::try_concurrently,
+    tables::{self, Table},
+    tasks::{concurrently, try_concurrently},
 };
 
 const REQUESTS_AT_ONCE: usize = 64;
@@ -99,7 +100,15 @@ impl Space {
             Ok(self.has_come_back(&stratum, store, search).await?.then_some(stratum))
         });
         let at_once = if search == Search::Markers { PAST_AT_ONCE } else { 1 };
-        for stratum in try_concurrently(at_once, looks).await?.into_iter().flatten() {
+        // The oldest goes first, since a sleeper takes an earlier epoch's marker for a sign of its own.
+        for stratum in try_concurrently(at_once, looks)
+            .await?
+            .into_iter()
+            .flatten()
+            .map(|it| (it.id, it))
+            .collect::<BTreeMap<_, _>>()
+            .into_values()
+        {
             self.sweep_again(&stratum, store, leaving).await?;
             has_swept = true;
         }
@@ -178,12 +187,76 @@ impl Space {
         self.withdraw_cuts_undone_by(store).await?;
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
-        // To a device that slept since the backup, this epoch may have seemed the newest.
+        let is_habitable = self.is_habitable(stratum, store, leaving).await?;
+        self.read_sleepers(stratum, store).await?;
+        self.sweep_batches_of(stratum.id, store, false).await?;
+        if is_habitable {
+            // A sleeper stops saving only a lease after the marker has gone. Until then, the names at
+            // which the logs go on must stay.
+            let ends = self.log_ends(stratum)?;
+            self.delete_epoch_from(stratum, store, leaving, &ends).await?;
+            let drain = self.with(State::drain_time) * 2;
+            self.clock().sleep_until(self.now() + drain).await;
+            self.read_sleepers(stratum, store).await?;
+        }
+        self.sweep_batches_of(stratum.id, store, true).await?;
+        let names = self.delete_epoch_from(stratum, store, leaving, &BTreeSet::new()).await?;
+        let staleness = self.with(|state| state.staleness_of([stratum.id]));
+        let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
+        self.clock().sleep_until(self.now() + staleness.max(own)).await;
+        self.read_back(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
+            .await?;
+        self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
+    }
+
+    /// Whether a device that has slept since a backup could take this epoch for the newest, and save in it.
+    async fn is_habitable(
+        &self,
+        stratum: &Stratum,
+        store: StoreId,
+        leaving: &[EpochId],
+    ) -> Result<bool> {
+        // Nothing refills a store during a move. So one with the newest commit has kept its grants too.
+        let commit = self.top().stratum.key.commit().name;
+        if leaving.contains(&stratum.id) && self.reach.holds(store, commit, Traffic::Move).await? {
+            return Ok(false);
+        }
+        let mut homes = self.reach.existing(&stratum.homes);
+        homes.retain(|_| stratum.homes.contains(&store));
+        let looks = homes.into_iter().map(|home| async move {
+            let look = self.reach.holds(home, stratum.key.marker().name, Traffic::Move);
+            self.clock().timeout(self.reach.lease_length(), look).await != Some(Ok(false))
+        });
+        let marked = concurrently(REQUESTS_AT_ONCE, looks).await.into_iter().filter(|it| *it);
+        Ok(marked.count() >= read_quorum(stratum.homes.len()))
+    }
+
+    /// Takes in what such devices have saved on a store.
+    async fn read_sleepers(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         if stratum.homes.contains(&store) {
             self.read_beyond_closing(stratum, &[store]).boxed().await?;
             self.update(State::release_waiting)?;
         }
-        self.sweep_batches(&[stratum.id].into(), &[store]).await?;
+        Ok(())
+    }
+
+    /// The names from which [`Self::read_sleepers`] reads on.
+    fn log_ends(&self, stratum: &Stratum) -> Result<BTreeSet<Object>> {
+        let logs: Vector =
+            tables::get(&*self.db, &Table::ClosedLogs.key(stratum.id))?.unwrap_or_default();
+        Ok(logs.into_iter().map(|(device, end)| stratum.key.log(device, end).name.into()).collect())
+    }
+
+    /// Rescues what only a store's copy of an epoch has, and deletes that copy but for the `spared` names
+    /// and its batches. The marker goes last. Returns the names that are to be read back.
+    #[boxed]
+    async fn delete_epoch_from(
+        &self,
+        stratum: &Stratum,
+        store: StoreId,
+        leaving: &[EpochId],
+        spared: &BTreeSet<Object>,
+    ) -> Result<Vec<Object>> {
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
         let absent = loop {
@@ -194,17 +267,13 @@ impl Space {
                 break absent;
             }
         };
-        // To delete those, each would have to be downloaded from its new place. They are only read back.
+        names.retain(|name| !spared.contains(name));
+        // To delete the absent blobs, each would have to be downloaded from its new place. They are only read back.
         let due = names.iter().filter(|it| it.blob().is_none_or(|it| !absent.contains(&it.blob)));
         self.delete_objects(&Vec::from_iter(due.map(|name| (store, *name)))).await?;
         self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await?;
         names.push(stratum.key.marker().name.into());
-        let staleness = self.with(|state| state.staleness_of([stratum.id]));
-        let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
-        self.clock().sleep_until(self.now() + staleness.max(own)).await;
-        self.read_back(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
-            .await?;
-        self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
+        Ok(names)
     }
 
     /// Every name that an epoch may have had on a store, but for its marker and its batches.

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cranny_format::{
-    DeviceId, Hash,
+    DeviceId, Format, Hash,
     checkpoint::Record,
     encode,
     manifest::Fact,
@@ -14,7 +14,7 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Update, facts::Origin, snapshot::restated};
+use super::{State, Update, facts::Origin, snapshot::restated};
 use crate::{
     Db, Result,
     tables::{self, Key, KeyPart, Table},
@@ -40,6 +40,13 @@ pub(crate) struct Remarks(BTreeMap<Key, RemarkRow>);
 struct RemarkRow {
     origin: Origin,
     remark: RawRemark,
+}
+
+impl State {
+    /// Whether the space's format has remarks.
+    pub fn takes_remarks(&self) -> bool {
+        self.format() >= Format::Three
+    }
 }
 
 impl Remarks {

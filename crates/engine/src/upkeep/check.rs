@@ -63,6 +63,7 @@ impl Space {
     #[boxed]
     pub async fn check(&self, repair: bool) -> Result<Check> {
         self.refresh().await?;
+        self.list_young_versions_again()?;
         self.release_left_deposits().await.or_else(Error::unless_transient)?;
         if repair {
             self.doubt_former_issuers()?;
@@ -81,6 +82,7 @@ impl Space {
         check.damaged.extend(self.note_damage(&lost)?);
         check.damaged.extend(self.wrongly_freed()?);
         check.lapsed = self.count_lapsed()?;
+        self.share_losses().await?;
         if repair {
             self.mend_links().await?;
         }

@@ -34,7 +34,6 @@ use crate::{
     reach::Need,
     state::{
         State, bundles,
-        calendar::Reading,
         catalogue::{ReplacedRow, VersionRow},
         uploads::{self, UploadRow},
     },
@@ -492,12 +491,6 @@ impl Space {
             });
         }
         Ok(floor)
-    }
-
-    /// What was superseded by this time is past the history period.
-    fn history_cutoff(&self) -> u64 {
-        let now = Reading::of(self.clock());
-        self.with(|state| state.calendar.cutoff(now, state.standing.top.settings.history))
     }
 
     fn overdue(&self, cutoff: u64) -> Result<Overdue> {

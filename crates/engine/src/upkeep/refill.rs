@@ -125,6 +125,7 @@ impl Space {
     #[boxed]
     pub async fn find_losses(&self) -> Result<Vec<(DocPath, VersionRef)>> {
         self.release_deposits().await?;
+        self.share_losses().await?;
         let look = |blob: Result<BlobId>| async move {
             let blob = blob?;
             Ok((!self.shows_enough_of(blob).await?).then_some(blob))
@@ -141,16 +142,38 @@ impl Space {
         let mut lost = BTreeSet::from_iter(self.insist(gone, stores, look_again).await?);
         self.remake_blobs(&mut lost).await?;
         let mut damaged = self.note_damage(&lost)?;
-        // Only their lender's move has asked for the vaulted ones.
+        self.share_losses().await?;
+        // Only their lender's move has asked for the vaulted ones, and has told of those that are gone.
         damaged.extend(self.lost_files()?);
         damaged.sort();
         damaged.dedup();
         Ok(damaged)
     }
 
+    /// Reads every piece that a store should hold, and mends those that do not open. A restore may have
+    /// cut some short.
+    #[boxed]
+    pub async fn mend_spoiled(&self, store: StoreId) -> Result<()> {
+        let look = |blob: Result<BlobId>| async move {
+            let blob = blob?;
+            let is_spoiled = self.is_spoiled_on(store, blob).await?;
+            self.note_shortfalls(is_spoiled.then_some(Shortfall::Blob(blob))).map(|()| is_spoiled)
+        };
+        let looks = stream::iter(self.expected_blobs()).map(look).buffer_unordered(BLOBS_AT_ONCE);
+        let is_any =
+            looks.boxed().try_fold(false, |any, one| future::ready(Ok(any || one))).await?;
+        if is_any { self.replenish().await } else { Ok(()) }
+    }
+
     /// Whether some epoch shows enough pieces to read a blob, if that is still wanted.
     async fn shows_enough_of(&self, blob: BlobId) -> Result<bool> {
         let row = self.upload_row(blob.upload)?;
+        if row.is_wanted(blob.index) && self.is_lost(blob)? {
+            // What is served of it may be junk.
+            let is_found = self.find_blob(&row, blob, Traffic::Move).await?.is_some()
+                || self.may_be_vaulted(&row, blob).await;
+            return if is_found { self.note_found(blob).map(|()| true) } else { Ok(false) };
+        }
         for epoch in self.with(|state| state.holders(&row)) {
             let (layout, mut pieces) = (Layout::new(&self.stratum(epoch), blob), 0);
             for store in self.reach.existing(&layout.stores) {

@@ -295,6 +295,7 @@ impl Space {
             }
         }
         self.hold_clean_epoch().await?;
+        transfer.confirm(stored.uploads.iter().collect()).await?;
         let mut count = 0;
         let draft = |state: &State| {
             state.check_writable()?;

@@ -136,9 +136,10 @@ impl Space {
 
     #[boxed]
     pub(crate) async fn replenish_while_running(&self) -> Result<Next> {
-        while self.is_resident() && self.is_caught_up() && self.has_shortfalls() {
+        let is_due = || Ok::<_, Error>(self.has_shortfalls() || self.has_losses_to_share()?);
+        while self.is_resident() && self.is_caught_up() && is_due()? {
             self.clock().sleep(RETRY_PAUSE).await;
-            if !self.replenish_once().await? && self.has_shortfalls() {
+            if !self.replenish_once().await? && is_due()? {
                 return Ok(Next::After(LOST_PAUSE));
             }
         }
@@ -150,6 +151,7 @@ impl Space {
     pub(crate) async fn replenish_once(&self) -> Result<bool> {
         // A second pass beside the first would ask for every object again.
         let _alone = self.duties.replenishing.lock().await;
+        self.share_losses().await?;
         let read =
             || tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<Vec<_>>>();
         // These add to the others.

@@ -5,6 +5,8 @@ use cranny_api::{
     Progress, Text,
     upkeep::{Check, Checked, Reply},
 };
+use cranny_device::Session;
+use cranny_format::DocPath;
 
 use crate::{context::Context, describe, failure::Failure, words};
 
@@ -14,12 +16,11 @@ pub async fn run(args: Check, cx: &Context) -> Result<()> {
     let checked = cx.retry(|| session.space.check(args.repair));
     let found = cx.showing(|| Progress::ReadingEveryCopy, checked).await?;
     session.folder.note_losses()?;
-    let mut damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path).collect();
+    let mut damaged: BTreeSet<_> = found.damaged.iter().map(|(path, _)| path.clone()).collect();
     if args.repair && !damaged.is_empty() {
-        for path in cx.retry(|| session.folder.mend(&found)).await? {
-            cx.reply(Reply::SavedAgain(Text::of(&path)));
-            damaged.remove(&path);
-        }
+        let saved;
+        (saved, damaged) = save_again(&session, &found, cx).await?;
+        saved.iter().for_each(|path| cx.reply(Reply::SavedAgain(Text::of(path))));
     }
     let (roster, issuers) = (session.space.devices(), session.space.other_issuers());
     cx.reply(Reply::Checked(Checked {
@@ -64,4 +65,17 @@ pub async fn run(args: Check, cx: &Context) -> Result<()> {
         return Ok(());
     };
     Err(failure.into())
+}
+
+/// Saves again the damaged files that the folder holds. Returns those, and the files of which a version stays lost.
+pub async fn save_again(
+    session: &Session,
+    found: &cranny_engine::Check,
+    cx: &Context,
+) -> Result<(Vec<DocPath>, BTreeSet<DocPath>)> {
+    let live = session.space.lost_files()?;
+    let saved = cx.retry(|| session.folder.mend(found)).await?;
+    let lost = found.damaged.iter().filter(|it| !(live.contains(it) && saved.contains(&it.0)));
+    let lost = lost.map(|(path, _)| path.clone()).collect();
+    Ok((saved, lost))
 }

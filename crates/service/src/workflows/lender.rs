@@ -37,7 +37,8 @@ pub async fn turn_on(args: LenderOn, cx: &Context) -> Result<()> {
 pub async fn turn_off(args: LenderOff, cx: &Context) -> Result<()> {
     let session = current(&args.folder, cx).await?;
     let VaultStatus { lenders, vaulted_bytes, .. } = session.space.status().vault;
-    if lenders == [session.space.device()] && vaulted_bytes > 0 {
+    let empties = lenders == [session.space.device()];
+    if empties && vaulted_bytes > 0 {
         cx.confirm(Confirmation::EmptyVault { bytes: vaulted_bytes }).await?;
     }
     let left =
@@ -47,6 +48,10 @@ pub async fn turn_off(args: LenderOff, cx: &Context) -> Result<()> {
         failure.hint("Nothing is lost. Run this again, or leave `cranny run` running.")
     })?;
     announce(&session, None, cx);
+    if empties {
+        super::store::membership::require_nothing_lost(&session, "the vault is emptied", cx)
+            .await?;
+    }
     Ok(())
 }
 

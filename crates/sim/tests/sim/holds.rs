@@ -32,7 +32,9 @@ fn a_write_that_lands_after_the_commit_is_not_called_saved_before_an_early_closi
         };
         let revocation = async {
             caught(cluster, &entry, 3).await;
-            let stale = all_stale(cluster);
+            // A move that waited for its copies to show would outlast the late write.
+            let stale =
+                cluster.world().rule(Action::Stale, |it| it.verb == Verb::Get && !is_move(it));
             admin.revoke(&lost).await.unwrap();
             until(cluster, "the commit", || epoch(&admin) != old).await;
             cluster.world().sleep(STALENESS - secs(1) / 2).await;

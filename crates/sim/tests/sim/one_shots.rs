@@ -56,7 +56,7 @@ fn a_second_admin_does_not_wait_to_take_over_the_firsts_tidying() {
     });
 }
 
-/// The requests of an admin that is started to revoke one device.
+/// The requests of an admin that is started to revoke one device, apart from reading moved blobs back.
 async fn cost_of_a_revocation(cluster: &Cluster, admin: &Node) -> usize {
     admin.start();
     admin.opened().await.unwrap();
@@ -69,7 +69,10 @@ async fn cost_of_a_revocation(cluster: &Cluster, admin: &Node) -> usize {
     admin.insist(async |space| space.tend().await).await.unwrap();
     requests.disarm();
     assert_eq!(admin.stage(&laptop), Some(Stage::Done));
-    requests.caught().len()
+    let all = requests.caught();
+    let copies = all.iter().filter(|it| it.verb == Verb::Put && is_move(it)).map(|it| it.name);
+    let is_copy = named(Vec::from_iter(copies));
+    all.iter().filter(|it| it.verb != Verb::Get || !is_copy(it)).count()
 }
 
 #[test]

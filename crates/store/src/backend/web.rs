@@ -115,10 +115,11 @@ pub(super) struct Software(OnceLock<Option<Flaw>>);
 impl Software {
     /// Takes note of the answer to a put.
     pub fn note(&self, reply: &Reply) {
-        let name = || reply.headers.get(header::SERVER)?.to_str().ok()?.split('/').next();
+        let name = || reply.headers.get(header::SERVER)?.to_str().ok()?.split(['/', ' ']).next();
         self.0.get_or_init(|| match name()? {
             // nginx also stands before servers that do sync. Their answers have an ETag.
             "nginx" if !reply.headers.contains_key(header::ETAG) => Some(Flaw::AcknowledgesEarly),
+            "SeaweedFS" => Some(Flaw::AcknowledgesEarly),
             "rclone" => Some(Flaw::WritesInPlace),
             _ => None,
         });

@@ -1,7 +1,5 @@
 //! Which stores a space uses.
 
-use std::collections::BTreeSet;
-
 use anyhow::Result;
 use cranny_api::{
     Confirmation, Progress, Text,
@@ -12,7 +10,7 @@ use cranny_engine::{Check, Error};
 use cranny_format::epoch::{StoreSpec, StoreState};
 
 use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store_for};
-use crate::{context::Context, describe, failure::Failure, words};
+use crate::{context::Context, describe, failure::Failure, words, workflows::check::save_again};
 
 const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
 const NOT_MOVED: &str = "a lender has yet to move the older files off that store";
@@ -131,22 +129,14 @@ fn advise_backup(session: &Session, leaving: &StoreSpec, cx: &Context) {
 }
 
 /// Fails, naming the files, unless the stores have every version or this device can save it again.
-pub(super) async fn require_nothing_lost(
-    session: &Session,
-    done: &str,
-    cx: &Context,
-) -> Result<()> {
+pub async fn require_nothing_lost(session: &Session, done: &str, cx: &Context) -> Result<()> {
     let damaged = cx.retry(|| session.space.find_losses());
     let damaged = cx.showing(|| Progress::LookingForEveryFile, damaged).await?;
     if damaged.is_empty() {
         return Ok(());
     }
     session.folder.note_losses()?;
-    let mut lost = BTreeSet::from_iter(damaged.iter().cloned());
-    let (live, found) = (session.space.lost_files()?, Check { damaged, ..Check::default() });
-    let saved = cx.retry(|| session.folder.mend(&found)).await?;
-    lost.retain(|it| !(live.contains(it) && saved.contains(&it.0)));
-    let lost = BTreeSet::from_iter(lost.into_iter().map(|(path, _)| path));
+    let (_, lost) = save_again(session, &Check { damaged, ..Check::default() }, cx).await?;
     if lost.is_empty() {
         return Ok(());
     }
@@ -191,5 +181,5 @@ pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
     )
     .await?;
     cx.reply(Reply::Destroyed(Text::of(&store.url)));
-    Ok(())
+    require_nothing_lost(&session, "that store is written off", cx).await
 }

@@ -21,6 +21,8 @@ pub async fn run(args: Place, cx: &Context) -> Result<()> {
     session.note_errands()?;
     mended.map_err(|failure| failure.and_hint(REMEMBERED.into()))?;
     signpost::show_if_owed(&session, cx).await?;
+    let read = cx.retry(|| session.space.mend_spoiled(store.id));
+    cx.showing(|| Progress::ReadingEveryCopy, read).await?;
     require_nothing_lost(&session, "that store is swept", cx).await?;
     cx.reply(Reply::Restored(Text::of(&store.url)));
     let roster = session.space.devices();

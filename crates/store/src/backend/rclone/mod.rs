@@ -303,7 +303,7 @@ impl Backend for Rclone {
             // What these wrap could be any of the above.
             "alias" | "cache" | "chunker" | "combine" | "compress" | "crypt" | "hasher"
             | "union" => {
-                vec![Flaw::WritesInPlace, Flaw::KeepsNamesakes]
+                vec![Flaw::WritesInPlace, Flaw::AcknowledgesEarly, Flaw::KeepsNamesakes]
             }
             _ => Vec::new(),
         }
