@@ -237,7 +237,8 @@ impl Reach {
         raised: Raised<'_>,
     ) -> Result<Back> {
         // A thief needs a moment to put an object back, so each is asked for as soon as it is deleted.
-        let kept = self.still_served(again.clone(), traffic).await?;
+        let (blobs, mut kept): (Copies, _) = again.iter().partition(|it| it.1.blob().is_some());
+        kept.extend(self.never_absent(blobs, traffic).await?);
         let mut rng = self.runtime().rng();
         let canaries: Copies =
             (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng).into())).collect();
@@ -255,7 +256,7 @@ impl Reach {
         let deletions = Vec::from_iter(deletions);
         try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
         let gone = self.time_until_served(&store, &canaries, 0, traffic);
-        let (kept, gone) = tokio::try_join!(biased; self.still_served(kept, traffic), gone)?;
+        let (kept, gone) = tokio::try_join!(biased; self.never_absent(kept, traffic), gone)?;
         let staleness = shown?.max(gone);
         if staleness == store.staleness {
             let (served, kept) =
@@ -295,6 +296,18 @@ impl Reach {
             }
             age = 2 * age.max(AGE_MIN);
         }
+    }
+
+    /// Those of these copies that every one of many looks is served. Records are deleted again in between.
+    async fn never_absent(&self, mut copies: Copies, traffic: Traffic) -> Result<Copies> {
+        for _ in 0..ANSWERS_MIN {
+            copies = self.still_served(copies, traffic).await?;
+            let records = copies.iter().filter_map(|(store, it)| Some((*store, it.record()?)));
+            let deletions =
+                Vec::from_iter(records.map(|(store, it)| self.delete(store, it, traffic)));
+            try_concurrently(REQUESTS_AT_ONCE, deletions).await?;
+        }
+        Ok(copies)
     }
 
     async fn still_served(&self, copies: Copies, traffic: Traffic) -> Result<Copies> {

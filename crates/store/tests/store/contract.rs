@@ -20,6 +20,11 @@ use tokio::{io::AsyncReadExt, net::TcpListener};
 
 use crate::support::{NAME, PLAIN, S3, Say, Scripted, StandIn, WEBDAV, reply, s3_error, until};
 
+/// As `cranny serve` says it. Whatever gives a bare 404 to every request is a gateway with no route.
+fn not_found() -> Say {
+    reply(404, "cache-control: no-store\r\n", "")
+}
+
 #[tokio::test]
 async fn a_login_page_stores_finds_and_deletes_nothing() {
     for status in [200, 302, 403, 404, 511] {
@@ -141,7 +146,7 @@ async fn a_put_that_may_have_landed_is_not_sent_again() {
 
 #[tokio::test]
 async fn a_get_survives_a_connection_that_closes_under_it() {
-    let script = |number, _: &str| if number == 1 { Say::HangUp } else { reply(404, "", "") };
+    let script = |number, _: &str| if number == 1 { Say::HangUp } else { not_found() };
     let store = Scripted::start(script).await.client(PLAIN);
     for _ in 0..2 {
         assert_eq!(store.get(NAME, 1, Control).await, Ok(None));
@@ -181,7 +186,7 @@ async fn a_get_that_is_not_polled_sends_nothing() {
 
 #[tokio::test]
 async fn an_abandoned_get_keeps_its_connection() {
-    let server = Scripted::start(|_, _| reply(404, "", "")).await;
+    let server = Scripted::start(|_, _| not_found()).await;
     let store = server.client(PLAIN);
     store.get(NAME, 1, Control).await.unwrap();
     assert!(store.get(NAME, 1, Control).now_or_never().is_none());
@@ -194,8 +199,7 @@ async fn an_abandoned_get_keeps_its_connection() {
 
 #[tokio::test]
 async fn a_device_keeps_few_idle_connections_however_many_stores_it_has_asked() {
-    let (server, connector) =
-        (Scripted::start(|_, _| reply(404, "", "")).await, Connector::direct());
+    let (server, connector) = (Scripted::start(|_, _| not_found()).await, Connector::direct());
     for number in 0..100 {
         let store = connector.connect(&server.spec(&format!("{PLAIN}/{number}")));
         store.get(NAME, 1, Content).await.unwrap();
@@ -230,8 +234,7 @@ async fn an_unhedged_get_waits_for_its_only_request() {
 
 #[tokio::test]
 async fn control_passes_stuck_content_and_stuck_content_times_out() {
-    let script =
-        |_, head: &str| if head.starts_with("PUT") { Say::Nothing } else { reply(404, "", "") };
+    let script = |_, head: &str| if head.starts_with("PUT") { Say::Nothing } else { not_found() };
     let server = Scripted::start(script).await;
     let store = server.client(PLAIN);
     let puts = (0..300).map(|index| {
@@ -349,7 +352,7 @@ async fn a_put_whose_lease_ends_while_it_connects_or_sends_goes_no_further() {
 
 #[tokio::test]
 async fn puts_that_wait_for_their_leases_leave_room_for_the_renewal() {
-    let server = Scripted::start(|_, _| reply(404, "", "")).await;
+    let server = Scripted::start(|_, _| not_found()).await;
     let (store, (lease, clock)) = (server.client(PLAIN), lease());
     clock.store(1, SeqCst);
     let puts = (0..300).map(|_| store.put_under(&lease, NAME, "x".into(), Control));
