@@ -208,6 +208,7 @@ impl Space {
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
         self.release_left_deposits().await.or_else(Error::unless_transient)?;
         self.tell_of_restores().await?;
+        self.look_at_sampled_epochs().await.or_else(Error::unless_transient)?;
         let stores = Vec::from_iter(self.with(State::unswept_stores));
         self.sweep_reachable(&stores, Search::Markers).await
     }

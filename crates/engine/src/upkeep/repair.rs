@@ -73,7 +73,6 @@ impl Space {
             return Ok(());
         }
         self.watch_emptied_epochs()?;
-        self.look_at_sampled_epochs().await.or_else(Error::unless_transient)?;
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let sweeps = all.into_iter().map(|store| async move {
             if self.reach.is_content_only(store) {
