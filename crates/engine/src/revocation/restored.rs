@@ -185,9 +185,9 @@ impl Space {
         self.reach.rare("a restored store was swept");
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.withdraw_cuts_undone_by(store).await?;
+        let is_habitable = self.is_habitable(stratum, store, leaving).await?;
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
-        let is_habitable = self.is_habitable(stratum, store, leaving).await?;
         self.read_sleepers(stratum, store).await?;
         self.sweep_batches_of(stratum.id, store, false).await?;
         if is_habitable {
@@ -216,9 +216,11 @@ impl Space {
         store: StoreId,
         leaving: &[EpochId],
     ) -> Result<bool> {
-        // Nothing refills a store during a move. So one with the newest commit has kept its grants too.
+        // A thief can put markers back, but a store with the newest commit has its grants too. Only a
+        // former sole home is doubted even then, since one restore is enough there.
         let commit = self.top().stratum.key.commit().name;
-        if leaving.contains(&stratum.id) && self.reach.holds(store, commit, Traffic::Move).await? {
+        let is_doubted = stratum.homes.len() == 1 && !leaving.contains(&stratum.id);
+        if !is_doubted && self.reach.holds(store, commit, Traffic::Move).await? {
             return Ok(false);
         }
         let mut homes = self.reach.existing(&stratum.homes);
