@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import test from "node:test";
 import { open } from "./browser.js";
-import { admit, Computer, newsroom } from "./programs.js";
+import { admit, Computer, create, newsroom } from "./programs.js";
 
 test("a card is made, held with check-ins, and used from a borrowed computer", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
@@ -41,4 +41,17 @@ test("a card is made, held with check-ins, and used from a borrowed computer", a
   await desk.press("A device was taken");
   await desk.sees(desk.page.locator("[aria-current=step]").getByText("Done"));
   assert.equal((await ana.json("devices")).find((it) => it.member === "ben")?.state, "revoked");
+});
+
+test("an admin that has just joined two spaces can replace its card with nothing running", async (t) => {
+  t.todo("the second card waits for a change of keys until its timeout");
+  const { ana, store } = await newsroom(t, { "leads.txt": "one\n" });
+  await create(ana, store, "Archive");
+  await ana.url();
+  const ben = new Computer(t);
+  await ben.json("init", "laptop", "--member", "ben");
+  for (const space of ["Newsroom", "Archive"])
+    await ben.json("join", `${(await ana.json("invite", space, "--admin"))[0].invite}`, space);
+  await ben.json("card", "new");
+  await assert.doesNotReject(ben.json("card", "new", "--timeout", "20s"));
 });

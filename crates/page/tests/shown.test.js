@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
+import fs from "node:fs";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { open } from "./browser.js";
@@ -177,4 +178,55 @@ test("a long name may be in any script", async (t) => {
   await computer.json("join", `${(await ana.json("invite", ana.space))[0].invite}`, computer.space);
   await computer.json("card", "new");
   assert.equal((await ana.json("devices")).find((it) => it.member === member)?.device, device);
+});
+
+/** @type {(folder: string, number: number) => Record<string, string>} */
+const many = (folder, number) =>
+  Object.fromEntries(Array.from({ length: number }, (_, index) => [`${folder}/${index}`, `${folder} ${index}`]));
+
+test("a confirmation deletes no other files that are as many as those shown", async (t) => {
+  const { ana } = await newsroom(t, { ...many("junk", 30), ...many("photos", 30), "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  fs.renameSync(`${ana.space}/junk`, `${ana.dir}/junk`);
+  await tab.press("Review…");
+  await tab.sees("30 deleted files");
+  fs.renameSync(`${ana.space}/photos`, `${ana.dir}/photos`);
+  fs.renameSync(`${ana.dir}/junk`, `${ana.space}/junk`);
+  await until("only the photos are held", async () => {
+    const [{ held_deletions, holds }] = await ana.json("deletions", ana.space);
+    return held_deletions === 30 && !JSON.stringify(holds).includes("junk");
+  });
+  await tab.press("I meant it, for everyone");
+  await tab.sees(/look at them again|Deleted \d+ files/);
+  assert.equal((await ana.json("ls", ana.space)).length, 61);
+});
+
+test("bringing a burst back covers what passed before the brake closed", async (t) => {
+  const photos = many("photos", 60);
+  const { ana } = await newsroom(t, { ...photos, "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  await tab.isIn("in-sync");
+  for (const name of Object.keys(photos)) {
+    ana.remove(name);
+    await sleep(333);
+  }
+  await tab.press("Review…");
+  await tab.press("Bring them back");
+  await tab.finish("Brought back");
+  assert.equal((await ana.json("ls", ana.space)).length, 61);
+});
+
+test("freeing up a paused space is refused, and changes nothing", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const ben = await admit(t, ana, "ben", "laptop");
+  await ana.json("pause", ana.space);
+  const tab = await open(t, await ana.url());
+  await tab.press("Settings");
+  await tab.press("Free up");
+  await tab.press("Close");
+  ben.write({ "later.txt": "two\n" });
+  await ben.json("sync");
+  await ana.json("resume", ana.space);
+  await ana.json("sync");
+  assert.deepEqual([ana.read("leads.txt"), ana.read("later.txt")], ["one\n", "two\n"]);
 });

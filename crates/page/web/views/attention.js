@@ -159,20 +159,20 @@ const reviewDevices = (folder, { notices }) => {
 
 /** @type {(folder: string) => void} */
 const reviewHeld = (folder) => {
-  /** @type {(title: string, verdict: import("#api").files.Verdict, shown: [number, number]) => Promise<unknown>} */
-  const settle = async (title, verdict, shown) =>
-    (await task(title, { Deletions: { folder, verdict, shown } })) ? element.close() : held.reload();
+  /** @type {(title: string, verdict: import("#api").files.Verdict, digest: string) => Promise<unknown>} */
+  const settle = async (title, verdict, digest) =>
+    (await task(title, { Deletions: { folder, verdict, shown: null, digest } })) ? element.close() : held.reload();
   const held = query(
-    () => ({ Deletions: { folder, verdict: null, shown: null } }),
+    () => ({ Deletions: { folder, verdict: null, shown: null, digest: null } }),
     (replies) =>
-      only(only(replies, "Files"), "Held").map(({ deletions, overwrites, holds }) => [
+      only(only(replies, "Files"), "Held").map(({ deletions, overwrites, holds, digest }) => [
         p(`${count(deletions, "deleted file")} and ${count(overwrites, "overwritten file")} wait for your word.`),
         longList(holds, (it) => row("file", it.path, prose(sentence(it.reason.text))), ROWS_AT_ONCE),
         actions(
-          button("I meant it, for everyone", () => settle("Confirming", "Confirm", [deletions, overwrites]), {
+          button("I meant it, for everyone", () => settle("Confirming", "Confirm", digest), {
             class: "danger",
           }),
-          button("Bring them back", () => settle("Bringing them back", "Undo", [deletions, overwrites]), {
+          button("Bring them back", () => settle("Bringing them back", "Undo", digest), {
             class: "primary",
           }),
         ),
