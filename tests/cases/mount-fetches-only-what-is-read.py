@@ -23,8 +23,11 @@ def check() -> str:
         with mounted(world, ana, "--cache", "60MB") as (ben, place):
             expect(sorted(os.listdir(place)) == ["a", "other.mov", "trip"], f"the top shows {os.listdir(place)}")
             expect((place / "a/film.mov").stat().st_size == len(film) and not blobs(world, ben, "GET"), "a listing fetches content")
+            # A get that is much slower than the earlier ones is hedged with a second. After so slow a first, none is.
+            world.bytes_per_s[ben.name] = 700_000
             with open(place / "a/film.mov", "rb", buffering=0) as file:
                 expect(file.read(1) == film[:1], "the first byte is wrong")
+            del world.bytes_per_s[ben.name]
             (place / "a").rename(place / "b")
             ben.do("sync")
             cost = len(blobs(world, ben, "GET")), len(blobs(world, ben, "PUT"))

@@ -48,6 +48,14 @@ def check() -> str:
         daemon: subprocess.Popen[bytes] = ana.spawn(
             ["unshare", "-m", "sh", "-c", hide, "-", rig.program("cranny"), "--home", ana.home, "run"]
         )
-        rig.present(daemon.stdout).readline()
-        refuses(ana, "needs FUSE", "mount", ana.folder, place)
+        said = b""
+        while b"Running." not in said:
+            line = rig.present(daemon.stdout).readline()
+            expect(line, f"setting up: `run` ends with {said!r}")
+            said += line
+        try:
+            refuses(ana, "needs FUSE", "mount", ana.folder, place)
+        except rig.Short as short:
+            daemon.terminate()
+            raise rig.Short(f"{short}; `run` gives {ana.finish(daemon)}") from None
         return "8 refusals"

@@ -13,6 +13,22 @@ const SEARCHERS: &str = "grep egrep fgrep rg ag ack ugrep git file wc cksum md5s
                          sha512sum b3sum sync tar restic borg clam* tracker-* localsearch* baloo* \
                          recoll* tumblerd evince-thumb* totem-video-th* gdk-pixbuf-th* ffmpegthumb*";
 
+/// The options with which `grep` passes lines on as they are.
+const FILTER_OPTIONS: &[u8] = b"EFPaeivwx";
+
+/// Whether a `grep` is making a new text out of one file, as in `grep -v old list > new`.
+fn is_filtering(thread: u32) -> bool {
+    let line = fs::read(format!("/proc/{thread}/cmdline")).unwrap_or_default();
+    let words = line.split(|byte| *byte == 0).skip(1).filter(|word| !word.is_empty());
+    let (options, operands): (Vec<_>, Vec<_>) = words.partition(|word| word[0] == b'-');
+    let letters = Vec::from_iter(options.iter().flat_map(|word| &word[1..]).copied());
+    let output = fs::read_link(format!("/proc/{thread}/fd/1"));
+    let fills_file = output.is_ok_and(|it| it.is_absolute() && !it.starts_with("/dev"));
+    operands.len() == 2
+        && letters.iter().all(|letter| FILTER_OPTIONS.contains(letter))
+        && (fills_file || letters.contains(&b'v'))
+}
+
 /// A process, or every run of one searcher. It serves as the handle of the files that it opens.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program(pub u64);
@@ -27,10 +43,10 @@ impl Program {
         let status = fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
         let status = String::from_utf8_lossy(&status);
         let field = |name| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
-        Self::named(
-            field("Name:").unwrap_or_default(),
-            field("Tgid:").and_then(|it| it.parse().ok()),
-        )
+        match field("Name:").unwrap_or_default() {
+            "grep" if is_filtering(thread) => Self::ANY,
+            name => Self::named(name, field("Tgid:").and_then(|it| it.parse().ok())),
+        }
     }
 
     fn named(name: &str, process: Option<u32>) -> Self {

@@ -23,6 +23,9 @@ const GROWTH_BYTES_MAX: u64 = 4096;
 /// What the ends of ZIP, PDF and PNG files hold.
 const END_MARKS: [&[u8]; 3] = [b"PK\x05\x06", b"%%EOF", b"IEND"];
 
+/// A gzip file ends with its unpacked size. Noise ends with so small a number once in 64 times.
+const UNPACKED_BYTES_MAX: u64 = 64 << 20;
+
 /// Formats that look like noise but for their first bytes: their extensions, and marks with offsets.
 const PACKED_FORMATS: [(&str, usize, &[u8]); 10] = [
     ("docx xlsx pptx odt ods odp epub pages numbers zip", 0, b"PK"),
@@ -75,7 +78,9 @@ pub fn destroys(
     let growth = size.checked_sub(parent.size).filter(|it| *it <= GROWTH_BYTES_MAX);
     let noise = Vec::from_iter(samples.iter().filter(|it| is_noise(it)));
     let Some(growth) = growth.filter(|_| noise.len() * 2 > samples.len()) else { return Ok(false) };
-    Ok(!has_structure(&noise, &read(size - PLACE_BYTES, PLACE_BYTES))
+    let end = read(size - PLACE_BYTES, PLACE_BYTES);
+    Ok(!has_structure(&noise, &end)
+        && !is_gzip(&head, &end, size)
         && is_all_new(space, parent, growth, read)?)
 }
 
@@ -85,6 +90,12 @@ fn has_structure(noise: &[&Vec<u8>], end: &[u8]) -> bool {
     let (stuffed, others): (Vec<_>, Vec<_>) = escaped.partition(|pair| pair[1] == 0);
     stuffed.len() > 4 * others.len()
         || END_MARKS.iter().any(|mark| end.windows(mark.len()).any(|it| it == *mark))
+}
+
+/// Whether a file begins as gzip does, and ends with a size that it may well unpack to.
+fn is_gzip(head: &[u8], end: &[u8], size: u64) -> bool {
+    let unpacked = end.last_chunk().map_or(0, |it| u32::from_le_bytes(*it).into());
+    head.starts_with(b"\x1f\x8b") && (size / 2..=UNPACKED_BYTES_MAX).contains(&unpacked)
 }
 
 /// Whether a file lacks its parent's first, middle and last chunk, also where a longer tag would

@@ -176,8 +176,30 @@ impl Tree {
         self.discard(theirs).and(self.note(Note::default(), &own))
     }
 
+    /// Gives drafts to the logs that were saved before their databases came, so that both get one bond.
+    fn draft_early_logs(&mut self) -> Result<()> {
+        let mains = self.drafts.iter().filter(|(path, draft)| {
+            self.node_at(path).is_some_and(may_be_database)
+                && !(draft.lane.is_some() || draft.stays_here() || self.is_unchanged(path))
+        });
+        let logs = mains.flat_map(|(main, _)| logs_of(main));
+        for log in Vec::from_iter(logs.filter(|log| !self.drafts.contains_key(log))) {
+            let file = self.space.entry(&log)?.and_then(|entry| entry.file);
+            if file.is_some_and(|it| it.size > 0 && bond_in(it.attributes).is_none())
+                && self.find(&log)?.is_some()
+            {
+                // No program has changed it, so a `sync` need not wait for it to rest.
+                let draft = self.draft(&log);
+                (draft.first_at, draft.last_at) = Default::default();
+                self.note(Note::default(), [&log])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Finds the databases among the drafts. One with rows in a log waits while a program may write more.
     pub(super) fn gather_databases(&mut self) -> Result<Logs> {
+        self.draft_early_logs()?;
         let mut logs = Logs::new();
         for log in self.drafts.keys() {
             if let Some((main, _)) = database_of(log)
