@@ -76,8 +76,12 @@ impl State {
             {
                 // A hidden epoch is read many times, and a closing that was given up must stay so.
                 let key = Table::Manifest.key((it.author, it.sequence, signed.hash()));
+                // Only its own archive may hold the manifests that it waits for, so nobody would carry it.
+                let is_stuck = it.epoch == manifest.epoch
+                    && it.sequence > self.chains.get(it.author).head.sequence + 1
+                    && !self.is_gone(it.author);
                 if self.standing.shunned.contains(&manifest.epoch)
-                    && self.is_of_open_log(&it)
+                    && (self.is_of_open_log(&it) || is_stuck)
                     && update.tx.get::<ManifestRow>(&key)?.is_none()
                 {
                     self.note_closing(update, signed, &it)?;
