@@ -152,6 +152,9 @@ impl Rig {
             if let Some(device) = name.and_then(device_number) {
                 self.told(by, device, revocation);
             }
+            if let Some(url) = wiped_store(revocation).filter(|_| self.trace.setup.is_admin(by)) {
+                self.for_script(daemon, &["store", "restored", FOLDER, url, LIMIT]).await?;
+            }
         }
         if ["held_deletions", "held_overwrites"].iter().any(|it| line[it].as_u64() > Some(0)) {
             self.answer_holds(daemon).await?;
@@ -192,6 +195,12 @@ impl Rig {
         let _no_change_is_under_way = self.sights[&device].lock().await;
         Status { device, began: record::now(), ..Status::default() }
     }
+}
+
+/// The store for which a revocation asks its user to run `cranny store restored`.
+fn wiped_store(revocation: &Value) -> Option<&str> {
+    let (_, rest) = revocation["waiting_for"].as_str()?.split_once("store restored FOLDER ")?;
+    rest.split('`').next()
 }
 
 /// What a line of `status --json` tells its reader.
