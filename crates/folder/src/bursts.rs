@@ -1,5 +1,7 @@
 //! Finding what a burst of deletions or noise replaced before the brake closed on it.
 
+use std::collections::BTreeMap;
+
 use cranny_engine::{Revision, VersionRef};
 use cranny_format::DocPath;
 
@@ -46,7 +48,7 @@ impl Shared {
                 return Ok(Some(Rewrite { base, path, like: Some(Revision::clone(old)) }));
             }
         }
-        // Noise under a new name is a new document. Its original comes back with the deletions.
+        // Noise under a new name is a new document. Its original has been brought back.
         let is_new = history.len() == 1
             && history[0].parents.is_empty()
             && noise::is_noise(&tree.head(&path, &stamp, noise::SAMPLE_BYTES));
@@ -62,6 +64,13 @@ impl Folder {
         paths: Vec<DocPath>,
         asked: &Question,
     ) -> Result<u64> {
+        // The brake on deletion may have forgotten these, since it counts for a shorter time.
+        let origins = self.0.state.lock().overwrites.brake.origins.clone();
+        let mut originals = BTreeMap::new();
+        for from in paths.iter().filter(|it| asked.names(it)).filter_map(|it| origins.get(it)) {
+            originals.extend(self.0.last_deleted_at(from)?.map(|it| (from.clone(), it)));
+        }
+        self.revive(&originals).await?.check()?;
         let (shared, asked) = (self.0.clone(), asked.clone());
         let plan = move || {
             let tree = shared.open_tree()?;
@@ -72,6 +81,6 @@ impl Folder {
         };
         let done =
             self.rewrite(offload(&*self.0.runtime, plan).await?, Restored::default()).await?;
-        done.check().map(|()| done.restored.len() as u64)
+        done.check().map(|()| (originals.len() + done.restored.len()) as u64)
     }
 }

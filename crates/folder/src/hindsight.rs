@@ -130,8 +130,14 @@ impl Folder {
         for path in burst.into_iter().filter(|path| asked.names(path)) {
             doubted.extend(self.0.last_deleted_at(&path)?.map(|version| (path, version)));
         }
+        Ok(((doubted.len() - listed) as u64, self.revive(&doubted).await?))
+    }
+
+    /// Takes back this device's deletions of these versions.
+    #[boxed]
+    pub(crate) async fn revive(&self, deleted: &BTreeMap<DocPath, VersionRef>) -> Result<Restored> {
         let (mut rewrites, mut done) = (Vec::new(), Restored::default());
-        for (path, version) in &doubted {
+        for (path, version) in deleted {
             let history = self.0.space.history(version.doc)?;
             let deletions = history.iter().filter(|one| one.live && one.path.is_none());
             let base = Vec::from_iter(deletions.map(|one| one.version));
@@ -143,9 +149,9 @@ impl Folder {
             }
         }
         let done = self.rewrite(rewrites, done).await?;
-        doubted.iter().for_each(|(path, _)| self.0.state.lock().hindsight.forget(path));
+        deleted.keys().for_each(|path| self.0.state.lock().hindsight.forget(path));
         self.0.store_hindsight()?;
         self.wish(&done.restored, Wish::Get);
-        Ok(((doubted.len() - listed) as u64, done))
+        Ok(done)
     }
 }

@@ -355,6 +355,7 @@ impl Index {
         }
         brakes[1].copied = self.get(&[BRAKES, 2])?.unwrap_or_default();
         brakes[0].packed = self.get(&[BRAKES, 4])?.unwrap_or_default();
+        brakes[1].origins = self.get(&[BRAKES, 5])?.unwrap_or_default();
         Ok(brakes)
     }
 
@@ -365,6 +366,7 @@ impl Index {
             (vec![BRAKES, 1], Some(encode(&doubts))),
             (vec![BRAKES, 2], Some(encode(&brakes[1].copied))),
             (vec![BRAKES, 4], Some(encode(&brakes[0].packed))),
+            (vec![BRAKES, 5], Some(encode(&brakes[1].origins))),
         ];
         Ok(self.0.write(batch.into(), true)?)
     }

@@ -99,6 +99,11 @@ impl State {
         let stamped = files.iter().filter_map(|(_, to)| Some((to.path.clone(), to.facts.stamp()?)));
         let stops = !files.is_empty() && self.brake(&Vec::from_iter(stamped), true, wall);
         self.vanished.brake.held.extend(files.iter().filter(|_| stops).map(|it| it.0.clone()));
+        let passed = files.iter().filter(|_| !stops);
+        self.overwrites
+            .brake
+            .origins
+            .extend(passed.map(|(from, to)| (to.path.clone(), from.clone())));
         stops
     }
 

@@ -151,9 +151,10 @@ fn survey_with_rules(
         let mut ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
         let is_watching = shared.state.lock().hindsight.is_watching;
         let lingering = is_watching.then(|| ignores.keep_lingering(&shared.index, &shared.root));
+        let returned = ignores.keep_outgoing(&shared.index, tree, &shared.root)?;
         ignores.check_whole(&shared.index, tree, &shared.root)?;
         let mut differences = survey(&ignores)?;
-        differences.bad_names.extend(lingering.transpose()?.into_iter().flatten());
+        differences.bad_names.extend(lingering.transpose()?.into_iter().flatten().chain(returned));
         if differences.new_rule_files.is_empty() {
             return Ok((ignores, differences));
         }

@@ -24,6 +24,7 @@ use crate::{
     pull::{self, Incoming},
     push::Outgoing,
     shuffles,
+    succession::is_of_git_operation,
     transfers::{Load, Loan},
     vanished::{Arrival, Gone},
 };
@@ -555,7 +556,8 @@ impl Round<'_> {
         let record = case.facts.record.as_ref().filter(|_| !is_housekeeping);
         let mut state = self.shared.state.lock();
         let is_confirmed = state.vanished.get(&case.path).is_some_and(|gone| gone.is_confirmed);
-        if !is_confirmed && crate::repository(&case.path).is_some() {
+        let has_ended = is_housekeeping && is_of_git_operation(&case.path);
+        if !is_confirmed && !has_ended && crate::repository(&case.path).is_some() {
             state.vanished.brake.packed.insert(case.path.clone(), self.shared.runtime.wall());
         }
         if let Some(record) = record.filter(|_| !is_confirmed) {

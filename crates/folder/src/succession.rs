@@ -180,6 +180,13 @@ pub fn repository(path: &DocPath) -> Option<&str> {
     above.find(|folder| REPOSITORY_ENDINGS.iter().any(|ending| folder.ends_with(ending)))
 }
 
+/// Whether a file tells Git that a merge, a rebase or the like is under way.
+pub fn is_of_git_operation(path: &DocPath) -> bool {
+    let starts = ["rebase-", "sequencer", "MERGE_", "CHERRY_PICK_", "REVERT_", "BISECT_"];
+    let inside = repository(path).and_then(|it| path.as_str().strip_prefix(&format!("{it}/")));
+    inside.is_some_and(|name| starts.iter().any(|it| name.starts_with(it)))
+}
+
 /// The folders above a path, from the top, and then the path.
 fn wholes(path: &DocPath) -> impl Iterator<Item = &str> {
     let text = path.as_str();

@@ -119,7 +119,10 @@ impl FileSource {
         let Some((file, path, stamp)) = seen.as_mut().filter(is_named) else {
             return (outlasts || has_turned_up()).then_some(self.stamp);
         };
-        let place = locate(&files::place_of(file).ok()?)?;
+        let place = files::place_of(file).ok()?;
+        let Some(place) = locate(&place) else {
+            return (outlasts && is_backup_of(path, &place)).then_some(*stamp);
+        };
         let Local::File(now) = self.tree.look(&place) else { return None };
         (now == Stamp { changed_ns: now.changed_ns, ..*stamp }).then_some(())?;
         (*path, *stamp) = (place, now);
@@ -208,6 +211,12 @@ impl FileSource {
     pub(super) fn close(&self) -> Option<Arc<File>> {
         self.file.lock().take()
     }
+}
+
+/// Whether a place has the name under which editors keep what they save over.
+fn is_backup_of(path: &DocPath, place: &Path) -> bool {
+    let name = place.file_name().unwrap_or_default().to_string_lossy();
+    name.strip_prefix(path.file_name()).is_some_and(|rest| rest.ends_with('~'))
 }
 
 /// Shows so many bytes of a file to `take` piece by piece, and says whether that took them all.

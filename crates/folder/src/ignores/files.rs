@@ -19,6 +19,7 @@ use encoding_rs::UTF_8;
 
 use super::{
     Foreign, FormerRules, IGNORE_FILE, Ignores,
+    former::RETURNED,
     naming::{folders_above, split},
 };
 use crate::{
@@ -119,35 +120,48 @@ impl Ignores {
     /// Fails if these rules are new, and may be only a part of what their user wrote.
     pub fn check_whole(&self, index: &Index, tree: &Tree, root: &Path) -> Result<()> {
         for (name, last) in super::sections(&last_text(index)?) {
-            let text = self.text_at(name).unwrap_or_default();
-            let is_outranked = || name.rsplit_once('/').is_some_and(|it| self.covers(it.0, true));
-            if last.is_empty() || last == text || is_outranked() {
-                continue;
+            if let Some(why) = self.flaw(name, last, index, tree, root)? {
+                return Err(Error::Paused(Error::io(&locate(root, name), why).to_string()));
             }
-            let path = locate(root, name);
-            let found = fs::metadata(&path).ok();
-            let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
-            let has_returned =
-                |it| FormerRules::have_returned(index, (name, text), modified_ns(it));
-            let has_returned = found.as_ref().map_or(Ok(false), has_returned)?;
-            let is_copy = |it: fs::Metadata| {
-                let is_restored = copied::may_have_brought_rules(index, modified_ns(&it))?;
-                Ok::<_, Error>(is_restored || it.ctime() > it.mtime().saturating_add(SAVE_S_MAX))
-            };
-            let why = if tree.are_rules_being_written(name) {
-                "a program is still writing it"
-            } else if text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
-                "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
-            } else if may_uncover(last, text) && found.map_or(Ok(false), is_copy)? {
-                "an older copy seems to have replaced it, and lacks some rules or allows more; check it, and save it again"
-            } else if has_returned && self.may_publish(last_text(index)?, index, tree, root)? {
-                "it is as it was before, perhaps from an older copy, and would send files that were kept back; check it, and save it again"
-            } else {
-                continue;
-            };
-            return Err(Error::Paused(Error::io(&path, why).to_string()));
         }
         Ok(())
+    }
+
+    /// Why one rule file cannot take over from its `last` text.
+    pub(super) fn flaw(
+        &self,
+        name: &str,
+        last: &str,
+        index: &Index,
+        tree: &Tree,
+        root: &Path,
+    ) -> Result<Option<&'static str>> {
+        let text = self.text_at(name).unwrap_or_default();
+        let is_outranked = || name.rsplit_once('/').is_some_and(|it| self.covers(it.0, true));
+        if last.is_empty() || last == text || is_outranked() {
+            return Ok(None);
+        }
+        let path = locate(root, name);
+        let found = fs::metadata(&path).ok();
+        let age = found.as_ref().and_then(|it| it.modified().ok()?.elapsed().ok());
+        let has_returned = |it| FormerRules::have_returned(index, (name, text), modified_ns(it));
+        let has_returned = found.as_ref().map_or(Ok(false), has_returned)?;
+        let is_copy = |it: fs::Metadata| {
+            let is_restored = copied::may_have_brought_rules(index, modified_ns(&it))?;
+            Ok::<_, Error>(is_restored || it.ctime() > it.mtime().saturating_add(SAVE_S_MAX))
+        };
+        let why = if tree.are_rules_being_written(name) {
+            "a program is still writing it"
+        } else if text.is_empty() && age.is_some_and(|age| age > time_since_boot()) {
+            "it is empty, perhaps from a power cut; write the rules again, or delete it to have none"
+        } else if may_uncover(last, text) && found.map_or(Ok(false), is_copy)? {
+            "an older copy seems to have replaced it, and lacks some rules or allows more; check it, and save it again"
+        } else if has_returned && self.may_publish(last_text(index)?, index, tree, root)? {
+            RETURNED
+        } else {
+            return Ok(None);
+        };
+        Ok(Some(why))
     }
 }
 

@@ -5,6 +5,7 @@
 //! would publish something that was never synced.
 
 use std::{
+    collections::BTreeMap,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -12,14 +13,16 @@ use std::{
 use cranny_format::{Hash, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{Ignores, sections};
+use super::{Ignores, files::last_text, sections};
 use crate::{
-    Result,
+    Result, SkipReason, Skipped,
     disk::{Local, Tree},
     index::Index,
 };
 
 const REMEMBERED_MAX: usize = 256;
+
+pub(super) const RETURNED: &str = "it is as it was before, perhaps from an older copy, and would send files that were kept back; check it, and save it again";
 
 /// The digests of rule files that were replaced, oldest first, each with the time that it had when it came back.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,6 +55,35 @@ impl FormerRules {
 }
 
 impl Ignores {
+    /// Goes on with the last text of each such file that has only lost rules, so that the folder
+    /// need not stop. It lists those.
+    pub fn keep_outgoing(
+        &mut self,
+        index: &Index,
+        tree: &Tree,
+        root: &Path,
+    ) -> Result<Vec<Skipped>> {
+        let (last, mut kept) = (last_text(index)?, BTreeMap::new());
+        for (name, old) in sections(&last) {
+            if self.text_at(name).is_some_and(|new| only_lifts(old, new))
+                && self.flaw(name, old, index, tree, root)? == Some(RETURNED)
+            {
+                kept.insert(name, old);
+            }
+        }
+        if !kept.is_empty() {
+            let written = std::mem::take(self);
+            for (name, text) in sections(&written.text).filter(|it| written.text_at(it.0).is_some())
+            {
+                self.add(name, kept.get(name).unwrap_or(&text), root);
+            }
+            self.foreign = written.foreign;
+        }
+        let list =
+            |name: &str| Skipped { path: name.into(), reason: SkipReason::Failed(RETURNED.into()) };
+        Ok(kept.into_keys().map(list).collect())
+    }
+
     /// Whether these rules may send a file that the `last` ones kept back, and that was never synced.
     pub(super) fn may_publish(
         &self,
@@ -72,6 +104,13 @@ impl Ignores {
         })?;
         Ok(found.into_inner())
     }
+}
+
+/// Whether the old rules are the new ones and some more, none of which lets a file through.
+fn only_lifts(old: &str, new: &str) -> bool {
+    let mut left = new.lines().peekable();
+    old.lines().all(|line| left.next_if_eq(&line).is_some() || !line.trim_start().starts_with('!'))
+        && left.next().is_none()
 }
 
 fn digest(file: (&str, &str)) -> Hash {

@@ -36,6 +36,9 @@ pub struct Brake {
     /// The files of repositories that have gone uncounted since the last lull. So has this.
     #[serde(skip)]
     pub(crate) packed: BTreeMap<DocPath, Duration>,
+    /// The old paths of those that passed under new names. So has this.
+    #[serde(skip)]
+    pub(crate) origins: BTreeMap<DocPath, DocPath>,
 }
 
 impl Brake {
@@ -55,6 +58,7 @@ impl Brake {
     pub fn expire(&mut self, window: Duration, now: Duration) {
         if !self.is_closed() {
             self.passed.retain(|_, at| at.abs_diff(now) < window);
+            self.origins.retain(|path, _| self.passed.contains_key(path));
             if self.packed.values().all(|at| at.abs_diff(now) >= window) {
                 self.packed.clear();
             }
@@ -100,6 +104,7 @@ impl Brake {
     /// Counts from nothing, since the user has seen what happened.
     pub fn reset(&mut self) {
         self.passed.clear();
+        self.origins.clear();
         self.packed.clear();
     }
 }

@@ -113,7 +113,8 @@ fn is_all_new(
         is_at(offset) || growth > 0 && is_at(offset + growth)
     };
     Ok(match chunks.len() {
-        0 | 1 => has_packed_format(parent.path),
+        0 => has_packed_format(parent.path),
+        1 => has_packed_format(parent.path) && !is_kept(0),
         count => ![count / 2, count - 1, 0].into_iter().any(is_kept),
     })
 }
