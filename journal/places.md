@@ -20,7 +20,8 @@ A thief can erase markers, but cannot name a count. An admin with no count yet s
 **The exception.** A store for content only, reached by each device in its own way, can hold the only copies, so a save in the wrong place is lost. There a missing sign stops
 puts and deletions, and so the refill too. Letting repairs through was considered: the refill could never end, and would ask for every blob every 10 s.
 
-**A wrong guess.** A card first put its notice on all homes, and counted a notice as proof of the place. Its second attempt then believed the empty mount point.
+**Wrong guesses.** I took a store that misses its first marker for too rare to matter. A drawn story met one at once: a second admin suspected it, and `done` waited. The admin that
+brought the store in now says so in a remark, which holds until any admin says that the marker is there. A card first put its notice on all homes, and counted a notice as proof of the place. Its second attempt then believed the empty mount point.
 
-**Not covered.** A place that is wrong only between two looks. An admin of an earlier release, which refills without telling. A thief who erases most homes' markers while a new admin
+**Not covered.** A place that is wrong only between two looks. A store that misses its first marker, if the admin that added it never runs again: that needs `store restored`. An admin of an earlier release, which refills without telling. A thief who erases most homes' markers while a new admin
 has the wrong place for another store.

@@ -13,6 +13,7 @@ use cranny_format::{
     envelope::Place,
     epoch::{EpochId, Stratum},
     limits::SMALL_RECORD_BYTES_MAX,
+    manifest::Fact,
     pickup::write_quorum,
 };
 use cranny_protocol::revocation::Fault;
@@ -68,6 +69,10 @@ impl Space {
         }
         if self.is_own_drive(store) {
             return self.require_right_place(store).await.map(|()| Sight::Space);
+        }
+        if self.with(|it| it.awaits_first_marker(store) && !it.restores.has_count_on(store)) {
+            self.vouch_for(store)?;
+            self.accept_place(store)?;
         }
         let is_suspect = || self.with(|it| !it.own_suspicions_of(store, Fault::Blank).is_empty());
         let expected = if is_suspect() { Sight::Blank } else { Sight::Space };
@@ -141,13 +146,16 @@ impl Space {
         }
     }
 
-    /// Tells the other devices what this admin suspects, and what is settled. What fails stays due.
+    /// Tells the other devices what this admin has found. What fails stays due.
     #[boxed]
-    pub(crate) async fn tell_of_places(&self) -> Result<()> {
-        if self.with(State::untold_suspicions).is_empty() || !self.is_seated()? {
+    pub(crate) async fn tell_of_places(
+        &self,
+        untold: for<'s> fn(&'s State) -> Vec<Fact>,
+    ) -> Result<()> {
+        if self.with(untold).is_empty() || !self.is_seated()? {
             return Ok(());
         }
-        let draft = |state: &State| match state.untold_suspicions() {
+        let draft = |state: &State| match untold(state) {
             facts if facts.is_empty() => Err(Error::Waiting("another task has told of that store")),
             facts => Ok(Draft::from(facts)),
         };
@@ -263,7 +271,7 @@ impl Space {
         match self.reach.put(&Cover::READ_LEASE, store, tag, TRIAL, Traffic::Control).await {
             // A full store takes no sign either, and must not hold up a cut-off.
             Err(error) if !error.is_full() => Err(error),
-            _ => self.tell_of_places().await,
+            _ => self.tell_of_places(State::untold_suspicions).await,
         }
     }
 }

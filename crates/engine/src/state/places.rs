@@ -55,6 +55,23 @@ pub(crate) struct Suspicion {
 #[derive(Serialize, Deserialize)]
 struct Settled(Hash);
 
+/// An admin's word that a store has missed its first marker, and so has reason to show nothing, or that it
+/// has one by now.
+#[derive(Serialize, Deserialize)]
+struct FirstMarker {
+    store: StoreId,
+    is_put: bool,
+}
+
+impl Remark for FirstMarker {
+    const KIND: Kind = Kind::new(253, Role::Admin, Keep::All);
+    type Subject = StoreId;
+
+    fn subject(&self) -> StoreId {
+        self.store
+    }
+}
+
 impl Remark for Suspicion {
     const KIND: Kind = Kind::new(250, Role::Admin, Keep::Latest);
     type Subject = Hash;
@@ -169,6 +186,25 @@ impl State {
         let may_tell = || self.is_acting_admin() && self.format() >= Format::Three;
         let own = self.places.suspicions.iter();
         own.filter(|it| may_tell() && !self.is_told(&it.subject())).map(Fact::remark).collect()
+    }
+
+    /// Whether an admin has said that a store missed its first marker, and none that it has one.
+    pub fn awaits_first_marker(&self, store: StoreId) -> bool {
+        self.remarks.about::<FirstMarker>(&store).map(|it| it.value.is_put).max() == Some(false)
+    }
+
+    /// What this admin has yet to say of that. Another would take such a store for a wiped one.
+    pub fn untold_of_markers(&self) -> Vec<Fact> {
+        let word = |&store: &StoreId| {
+            let is_put = !self.places.vouched.contains(&store);
+            let is_due = match is_put {
+                true => self.awaits_first_marker(store) && self.restores.has_count_on(store),
+                false => self.remarks.about::<FirstMarker>(&store).next().is_none(),
+            };
+            is_due.then(|| Fact::remark(&FirstMarker { store, is_put }))
+        };
+        let may_tell = self.is_acting_admin() && self.format() >= Format::Three;
+        self.standing.top.stratum.stores.iter().filter(|_| may_tell).filter_map(word).collect()
     }
 
     fn is_told(&self, suspicion: &Hash) -> bool {

@@ -85,6 +85,7 @@ impl Space {
         });
         let owed = self.with(State::cuts_owed);
         try_concurrently(STORES_AT_ONCE, sweeps).await?;
+        self.tell_of_places(State::untold_of_markers).await?;
         let planned = self.planned_stores();
         self.remove_late_twins().await.or_else(Error::unless_transient)?;
         // A sweep withdraws the cut-offs that a backup has undone, and the caller may not run again soon.
@@ -177,6 +178,7 @@ impl Space {
             let _ = self.release_left_deposits().await;
             let _ = self.share_misgivings().await;
             self.tell_of_restores().await?;
+            self.tell_of_places(State::untold_of_markers).await?;
             self.watch_emptied_epochs()?;
             let is_admin = self.with(State::is_acting_admin);
             let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
