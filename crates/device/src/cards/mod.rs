@@ -51,11 +51,17 @@ impl Device {
     /// there was any. Each space's [`keep_card`](cranny_engine::Space::keep_card) does the rest.
     #[boxed]
     pub async fn replace_card(&self, new: Option<Stub>) -> Result<bool> {
+        // A predecessor may be another machine of the same name, so its card ends only if no other is meant.
+        let ends_predecessors = new.is_none() && self.wallet().stubs()?.live.is_none();
         let mut spaces = BTreeMap::new();
         for slot in self.slots()? {
             let mut known = Vec::new();
             if let Some(session) = self.open_session(slot.id) {
-                known = [session.space.standing_cards()?, session.earlier_cards()?].concat();
+                let earlier = match ends_predecessors {
+                    true => session.earlier_cards()?,
+                    false => session.space.earlier_cards(&[]),
+                };
+                known = [session.space.standing_cards()?, earlier].concat();
             }
             spaces.extend(slot.space().zip(Some(known)));
         }

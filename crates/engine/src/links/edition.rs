@@ -71,8 +71,8 @@ impl Space {
         // A queued version or pin can be lost with this disk, and other keepers would wait for it for ever.
         self.flush().await?;
         let known = self.with(|state| state.links.all.get(&id).and_then(|row| row.shown));
-        let latest = self.read_head(ticket).await?.map(|head| head.number);
-        let previous = latest.max(known.map(|(_, number)| number));
+        let (known, latest) = (known.map(|(_, number)| number), self.read_head(ticket).await?);
+        let previous = latest.as_ref().map(|head| head.number).max(known);
         if previous.is_none() {
             self.confirm_link_recorded(id).await?;
         }
@@ -90,6 +90,12 @@ impl Space {
             && self
                 .pin_of(id)
                 .is_none_or(|it| it.rank == Rank::after(None) && it.version == version.id);
+        // A link that follows is put at each save, and must not be late on a store that limits requests.
+        let is_routine = !was_begun
+            && content.is_some()
+            && self.pin_of(id).is_some_and(|it| it.follows)
+            && self.has_sole_edition(id)?;
+        let sole = latest.filter(|head| is_routine && Some(head.number) == known);
         self.edit_link(id, |row| row.unswept = true)?;
 
         self.clear_removed_stores(ticket).await?;
@@ -108,7 +114,8 @@ impl Space {
             }
         }
         // Before the head, since a keeper that has seen that may begin the next edition.
-        let is_sole = is_first || self.delete_other_parts(ticket, number, hashes.len()).await?;
+        let is_sole = is_first
+            || self.delete_other_parts(ticket, number, hashes.len(), sole.as_ref()).await?;
         let edition =
             Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
         self.put_head(ticket, &edition).await?;

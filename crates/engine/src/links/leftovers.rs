@@ -26,12 +26,16 @@ const PAUSE_AFTER_FIND: Duration = Duration::from_secs(15 * 60);
 
 impl Space {
     /// Deletes every part but the first `count` of edition `number`. Returns whether each store did so.
+    ///
+    /// `sole` is the edition before, if the stores had nothing else. Only its parts are deleted on a
+    /// store that still shows no more.
     #[boxed]
     pub(super) async fn delete_other_parts(
         &self,
         ticket: &Ticket,
         number: u64,
         count: usize,
+        sole: Option<&Edition>,
     ) -> Result<bool> {
         let mut stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
         let copies = stores.len();
@@ -40,13 +44,25 @@ impl Space {
             copies == 1
                 || self.reach.trouble(*store).is_none_or(|it| it.kind == StoreErrorKind::Full)
         });
-        let parts = Vec::from_iter(ticket.link_key().other_parts(number, count).map(|it| it.name));
-        let sweeps = stores.iter().map(|store| {
+        let key = &ticket.link_key();
+        let sweeps = stores.into_iter().map(|store| async move {
+            let mut parts = Vec::from_iter(key.other_parts(number, count).map(|it| it.name));
+            if let Some(sole) = sole {
+                let had = sole.parts.as_ref().map_or(0, Vec::len);
+                let has_part = |number, index| {
+                    self.reach.holds(store, key.part(number, index).name, Traffic::Content)
+                };
+                if !has_part(sole.number, had).await? && !has_part(number, count).await? {
+                    parts = Vec::from_iter((0..had).rev().map(|at| key.part(sole.number, at).name));
+                }
+            }
             let deletions =
-                parts.iter().map(|name| self.reach.delete(*store, *name, Traffic::Content));
-            try_concurrently(DELETIONS_AT_ONCE, Vec::from_iter(deletions))
+                parts.into_iter().map(|name| self.reach.delete(store, name, Traffic::Content));
+            let deletions = Vec::from_iter(deletions);
+            try_concurrently(DELETIONS_AT_ONCE, deletions).await
         });
-        match Result::<Vec<_>>::from_iter(concurrently(copies, Vec::from_iter(sweeps)).await) {
+        let sweeps = Vec::from_iter(sweeps);
+        match Result::<Vec<_>>::from_iter(concurrently(copies, sweeps).await) {
             Err(Error::Unavailable { .. }) if copies > 1 => Ok(false),
             deleted => deleted.map(|swept| swept.len() == copies),
         }
