@@ -6,8 +6,9 @@
 
 **Cause.** The first had enrolled an admin, and its keys went when it was stopped.
 
-**Fix.** A file in the home marks a recovery that has not ended. The next one revokes what the kit has given this device since.
+**Fix.** A file in the home marks each space whose recovery has not ended. The next one revokes what the kit has given this device since.
 
 **Cost.** That recovery includes a revocation.
 
-**Tests.** `crates/page/tests/keys.test.js`: "a recovery that is stopped and repeated".
+**Tests.** `crates/page/tests/keys.test.js`: "a recovery that is stopped and repeated". `another-recovery-hides-a-stopped-one` showed
+that one mark for all spaces is not enough.

@@ -2,12 +2,14 @@
 
 use std::{fs, path::PathBuf};
 
+use cranny_format::{SpaceId, card::trace_of};
+
 use crate::{Device, Error, Result, Session};
 
 impl Device {
-    /// Notes that a recovery begins. If earlier ones never ended, returns when the first of those began.
-    pub fn begin_recovery(&self) -> Result<Option<u64>> {
-        let mark = self.recovery_mark();
+    /// Notes that a space's recovery begins. If earlier ones never ended, returns when the first of those began.
+    pub fn begin_recovery(&self, space: SpaceId) -> Result<Option<u64>> {
+        let mark = self.recovery_mark(space);
         let earlier = fs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
         if earlier.is_none() {
             let now = self.options().runtime.wall().as_secs();
@@ -32,11 +34,11 @@ impl Device {
             space.revoke(&Vec::from_iter(left.iter().map(|it| it.id)), None)?;
         }
         // Another recovery may have removed it.
-        let _ = fs::remove_file(self.recovery_mark());
+        let _ = fs::remove_file(self.recovery_mark(space.id()));
         Ok(!left.is_empty())
     }
 
-    fn recovery_mark(&self) -> PathBuf {
-        self.home().dir().join("recovering")
+    fn recovery_mark(&self, space: SpaceId) -> PathBuf {
+        self.home().dir().join(format!("recovering-{}", trace_of(space)))
     }
 }

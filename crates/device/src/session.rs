@@ -120,6 +120,7 @@ impl Session {
             .into_iter()
             .map(|admin| admin.id)
             .partition(|id| leaving.iter().any(|it| it.id == *id));
+        staying.retain(|id| !self.space.is_yet_to_enter(*id));
         // This device needs no look at the stores.
         staying.sort_by_key(|id| *id != self.space.device());
         if out.is_empty() {

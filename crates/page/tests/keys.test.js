@@ -171,6 +171,26 @@ test("a journey that has left files can be finished", async (t) => {
   assert.ok(!fs.existsSync(laptop.space));
 });
 
+for (const hasPassphrase of [false, true]) {
+  test(`word of files left outlasts the restart after a journey, with${hasPassphrase ? "" : "out"} a passphrase`, async (t) => {
+    const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+    const laptop = await admit(t, ana, "ana", "laptop");
+    laptop.write({ ".leads.txt.swp": "one\n" });
+    const tab = await open(t, await laptop.url());
+    if (hasPassphrase) {
+      await tab.press("This device");
+      await setPassphrase(tab);
+      await tab.finish("The passphrase is set");
+    }
+    for (const name of ["Travel", "Remove from this device…", "Remove them"]) await tab.press(name);
+    await Promise.all([tab.page.waitForEvent("websocket"), tab.press("Keep them")]);
+    if (!hasPassphrase) return tab.sees("STILL ON THIS DEVICE");
+    await tab.sees("Cranny is locked");
+    await tab.sees("files or keys may still be on this device");
+    assert.doesNotMatch(await tab.page.content(), /leads|Newsroom/);
+  });
+}
+
 test("the passphrase takes word that the device was revoked after an offline journey", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
   const laptop = await admit(t, ana, "ana", "laptop");

@@ -95,15 +95,20 @@ impl Shared {
         self.has_held_secrets.store(true, Relaxed);
     }
 
-    /// Waits until no command needs this very process, and sends all later ones on to the next.
-    pub async fn take_no_more_commands(&self) {
+    /// Waits until no command needs this very process, and sends all later ones on to the next. It says
+    /// whether it did: those commands may have changed what `may_end` says.
+    pub async fn take_no_more_commands(&self, may_end: impl Fn() -> bool) -> bool {
         let close_if_free = |door: &mut Door| {
             door.is_ending = door.bound == 0;
             door.is_ending
         };
-        while !self.door.send_if_modified(close_if_free) {
+        while may_end() {
+            if self.door.send_if_modified(close_if_free) {
+                return true;
+            }
             let _ = self.door.subscribe().wait_for(|door| door.bound == 0).await;
         }
+        false
     }
 }
 

@@ -112,9 +112,9 @@ pub async fn forget_departed_space(cx: &Context) {
         let has_work = !slots.is_empty() || !device.held_cards()?.is_empty();
         Ok(open.any(|it| it.mount.dir().is_some()) || has_work && device.home().has_passphrase()?)
     };
-    let may_purge = cx.shared().settings.is_daemon && matches!(would_stop_work(), Ok(false));
-    if let Some(purge) = Purge::of(cx).filter(|_| may_purge) {
-        cx.shared().take_no_more_commands().await;
+    if let Some(purge) = Purge::of(cx).filter(|_| cx.shared().settings.is_daemon)
+        && cx.shared().take_no_more_commands(|| matches!(would_stop_work(), Ok(false))).await
+    {
         purge.arm().once_all_is_said(cx).await
     }
 }

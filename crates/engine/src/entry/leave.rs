@@ -93,12 +93,17 @@ impl Space {
         let Some(me) = others.iter().find(|it| it.id == self.me).cloned() else { return Ok(false) };
         others
             .retain(|it| it.role == Role::Admin && !it.revoked && it.profile.tag != me.profile.tag);
-        for other in others {
+        for other in others.into_iter().filter(|it| !self.is_yet_to_enter(it.id)) {
             if self.is_staying(other.id).await? && !self.is_departing(other.id).await? {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether the news shows another device as let in, but not as having entered. Its invite may expire first.
+    pub fn is_yet_to_enter(&self, device: DeviceId) -> bool {
+        device != self.me && self.is_caught_up() && self.with(|it| it.is_yet_to_enter(device))
     }
 
     /// Whether another admin has keys, and nothing says that it is about to lose them or its role.

@@ -109,8 +109,13 @@ impl State {
 
     /// Whether this device's invite counts as unused until it writes something.
     pub fn owes_first_word(&self) -> bool {
-        self.chains.get(self.me).head.sequence == 0
-            && self.remarks.all::<Spent>().any(|said| said.value.1 == Some(self.me))
+        self.is_yet_to_enter(self.me)
+    }
+
+    /// Whether an invite was spent on a device that has written nothing. It may never collect its answer.
+    pub fn is_yet_to_enter(&self, device: DeviceId) -> bool {
+        self.chains.get(device).head.sequence == 0
+            && self.remarks.all::<Spent>().any(|said| said.value.1 == Some(device))
     }
 
     /// Whether a person has cancelled an invite on another device than the one that made it.

@@ -2,7 +2,7 @@
 
 import { fill, h } from "../lib/dom.js";
 import { BROKEN_OFF, call } from "../service/call.js";
-import { refresh } from "../service/live.js";
+import { isBackUnlocked, live, refresh } from "../service/live.js";
 import { showFailure } from "../words/failure.js";
 import { progressWords } from "../words/progress.js";
 import { showReply } from "../words/replies.js";
@@ -68,8 +68,15 @@ export const task = async (title, request, { env, file, head, takes, onFailure, 
   if (failure?.cure === "Unneeded") sheet.element?.close();
   // A lock replaces the program, and so breaks its own call off.
   await sheet.end(request === "Lock" && failure === BROKEN_OFF ? null : failure && showFailure(failure));
+  if (!live.about && isLeaving(request)) await sheet.outlastRestart(Boolean(failure));
   return !failure;
 };
+
+/**
+ * The program starts afresh once a space has left it, and that clears the screen.
+ * @type {(request: Request) => boolean}
+ */
+const isLeaving = (request) => typeof request === "object" && ("Travel" in request || "Forget" in request);
 
 /** A task's dialog, which opens only if it is needed. */
 class Sheet {
@@ -112,6 +119,25 @@ class Sheet {
     this.open();
   }
 
+  /**
+   * Shows the end again when the program is back. While names must not show, it says only that there was trouble.
+   * @param {boolean} hasFailed
+   */
+  async outlastRestart(hasFailed) {
+    const words = "This has not finished, so files or keys may still be on this device. Look under Travel.";
+    const close = button("Close", () => standIn?.close());
+    /** @type {HTMLDialogElement | null} */
+    const standIn = hasFailed ? dialog(this.title, [h("p", { class: "shown-once" }, words), actions(close)]) : null;
+    if (!(await isBackUnlocked())) return;
+    standIn?.close();
+    this.reopen();
+    await this.closed();
+  }
+
+  async closed() {
+    if (this.element?.open) await new Promise((closed) => this.element?.addEventListener("close", closed));
+  }
+
   async ticked() {
     while (this.log.querySelector("input:invalid"))
       await new Promise((changed) => this.log.addEventListener("change", changed, { once: true }));
@@ -150,6 +176,6 @@ class Sheet {
     fill(this.leave, trouble ? "Close" : "OK");
     this.leave.classList.toggle("primary", !trouble);
     this.leave.focus({ preventScroll: true });
-    if (this.element?.open) await new Promise((closed) => this.element?.addEventListener("close", closed));
+    await this.closed();
   }
 }

@@ -78,6 +78,17 @@ export const whileShown = (element, onNews) => {
 /** @type {() => Extract<desktop.Standing, object>["Ready"] | undefined} */
 export const thisDevice = () => only(live.about ? [live.about.standing] : [], "Ready")[0];
 
+/**
+ * Ends once the program has answered, with whether the device is ready for use.
+ * @type {() => Promise<boolean>}
+ */
+export const isBackUnlocked = () =>
+  new Promise((resolve) => {
+    const update = () => live.about && observers.delete(update) && resolve(Boolean(thisDevice()));
+    observe(update);
+    update();
+  });
+
 /** @type {() => string[]} */
 export const spaces = () => thisDevice()?.spaces ?? [];
 
