@@ -37,9 +37,11 @@ def check() -> str:
         if not CONTROL:
             lend(world, ana)
             await_vaulted(world, ana, 6_000_000)
+            lend(world, ana, "1h")  # or the last `sync` may go on to vault the new file, and to change the keys for that
         (ana.folder / "recording").unlink()
         ana.do("sync")
         time.sleep(8)
+        rig.expect(CONTROL or ana.do("status")[0]["vaulted_bytes"] >= 6_000_000, "setting up: the garbage has left the vault")
         for store in world.stores:
             fill(store)
         put(ana, "new", os.urandom(100_000))

@@ -20,8 +20,14 @@ fn lender(world: &World) -> Device {
     desk
 }
 
+/// On a busy machine `status` may give up before the space is open, and then knows nothing of the vault.
 fn status(device: &Device) -> Value {
-    device.json("status news").remove(0)
+    let mut line = Value::Null;
+    until("an answer in time", || {
+        line = device.json("status news").remove(0);
+        !line["trouble"].to_string().contains("stores did not answer in time")
+    });
+    line
 }
 
 #[test]
