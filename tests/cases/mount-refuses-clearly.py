@@ -43,11 +43,9 @@ def check() -> str:
 
         stop(ana)
         refuses(ana, "cranny run", "mount", ana.folder, place)
-        # This `cranny run` sees an empty /dev.
-        hide = 'mount -t tmpfs none /dev && exec "$@"'
-        daemon: subprocess.Popen[bytes] = ana.spawn(
-            ["unshare", "-m", "sh", "-c", hide, "-", rig.program("cranny"), "--home", ana.home, "run"]
-        )
+        # This `cranny run` sees an empty /dev. The program is opened first, since it may lie in /dev/shm.
+        hide = 'exec 3<"$0" && mount -t tmpfs none /dev && exec /proc/self/fd/3 "$@"'
+        daemon: subprocess.Popen[bytes] = ana.spawn(["unshare", "-m", "sh", "-c", hide, rig.program("cranny"), "--home", ana.home, "run"])
         said = b""
         while b"Running." not in said:
             line = rig.present(daemon.stdout).readline()

@@ -2,6 +2,8 @@
 
 use std::{thread::sleep, time::Duration};
 
+use cranny_store::server::Faults;
+
 use crate::{
     harness::{Device, Ended, World, field, holds_text, lines, until},
     terminal::Seat,
@@ -61,7 +63,11 @@ fn a_card_that_is_replaced_damaged_or_wiped_says_so() {
     let (server, objects) = world.store("cards", Default::default());
     desk.ok(&format!("card new --store {}", server.url()));
     crate::harness::files(&objects).iter().for_each(|file| std::fs::write(file, "lost").unwrap());
-    assert!(desk.ok("status").contains("CARD NO LONGER WORKS"));
+    let status = desk.ok("status");
+    assert!(status.contains("CARD NO LONGER WORKS"), "{status}");
+    server.set_faults(Faults { down: true, ..Faults::default() });
+    let status = desk.ok("status");
+    assert!(status.contains("CARD NO LONGER WORKS"), "{status}");
 }
 
 #[test]

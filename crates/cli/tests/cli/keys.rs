@@ -149,15 +149,19 @@ fn a_new_passphrase_makes_every_earlier_device_file_worthless() {
         fs::copy(desk.home().join("device"), remnant.home().join("device")).unwrap();
         remnant
     };
-    let is_worthless = |remnant: &crate::harness::Device| {
-        remnant.json("status")[0]["trouble"]
-            .as_str()
-            .is_some_and(|it| it.contains("no longer hold"))
+    let assert_worthless = |remnant: &crate::harness::Device| {
+        // `status` waits for two leases only, and its giving up says nothing about the keys.
+        let mut trouble = String::new();
+        crate::harness::until("the stores answer", || {
+            trouble = remnant.json("status")[0]["trouble"].to_string();
+            !trouble.contains("did not answer in time")
+        });
+        assert!(trouble.contains("no longer hold"), "{trouble}");
     };
     let unsealed = copy(&desk, "unsealed");
     desk.env = vec![("CRANNY_NEW_PASSPHRASE", "weak")];
     desk.ok("passphrase");
-    assert!(is_worthless(&unsealed));
+    assert_worthless(&unsealed);
 
     let mut weak = copy(&desk, "weak");
     weak.env = vec![("CRANNY_PASSPHRASE", "weak")];
@@ -168,7 +172,9 @@ fn a_new_passphrase_makes_every_earlier_device_file_worthless() {
     desk.env = vec![("CRANNY_PASSPHRASE", "much stronger")];
     assert!(desk.ok("status").contains("without the passphrase"));
     desk.ok("sync");
-    assert!(is_worthless(&weak) && !desk.ok("status").contains("without the passphrase"));
+    assert_worthless(&weak);
+    let status = desk.ok("status");
+    assert!(!status.contains("without the passphrase"), "{status}");
     desk.write("news/later.txt", "still a member");
     desk.ok("sync");
 }

@@ -9,7 +9,12 @@ use cranny_api::{
 };
 use cranny_device::{Session, Slot};
 use cranny_engine::{CardGap, CardHealth, Doubt, Error, StoreErrorKind, suits_cards};
-use cranny_format::{card::Card, epoch::StoreSpec, keys, limits::HOMES_MAX};
+use cranny_format::{
+    card::{Card, Mark},
+    epoch::StoreSpec,
+    keys,
+    limits::HOMES_MAX,
+};
 use cranny_store::probe;
 use futures::future::join_all;
 
@@ -263,6 +268,10 @@ pub async fn health(cx: &Context) -> Result<Option<Health>> {
         Some(Ok(CardHealth::Cancelled)) => Health::Broken(Text::of("it was cancelled")),
         Some(Err(Error::Unavailable { url, cause })) if cause.kind == StoreErrorKind::Refused => {
             Health::Broken(Text(format!("{url} refuses the credential that is printed on it")))
+        }
+        // A loss is noted at once, and telling the card of it can take up the rest of the time.
+        _ if wallet.stubs()?.live.is_some_and(|it| it.has(Mark::Broken)) => {
+            Health::Broken(Text::of(Doubt::Gap))
         }
         Some(Err(_)) | None => Health::Unknown,
     }))
