@@ -126,7 +126,13 @@ impl Folder {
     /// Looks for changes, and gives the status with them. A folder that cannot be looked at fails.
     #[boxed]
     pub async fn question(&self) -> Result<(FolderStatus, Question)> {
-        let (status, shared) = (self.scan().await?, self.0.clone());
+        let (mut status, shared) = (self.scan().await?, self.0.clone());
+        if status.paused.is_none() {
+            let state = &mut *shared.state.lock();
+            if state.vanished.hold_stragglers(|stamp| state.shuffles.place_of(stamp).is_some()) {
+                status = state.status(&shared.meter);
+            }
+        }
         if let Some(reason) = status.paused {
             return Err(Error::Paused(reason));
         }

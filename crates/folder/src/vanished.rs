@@ -269,6 +269,26 @@ impl Vanished {
         }
     }
 
+    /// Holds the end of a held burst without waiting out its grace, so that its user sees all of it.
+    /// It says whether there was one.
+    pub fn hold_stragglers(&mut self, has_moved: impl Fn(&Stamp) -> bool) -> bool {
+        if self.files_held().all(|path| self.brake.alone.contains(path)) {
+            return false;
+        }
+        let moved = BTreeSet::from_iter(self.turned_up.values());
+        let unjudged = self.paths.iter().filter(|(path, gone)| {
+            (gone.since.is_some() || gone.braked && self.ripe.contains(*path))
+                && gone.can_be_held()
+                && !moved.contains(path)
+                && !gone.stamp.as_ref().is_some_and(&has_moved)
+        });
+        let has_files = unjudged.clone().any(|(_, gone)| gone.braked);
+        if has_files {
+            self.hold(Vec::from_iter(unjudged.map(|(path, _)| path.clone())));
+        }
+        has_files
+    }
+
     /// Lets the held deletions go, and counts their files.
     pub fn confirm(&mut self, is_meant: impl Fn(&DocPath) -> bool) -> u64 {
         let (count, held) =
