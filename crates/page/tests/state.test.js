@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import fs from "node:fs";
 import test from "node:test";
 import { open } from "./browser.js";
-import { newsroom, until } from "./programs.js";
+import { Computer, newsroom, until } from "./programs.js";
 
 test("work is unsaved while the store is out, and a mass deletion waits for an answer", async (t) => {
   const photos = Object.fromEntries(Array.from({ length: 60 }, (_, index) => [`photos/${index}`, `${index}`]));
@@ -116,6 +116,18 @@ test("a lock or a stop clears the page, which then carries on", async (t) => {
     await unlock(passphrase);
   }
   await tab.sees("source.txt");
+});
+
+test("a slow setup leaves no dialog in front of the first screen", async (t) => {
+  const computer = new Computer(t);
+  const tab = await open(t, await computer.url());
+  await tab.enter({ "Your name": "ana", "This device’s name": "laptop" });
+  const [program] = computer.running();
+  process.kill(program, "SIGSTOP");
+  await tab.press("Continue");
+  await tab.sees("Stop waiting");
+  process.kill(program, "SIGCONT");
+  await tab.sees(tab.front.getByText("Make a new space"));
 });
 
 test("a program that has frozen is not called safe", async (t) => {

@@ -25,6 +25,7 @@ const LINES_MAX = 20;
  * @property {(reply: Reply) => boolean} [takes] Sees each reply first, and says whether that is enough.
  * @property {(failure: Failure) => void} [onFailure] Hears of it before the user does.
  * @property {boolean} [comesBack] Whether it goes on when it is dismissed, and shows its result all the same.
+ * @property {boolean} [leadsOn] Whether the next screen shows its success, so that no dialog stays in front of that.
  */
 
 /** Whether a task has begun that no dialog shields yet from a second click. */
@@ -47,7 +48,7 @@ addEventListener(
  * Runs a request in front of the user. It says whether that finished, once the user has seen the end.
  * @type {(title: string, request: Request, options?: Options) => Promise<boolean>}
  */
-export const task = async (title, request, { env, file, head, takes, onFailure, comesBack } = {}) => {
+export const task = async (title, request, { env, file, head, takes, onFailure, comesBack, leadsOn } = {}) => {
   if (isStarting || isEcho) return false;
   const sheet = new Sheet(title, head);
   const { failure } = await call(request, {
@@ -65,7 +66,7 @@ export const task = async (title, request, { env, file, head, takes, onFailure, 
   if (failure) onFailure?.(failure);
   if (comesBack && failure !== BROKEN_OFF) sheet.reopen();
   await refresh();
-  if (failure?.cure === "Unneeded") sheet.element?.close();
+  if (failure ? failure.cure === "Unneeded" : leadsOn) sheet.element?.close();
   // A lock replaces the program, and so breaks its own call off.
   await sheet.end(request === "Lock" && failure === BROKEN_OFF ? null : failure && showFailure(failure));
   if (!live.about && isLeaving(request)) await sheet.outlastRestart(Boolean(failure));

@@ -54,7 +54,7 @@ export const setUp = () => {
         field("This device’s name", device, "You will pick it from a list if it is ever lost."),
       ],
       "Continue",
-      () => task("Setting up", { Init: { device: device.value, member: member.value } }),
+      () => task("Setting up", { Init: { device: device.value, member: member.value } }, { leadsOn: true }),
     ),
     cardOffer(),
   );
@@ -64,7 +64,7 @@ export const setUp = () => {
 export const locked = () => {
   const secret = input({ type: "password" });
   const unlock = () => {
-    task("Unlocking", "Unlock", { env: { CRANNY_PASSPHRASE: secret.value } });
+    task("Unlocking", "Unlock", { env: { CRANNY_PASSPHRASE: secret.value }, leadsOn: true });
     secret.value = "";
   };
   return gate(
