@@ -130,6 +130,10 @@ impl Folder {
         let mut deleted = None;
         while !wanted.is_empty() {
             self.fetch(wanted.iter().map(|(path, _)| path.clone()).collect()).await?;
+            // A round that began before any driver came only looks, and drops its wishes unmet.
+            let unmet =
+                wanted.iter().map(|(path, _)| path).filter(|it| self.holds(it) == Ok(false));
+            self.fetch(unmet.cloned().collect()).await?;
             for (path, doc) in std::mem::take(&mut wanted) {
                 let is_there = shared.space.entry(&path)?.is_some();
                 if self.holds(&path)? || is_there && count > 1 {

@@ -128,8 +128,15 @@ impl Space {
             (!self.with(State::has_last_key)).then_some(()).ok_or(Error::Forbidden(
                 "this device has the last key to the vault; make it an admin again, and then repeat this",
             ))?;
-            // It cannot resign now, and does so for want of the key if it is an admin again.
-            return self.drop_keys();
+            let has_key = |state: &State| {
+                state.live_vaults().any(|(id, _)| state.vaults.custody.held.contains_key(&id))
+            };
+            let was_lender = self.with(has_key);
+            self.drop_keys()?;
+            return (!was_lender).then_some(()).ok_or(Error::Forbidden(
+                "this device has destroyed its key to the vault, but only an admin can resign; if it is \
+                 ever made one again, repeat this, or revocations wait for it until it has run",
+            ));
         }
         for _ in 0..TRIES {
             self.see_deeds_through().await?;
