@@ -145,12 +145,15 @@ fn a_look_at_a_renamed_folder_holds_no_deletion() {
 fn a_question_lists_the_end_of_a_burst_that_is_still_in_its_grace() {
     with_two(async |a, b| {
         let names = save_stories(a, b).await;
-        names[..25].iter().for_each(|name| a.remove(name));
-        assert_eq!(a.sync().await.held_deletions, 25);
+        for burst in names[..25].chunks(15) {
+            burst.iter().for_each(|name| a.remove(name));
+            a.sync().await;
+        }
+        assert_eq!(a.status().held_deletions, 10);
         names[25..29].iter().for_each(|name| a.remove(name));
         a.rename(&names[29], "moved.txt");
         let (shown, asked) = a.folder.question().await.unwrap();
-        assert_eq!(shown.held_deletions, 29);
+        assert_eq!(shown.held_deletions, 14);
         sync_all(&[a, b]).await;
         let (later, asked_later) = a.folder.question().await.unwrap();
         assert_eq!(asked.digest(shown.holds()), asked_later.digest(later.holds()));
