@@ -6,7 +6,8 @@
 
 **Cause.** Permanent changes were reported by their new path, and a deletion has none.
 
-**Fix.** They fail the command, by name or by number. The device's new files then stay, and are named.
+**Fix.** They fail the command, by name or by number. Those of the device's new files that have the bytes of a superseded version then stay, and are named.
+Keeping all of them was the first attempt, and left a thief's planted files. A device that never saw the earlier version still deletes the copy, which its history keeps.
 
 **Cost.** The user has to look at those herself.
 

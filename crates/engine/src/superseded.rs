@@ -3,13 +3,13 @@
 //! Its rows outlive the history, as backups do. So they hold only short hashes of titles and bytes.
 //! Beside them are the ids of the documents that were ever deleted.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use cranny_format::{DeviceId, DocId, DocPath, Hash, document::Node};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Db, Result, Space, VersionRef,
+    Db, Entry, Result, Space, VersionRef,
     state::catalogue::{VersionRow, file_info, version_of},
     tables::{self, Key, Table, Tx},
 };
@@ -41,7 +41,25 @@ impl Space {
         self.superseded(Table::Superseded.key((false, place(path))))
     }
 
-    /// Those of them that had this size and hash or, with `None`, were folders.
+    /// Those of these files whose bytes some superseded version had, at any path.
+    pub fn copies_of_superseded(&self, files: &[Entry]) -> Result<Vec<DocPath>> {
+        let (mut wanted, mut span) = (BTreeMap::<_, Vec<_>>::new(), 0..0);
+        for Entry { path, file, .. } in files {
+            let Some(file) = file else { continue };
+            let at = (false, place(path));
+            let key = Table::Superseded.key((at, likeness(Some((file.size, file.hash))))).0;
+            span = Table::Superseded.key(at).0.len()..key.len();
+            wanted.entry(key[span.clone()].to_vec()).or_default().push(path.clone());
+        }
+        let mut copies = Vec::new();
+        for row in tables::rows(&self.db, Table::Superseded.key(false)) {
+            let found = row?.0.get(span.clone()).and_then(|it| wanted.remove(it));
+            copies.extend(found.into_iter().flatten());
+        }
+        Ok(copies)
+    }
+
+    /// The superseded versions at a path that had this size and hash or, with `None`, were folders.
     pub fn superseded_like(
         &self,
         path: &DocPath,

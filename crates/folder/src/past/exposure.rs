@@ -118,7 +118,9 @@ impl Folder {
         }
         if deletions.count() > 0 {
             let added = exposure.changed.iter().filter(|one| one.before.is_none());
-            let added = BTreeSet::from_iter(added.flat_map(|one| &one.after));
+            let added = added.flat_map(|one| self.0.space.entry(one.after.as_ref()?).transpose());
+            let added = added.collect::<Result<Vec<_>, _>>()?;
+            let added = BTreeSet::from_iter(self.0.space.copies_of_superseded(&added)?);
             for one in rewrites.extract_if(.., |it| it.like.is_none() && added.contains(&it.path)) {
                 done.note_failed(&one.path, "it may be the last copy of a file that the device deleted; look at it, and delete it yourself");
             }
