@@ -6,10 +6,10 @@
 
 **Cause.** Nobody asked beyond the first empty position. Only the admins of the time could read a tally, and only at the end of a move.
 
-**Fix.** `logs/beyond.rs` asks beyond the ends, reads the tallies when there is a new admin, and publishes what it finds. A device that has the entries puts them back, and `done` waits until then.
+**Fix.** `logs/beyond.rs` asks beyond the ends, reads the tallies when there is a new admin, and publishes what it finds. A device that has the entries puts them back, and `done` waits until then. The look of a start stays owed until the logs have been read: with a short staleness the first round comes before that, and the next about 20 s later.
 
 If no such device is left, the saves behind the gap stay unread. Applying them would let the closing claim the missing manifests, which a sleeper may still hold. Restating them would put a thief's edits under the admin's name.
 
 **Cost.** Six positions of each writer's log at a start, hourly and before a closing, which takes a round trip more. A thief who makes a gap in its own log makes the user type `--without`.
 
-**Tests.** `gap-in-a-log-hides-later-saves-unnoticed`, `kit-misses-saves-behind-an-erased-entry`, `later-admin-misses-an-erased-save`. `limit_the_kit_lacks_the_saves_behind_an_erased_entry` pins what is left.
+**Tests.** `gap-in-a-log-hides-later-saves-unnoticed`, `gap-in-a-quiet-log-goes-unnoticed`, `kit-misses-saves-behind-an-erased-entry`, `later-admin-misses-an-erased-save`. `limit_the_kit_lacks_the_saves_behind_an_erased_entry` pins what is left.

@@ -70,6 +70,11 @@ impl State {
 }
 
 impl Space {
+    /// Whether the logs have been read to what seem their ends, and the homes have requests to spare.
+    pub(super) fn can_look_for_gaps(&self) -> bool {
+        self.is_caught_up() && !self.reach.are_homes_short()
+    }
+
     /// Looks beyond some logs' ends: hourly, when there is a new admin, who has no tallies, or `now`.
     #[boxed]
     pub(crate) async fn look_for_gaps(&self, now: bool) -> Result<()> {
@@ -85,7 +90,7 @@ impl Space {
         let is_due = last.is_none_or(|(at, known)| {
             wall.abs_diff(at) >= PAUSE.as_secs() || !admins.is_subset(&known)
         });
-        if !(now || is_due) || !self.is_caught_up() || self.reach.are_homes_short() {
+        if !(now || is_due) || !self.can_look_for_gaps() {
             return Ok(());
         }
         // The devices of a large space share the work.

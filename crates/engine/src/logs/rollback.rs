@@ -217,7 +217,7 @@ impl Space {
     /// changed, as it does when the stores go back to before a save.
     #[boxed]
     pub(crate) async fn watch_own_log(&self) -> Result<Next> {
-        let (mut checked, mut rounds) = (None, Vec::new());
+        let (mut checked, mut rounds, mut has_cause) = (None, Vec::new(), true);
         while self.is_resident() {
             self.reach.until_at_ease().await;
             let (bell, ends) = (self.rings().changes, self.latest_ends());
@@ -229,11 +229,12 @@ impl Space {
             // A bell that rings with no news before or after it may be for a save behind a gap.
             rounds.push((bell, self.with(|state| state.chains.vector())));
             rounds.drain(..rounds.len().saturating_sub(4));
-            let has_cause = match &rounds[..] {
-                [first, before, after, last] => before.0 != after.0 && first.1 == last.1,
-                early => early.len() == 1,
-            };
-            self.look_for_gaps(has_cause && !self.with(State::is_large)).await?;
+            if let [first, before, after, last] = &rounds[..] {
+                has_cause |= before.0 != after.0 && first.1 == last.1;
+            }
+            // The first round may come before the first reading has ended. Its look is then still owed.
+            let now = self.can_look_for_gaps() && std::mem::take(&mut has_cause);
+            self.look_for_gaps(now && !self.with(State::is_large)).await?;
             self.mend_gaps().await?;
             self.read_beneath_new_claims().await?;
             self.confirm_ends(self.with(State::is_large) && !self.news.is_relaying()).await?;
