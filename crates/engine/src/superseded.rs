@@ -41,7 +41,7 @@ impl Space {
         self.superseded(Table::Superseded.key((false, place(path))))
     }
 
-    /// Those of these files whose bytes some superseded version had, at any path.
+    /// Those of these files whose bytes some superseded version had at another path.
     pub fn copies_of_superseded(&self, files: &[Entry]) -> Result<Vec<DocPath>> {
         let (mut wanted, mut span) = (BTreeMap::<_, Vec<_>>::new(), 0..0);
         for Entry { path, file, .. } in files {
@@ -53,8 +53,15 @@ impl Space {
         }
         let mut copies = Vec::new();
         for row in tables::rows(&self.db, Table::Superseded.key(false)) {
-            let found = row?.0.get(span.clone()).and_then(|it| wanted.remove(it));
-            copies.extend(found.into_iter().flatten());
+            let (key, _) = row?;
+            let Some(paths) = key.get(span.clone()).and_then(|it| wanted.get_mut(it)) else {
+                continue;
+            };
+            // A repack supersedes the same bytes in their own place.
+            let is_elsewhere = |path: &mut DocPath| {
+                !key.starts_with(&Table::Superseded.key((false, place(path))).0)
+            };
+            copies.extend(paths.extract_if(.., is_elsewhere));
         }
         Ok(copies)
     }
