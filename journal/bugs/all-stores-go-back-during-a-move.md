@@ -11,3 +11,7 @@
 **Cost.** That of [the gate](../deletion-gate.md).
 
 **Tests.** In `tests/cases`: `all-stores-go-back-during-a-move`, `second-restore-during-a-sweep-deletes-only-copies`, `rescue-deletes-the-restored-copy`, `cut-short-copy-releases-the-escrow`, `move-deletes-on-puts-that-were-dropped` and `mover-with-little-disk-finishes`.
+
+**A regression.** CI found that the second restore lost the photos again once a sweep waited out a drain. That restore had taken the newest commit, and the sweep deleted the
+older marker, so the admin took its own epoch for abandoned and never put its deposits back. The sweep now secures the commit just before that deletion. By reading, a restore
+between those two requests still strands it.
