@@ -15,3 +15,4 @@
 **A regression.** CI found that the second restore lost the photos again once a sweep waited out a drain. That restore had taken the newest commit, and the sweep deleted the
 older marker, so the admin took its own epoch for abandoned and never put its deposits back. The sweep now secures the commit just before that deletion. By reading, a restore
 between those two requests still strands it.
+It does so only before a drain. Doing it before every marker kept `done` from coming while a thief spoiled every name, which `r07_the_thief_spoils_every_name…` showed.

@@ -273,8 +273,11 @@ impl Space {
         // To delete the absent blobs, each would have to be downloaded from its new place. They are only read back.
         let due = names.iter().filter(|it| it.blob().is_none_or(|it| !absent.contains(&it.blob)));
         self.delete_objects(&Vec::from_iter(due.map(|name| (store, *name)))).await?;
-        // The store may have gone back again. With no commit and no older marker, the newest keys look abandoned.
-        self.secure_commit().await?;
+        // The store may have gone back again. With no commit and no older marker, the newest keys would
+        // look abandoned during the drain that the spared names wait for.
+        if !spared.is_empty() {
+            self.secure_commit().await?;
+        }
         self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await?;
         names.push(stratum.key.marker().name.into());
         Ok(names)
