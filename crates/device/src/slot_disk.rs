@@ -16,6 +16,8 @@ use crate::{Database, Home, Result, Slot, SlotState, database_path};
 
 /// Deposits leave this much of the disk to the database, which must record the move's progress.
 const SPARE_BYTES: u64 = 4 << 20;
+/// The same for a lone deposit, without which a move on a single store cannot go on.
+const SPARE_BYTES_MIN: u64 = 256 << 10;
 
 /// One space's part of a home directory, as the engine sees it.
 pub struct SlotDisk {
@@ -88,10 +90,15 @@ impl Disk for SlotDisk {
         let Some(bytes) = bytes else {
             return unless_absent(&dir, fs::remove_file(path)).map(drop);
         };
+        let is_lone =
+            || self.deposits().is_ok_and(|all| all.into_iter().all(cranny_engine::is_remains));
         let write = || {
             files::create_private_dir_if_absent(&dir)?;
             let room = Directory::open(&dir)?.room();
-            if room.is_some_and(|room| room < bytes.len() as u64 + SPARE_BYTES) {
+            if room.is_some_and(|room| {
+                let spare = room.saturating_sub(bytes.len() as u64);
+                spare < SPARE_BYTES_MIN || spare < SPARE_BYTES && !is_lone()
+            }) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             let mut file = files::private_file().open(path)?;

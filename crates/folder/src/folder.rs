@@ -157,7 +157,7 @@ impl Folder {
         }
         self.0.rescan();
         // Stores that refuse what is queued must not keep others' files from arriving.
-        let (flush, pass) = (Box::pin(self.0.space.flush()), Box::pin(self.pass()));
+        let (flush, pass) = (Box::pin(self.0.space.finish_saves()), Box::pin(self.pass()));
         let (flushed, status) = tokio::join!(biased; flush, pass);
         flushed?;
         let status = status?;

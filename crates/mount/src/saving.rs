@@ -236,7 +236,7 @@ impl Volume {
             return Ok(());
         };
         let written = self.space.status().written;
-        self.space.flush().await?;
+        self.space.finish_saves().await?;
         if self.space.status().saved < written {
             return Err(Error::Waiting("the stores have not confirmed the last save").into());
         }

@@ -71,6 +71,7 @@ pub(crate) struct Freight {
     repeat: Arc<tokio::sync::Mutex<()>>,
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
+    unasked: vouching::Unasked,
     escrow: escrow::Escrow,
     /// The memory for blobs that are read before a deletion, and after it. Those that wait for room in
     /// the escrow hold the first, and so cannot keep the second from its own place.
@@ -94,6 +95,7 @@ impl Default for Freight {
             repeat,
             hedges: Semaphore::new(HEDGES_MAX),
             receipts,
+            unasked: vouching::Unasked::default(),
             escrow,
         }
     }

@@ -4,7 +4,7 @@
 //! keys, asks before it is signed, and a manifest that has waited asks before its save returns. So does a
 //! device that hears of [another's loss](super::told).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     content_only::Size,
@@ -14,6 +14,7 @@ use cranny_format::{
     manifest::{Fact, Manifest},
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use super::receipts::QUEUE_SECONDS_MAX;
 use crate::{
@@ -21,11 +22,29 @@ use crate::{
     state::uploads::UploadRow,
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
+    upkeep::replenish::Shortfall,
 };
 
 const LOOKS_AT_ONCE: usize = 16;
 
+/// The uploads of late manifests that this run has yet to ask for, each with its manifest's sequence.
+#[derive(Default)]
+pub(super) struct Unasked(Mutex<BTreeMap<UploadId, u64>>);
+
 impl Space {
+    /// [`Self::flush`], for a caller that waits for its manifests to count as saved.
+    #[boxed]
+    pub async fn finish_saves(&self) -> Result<()> {
+        self.flush().await?;
+        let due = self.freight.unasked.0.lock().clone();
+        if due.is_empty() { Ok(()) } else { self.vouch(&|it| due.contains_key(it)).await }
+    }
+
+    /// How much of this device's chain counts as saved, of so much that the stores have.
+    pub(crate) fn vouched_part(&self, acknowledged: u64) -> u64 {
+        self.freight.unasked.0.lock().values().map(|it| it - 1).fold(acknowledged, Ord::min)
+    }
+
     /// Has the uploads of a manifest asked for, if it has waited. It is about to count as saved.
     pub(crate) fn question_if_late(&self, manifest: &Manifest) -> Result<()> {
         let is_late = |it: &Upload| {
@@ -40,7 +59,10 @@ impl Space {
         // An archive has checks of its own, and whoever forwards a manifest rescues its content.
         let is_save = manifest.author == self.me && manifest.closing.is_none();
         let is_due = |it: &&Upload| is_save && (is_late(it) || it.epochs != [self.top().id()]);
-        self.question(uploads.filter(is_due).map(|upload| upload.id), Batch::new())
+        let due = Vec::from_iter(uploads.filter(is_due).map(|upload| upload.id));
+        self.question(due.clone(), Batch::new())?;
+        self.freight.unasked.0.lock().extend(due.into_iter().map(|it| (it, manifest.sequence)));
+        Ok(())
     }
 
     /// Notes that uploads are to be asked for, along with other `rows`.
@@ -61,6 +83,8 @@ impl Space {
     /// from this device's files. One about which a store that is out has yet to answer stays in question.
     #[boxed]
     pub(crate) async fn vouch(&self, is_due: &(dyn Fn(&UploadId) -> bool + Sync)) -> Result<()> {
+        let mut awaited = Vec::from_iter(self.freight.unasked.0.lock().keys().copied());
+        awaited.retain(is_due);
         let all = tables::values::<UploadId>(&self.db, Table::Unvouched.key(()));
         let due = all.collect::<Result<Vec<_>>>()?.into_iter().filter(is_due);
         let asks = Vec::from_iter(due).into_iter().map(|upload| self.ask_for_upload(upload));
@@ -72,6 +96,10 @@ impl Space {
         if !rows.is_empty() {
             self.db.write(rows, false)?;
         }
+        if !awaited.is_empty() {
+            self.freight.unasked.0.lock().retain(|it, _| !awaited.contains(it));
+            self.reach.announce_change();
+        }
         restored.map(drop).or_else(Error::unless_transient)
     }
 
@@ -82,7 +110,7 @@ impl Space {
         let mut doubted = self.with(|state| state.blobs_told_lost(row));
         let others = row.blobs().filter(|it| row.is_wanted(it.index) && !doubted.contains(it));
         let others = Vec::from_iter(others);
-        doubted.extend(self.unshown(row, others).await);
+        doubted.extend(self.unshown(row, others).await?);
         // That search notes what it finds.
         let searches = doubted.into_iter().map(|blob| async move {
             (blob, self.get_anywhere(row.clone(), blob).await.map(drop))
@@ -103,7 +131,7 @@ impl Space {
     #[boxed]
     pub(super) async fn lacks_any_of(&self, upload: &Upload, blobs: Vec<BlobId>) -> Result<bool> {
         let row = &UploadRow::of(upload);
-        let doubted = self.unshown(row, blobs).await.into_iter();
+        let doubted = self.unshown(row, blobs).await?.into_iter();
         let searches = doubted.map(|blob| async move { self.get_blob(row, blob).await.map(drop) });
         match try_concurrently(LOOKS_AT_ONCE, searches).boxed().await {
             Err(Error::Missing) => Ok(true),
@@ -111,24 +139,29 @@ impl Space {
         }
     }
 
-    /// Those of these blobs of which no epoch shows enough pieces at once. It fetches none whole.
-    async fn unshown(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Vec<BlobId> {
+    /// Those of these blobs of which no epoch shows enough pieces at once. It fetches none whole. One that
+    /// shows fewer than a save needs is noted, so that the rest are made.
+    async fn unshown(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Result<Vec<BlobId>> {
         let looks = blobs.into_iter().map(|blob| async move {
+            let mut is_readable = false;
             for epoch in self.with(|state| state.holders(row)) {
                 let layout = Layout::new(&self.stratum(epoch), blob);
-                let mut lacking = layout.scheme.needed;
-                for rank in self.ranks_to_try(&layout) {
+                let (ranks, mut shown) = (self.ranks_to_try(&layout), 0);
+                let quorum = layout.scheme.quorum.min(ranks.len()).max(layout.scheme.needed);
+                for rank in ranks {
                     let look =
                         self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
                     let answer = self.clock().timeout(self.reach.lease_length(), look).await;
-                    lacking -= usize::from(answer == Some(Ok(true)));
-                    if lacking == 0 {
-                        return None;
+                    shown += usize::from(answer == Some(Ok(true)));
+                    if shown == quorum {
+                        return Ok(None);
                     }
                 }
+                is_readable |= shown >= layout.scheme.needed;
             }
-            Some(blob)
+            self.note_shortfalls(is_readable.then_some(Shortfall::Blob(blob)))?;
+            Ok((!is_readable).then_some(blob))
         });
-        concurrently(LOOKS_AT_ONCE, looks).boxed().await.into_iter().flatten().collect()
+        Ok(try_concurrently(LOOKS_AT_ONCE, looks).boxed().await?.into_iter().flatten().collect())
     }
 }

@@ -209,7 +209,7 @@ impl Duty {
                 Box::pin(async { Ok(Next::Idle) })
             }
             Self::News => Box::pin(async { space.news().poll().await.map(|()| Next::Again) }),
-            Self::Outbox => Box::pin(async { space.flush().await.map(|()| Next::Idle) }),
+            Self::Outbox => Box::pin(async { space.finish_saves().await.map(|()| Next::Idle) }),
             Self::Admit => Box::pin(space.admit_joiners()),
             Self::StateRevocations => Box::pin(space.state_revocations()),
             Self::CutOff => Box::pin(async { Ok(space.start_cut_offs()) }),
