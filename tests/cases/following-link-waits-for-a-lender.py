@@ -1,4 +1,4 @@
-"""A reporter shares a file of 1 MB with `--follow`. It grows old enough for the vault, and the lender is switched off for the night.
+"""A reporter shares a file of 3 MB with `--follow`. It grows old enough for the vault, and the lender is switched off for the night.
 
 She strikes a name from its end, and `sync` exits 0. Her device has the whole file and runs, and every store is up.
 Right: the link shows the save within 30 s. It gives the name for as long as the lender is off.
@@ -21,7 +21,7 @@ def check() -> str:
         server.start()
         ana = join(world, server, "ana")
         ana.start()
-        body = os.urandom(990_000)
+        body = os.urandom(3_000_000)  # more than the largest chunk, so the edit always reuses one
         put(ana, "report.pdf", body + b"The source is the deputy mayor.")
         link = ana.do("share", ana.folder / "report.pdf", "--follow")[0]["link"]
         lend(world, server)
