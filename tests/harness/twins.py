@@ -3,11 +3,13 @@
 import contextlib
 import os
 import shutil
+import threading
 import time
 from collections.abc import Callable
 
 import rig
 from folders import put
+from rig import present
 from world import Device, World
 
 
@@ -62,3 +64,38 @@ def saves_on_waking(world: World, old: Device, path: str) -> bool:
     with contextlib.suppress(rig.Short):
         rig.wait_until(lambda: has_said(world, old, "saved", path) or has_said(world, old, "stopped", path), 40, "the old laptop")
     return has_said(world, old, "saved", path)
+
+
+class Image:
+    """An image of `old`'s running machine, which saves a file. Its puts reach the stores only when it is told.
+
+    It has the original's boot and lock file, so it cannot tell that it is a copy. No device may be running.
+    """
+
+    def __init__(self, world: World, old: Device) -> None:
+        self.world, self.old, self.has_landed = world, old, threading.Event()
+        before, new = [store.disk() for store in world.stores], copy_of(world, old)
+        (new.home / "lock").unlink()
+        os.link(old.home / "lock", new.home / "lock")
+        put(new, "letter", b"from the image\n")
+        new.do("sync")
+        self.puts = [{name: present(it.value) for name, it in store.disk().items() if it.put_by == new.name} for store in world.stores]
+        for store, disk in zip(world.stores, before):
+            store.heal(disk)
+
+    def land(self) -> None:
+        for store, puts in zip(self.world.stores, self.puts):
+            for name, body in puts.items():
+                store.apply("new", "PUT", name, body)
+        self.has_landed.set()
+
+    def land_just_after_the_original(self) -> None:
+        """Has them land 1.5 s after the original has begun to put under the same names."""
+        timers: list[object] = []
+
+        def watch(who: str, method: str, name: str, _: bytes) -> int:
+            if (who, method) == (self.old.name, "PUT") and name in self.puts[0] and not timers:
+                timers.append(self.world.loop.call_later(1.5, self.land))
+            return 0
+
+        self.world.stores[0].retry_after = watch

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
     sync::Arc,
 };
 
@@ -15,12 +14,11 @@ use cranny_format::{
     manifest::Fact,
 };
 use futures::future::OptionFuture;
-use parking_lot::Mutex;
 
 use crate::{
-    Batch, Change, Error, Fetch, Outcome, Result, Sink, Space, Target, VersionRef, Written,
+    Batch, Change, Error, Fetch, Outcome, Result, Space, Target, VersionRef, Written,
     blobs::Transfer,
-    content::{self, Item, SMALL_SHIFT, Wanted},
+    content::{self, Buffer, Item, SMALL_SHIFT, Wanted},
     logs::{Draft, SEAT_TAKEN},
     state::{
         State, Update, bundles,
@@ -106,7 +104,11 @@ impl Space {
         }
         let (runtime, key) = (self.runtime(), self.content_key());
         let size: u64 = items.iter().map(|item| item.source.size()).sum();
-        let is_brief = (1..=1 << SMALL_SHIFT).contains(&size) && self.claims.has_spare();
+        let is_small = (1..=1 << SMALL_SHIFT).contains(&size);
+        if is_small {
+            self.check_spare().await?;
+        }
+        let is_brief = is_small && self.claims.has_spare();
         let prepared = OptionFuture::from(is_brief.then(|| self.prepare_put()));
         let stored = content::store(&runtime, &key, &transfer, items);
         let stored = tokio::join!(biased; stored, self.look_ahead(), prepared).0?;
@@ -175,7 +177,8 @@ impl Space {
         });
         let uploads = Vec::from_iter(uploads);
         transfer.confirm(uploads).await?;
-        let commit = |_: &mut _, update: &mut Update| {
+        let commit = |state: &mut State, update: &mut Update| {
+            transfer.keep_spare_blob(update, state.chains.get(self.me).head.sequence);
             update.tx.batch.append(&mut remember(&outcomes));
             Ok(())
         };
@@ -466,27 +469,5 @@ impl Plan {
             }));
         }
         written
-    }
-}
-
-/// A sink in memory.
-pub(crate) struct Buffer(Mutex<Vec<u8>>);
-
-impl Buffer {
-    pub fn new(size: u64) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(vec![0; size as usize])))
-    }
-
-    pub fn take(&self) -> Vec<u8> {
-        std::mem::take(&mut self.0.lock())
-    }
-}
-
-impl Sink for Buffer {
-    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut buffer = self.0.lock();
-        let target = buffer.get_mut(offset as usize..offset as usize + bytes.len());
-        target.ok_or(io::ErrorKind::WriteZero)?.copy_from_slice(bytes);
-        Ok(())
     }
 }

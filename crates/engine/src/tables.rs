@@ -241,6 +241,11 @@ pub enum Table {
     /// `false`: when this device last looked beyond the logs' ends, and the admins then. `true`, epoch,
     /// device, position: those three, of a claim beneath which it has yet to read.
     LogDoubts = 0x43,
+    /// `false`, sequence: that, and the spare in which that manifest saved, until its entry is read back.
+    /// `true`, that upload: the plain bytes of its blob.
+    SpareBlob = 0x44,
+    /// Device: when the end of its log was last confirmed.
+    ConfirmedAt = 0x45,
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
     /// No key: this admin's count on each store, and what is owed to those that have gone back.

@@ -43,6 +43,7 @@ impl Claims {
     pub fn forget_spares(&self) {
         let spares = std::mem::take(&mut *self.spares.lock());
         self.reserved.lock().retain(|upload| !spares.contains(upload));
+        self.inherited.lock().extend(spares);
     }
 
     /// Notes that no write of another copy's counts any more.

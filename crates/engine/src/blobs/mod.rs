@@ -18,6 +18,7 @@ mod receipts;
 mod remains;
 mod resume;
 mod sizes;
+mod spare_blobs;
 mod throttle;
 mod told;
 mod transfer;

@@ -65,6 +65,8 @@ pub(crate) struct Transfer {
     /// The record of the upload last fetched from. A large file's is long to read for each blob.
     latest_row: Mutex<Option<Arc<UploadRow>>>,
     blob_keeper: Option<Arc<dyn BlobKeeper>>,
+    /// The spare that it uses, and that one's blob once it has one.
+    pub(super) spare_used: Mutex<Option<(UploadId, Option<Bytes>)>>,
 }
 
 impl Transfer {
@@ -103,6 +105,7 @@ impl Transfer {
             passes,
             latest_row,
             blob_keeper: None,
+            spare_used: Mutex::default(),
         }
     }
 
@@ -196,6 +199,7 @@ impl Transfer {
         } else if wanted == [(SMALL_SHIFT, 1)]
             && let Some(spare) = space.claims.spares.lock().pop()
         {
+            *self.spare_used.lock() = Some((spare, None));
             return Ok(vec![self.claim(spare)]);
         }
         // Leaving as much room as is taken means that no crashed upload keeps smaller ones out.
@@ -337,6 +341,9 @@ impl Blobs for Transfer {
                 .entry(blob.upload)
                 .and_modify(|blobs| *blobs = (*blobs).max(blob.index + 1));
         }
+        if let Some((_, kept)) = self.spare_used.lock().as_mut().filter(|it| it.0 == blob.upload) {
+            *kept = Some(plain.clone());
+        }
         let (space, receipts) = (self.space.clone(), self.receipts.clone());
         let clearance = self.clearance.clone();
         let copy = self.blob_keeper.clone().map(|keeper| (keeper, plain.clone()));
@@ -390,6 +397,11 @@ impl Blobs for Transfer {
 
     async fn get(&self, blob: BlobId) -> Result<Bytes> {
         let pass = self.passes.lock().remove(&blob);
+        if let Some((_, Some(plain))) =
+            self.spare_used.lock().clone().filter(|it| it.0 == blob.upload)
+        {
+            return Ok(plain);
+        }
         let row = self.row(blob.upload)?;
         // An archive is never vaulted, and its reader cannot stop to read the news.
         let is_archive = !self.described.is_empty();

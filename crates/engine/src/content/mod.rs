@@ -2,6 +2,7 @@
 //!
 //! Nothing here knows about stores or epochs: [`Blobs`] hides them.
 
+mod buffer;
 mod codec;
 mod cut;
 mod load;
@@ -30,6 +31,7 @@ use cranny_format::{
 use tokio::sync::oneshot;
 
 pub(crate) use self::{
+    buffer::Buffer,
     codec::Decoder,
     load::{load, placed},
     plan::{LARGE_FILE_BYTES, Reservation},

@@ -34,6 +34,11 @@ const CLOCK_SLACK: Duration = Duration::from_secs(3600);
 const USED: &str = "another device has used this invite; ask for a new one";
 const EXPIRED: &str = "this invite has expired, by this device's clock; ask for a new one";
 
+/// Why a device that needs only most of its home stores waits for one.
+const STOPS_AS_A_COPY: &str = "A copy of this device's disk is in use elsewhere, so this one is stopping, and \
+                               needs that store to publish its last changes. If the store is gone for good, run \
+                               `cranny store destroyed` on an admin's device";
+
 impl Space {
     /// Makes this device's pickup, saves the anchor, and asks the invite's sponsor for entry.
     ///
@@ -121,7 +126,10 @@ impl Space {
                 // A fork may outlast every try, and the user must learn of the copy.
                 let error = Some(Box::pin(space.yield_to_twin()).await)
                     .filter(|it| *it != Obstacle::Forked.error());
-                let error = error.unwrap_or(Error::Cloned);
+                let mut error = error.unwrap_or(Error::Cloned);
+                if let Error::Unavailable { cause, .. } = &mut error {
+                    cause.message = format!("{}. {STOPS_AS_A_COPY}", cause.message);
+                }
                 return Err(space.reach.stop(error));
             }
             return Ok(space);

@@ -16,9 +16,8 @@ use super::{Kept, open::parse_head};
 use crate::{
     Error, LinkStage, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
-    content::{self, Wanted},
+    content::{self, Buffer, Wanted},
     reach::{Cover, Need},
-    save::Buffer,
     tasks::concurrently,
 };
 
@@ -162,8 +161,12 @@ impl Space {
     /// that it has not heard of, so the first edition must not be put before that.
     #[boxed]
     pub(super) async fn confirm_link_recorded(&self, id: LinkId) -> Result<()> {
-        self.hold_clean_epoch().await?;
         let sharer = self.with(|state| Some(state.links.all.get(&id)?.shared.as_ref()?.0));
+        self.flush().await?;
+        if sharer == Some(self.me) {
+            self.outlast_twins().await?;
+        }
+        self.hold_clean_epoch().await?;
         // Another device's record may have landed in an old log after a drain had read that. Once
         // the log is closed, this device knows whether it has to forward the record.
         if sharer != Some(self.me)
@@ -172,7 +175,7 @@ impl Space {
         {
             return Err(Error::Waiting("the keys are changing, and the link may not be saved yet"));
         }
-        self.flush().await
+        Ok(())
     }
 
     #[boxed]

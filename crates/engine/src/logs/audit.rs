@@ -8,8 +8,9 @@ use std::time::Duration;
 use cranny_format::{Hash, epoch::EpochId};
 use serde::{Deserialize, Serialize};
 
+use super::SEAT_TAKEN;
 use crate::{
-    Result, Space,
+    Error, Result, Safeguard, Space,
     reach::Need,
     state::{Update, chains::Verified},
     tables::{self, Table},
@@ -64,6 +65,32 @@ impl Space {
         // No reading is left that would show a restore before the next entry is put.
         *self.writer.whole_at.lock() = None;
         Ok(Next::Idle)
+    }
+
+    /// Returns once no copy of this device can overwrite what it has saved so far, unless by a late put.
+    /// Whatever rests on an entry and cannot be taken back waits for this.
+    #[boxed]
+    pub(crate) async fn outlast_twins(&self) -> Result<()> {
+        self.outlast_twins_up_to(u64::MAX).await
+    }
+
+    /// The same for the manifests up to a sequence.
+    #[boxed]
+    pub(crate) async fn outlast_twins_up_to(&self, sequence: u64) -> Result<()> {
+        if !self.keeps(Safeguard::LookForTwin) {
+            return Ok(());
+        }
+        if let Some(last) = self.unaudited()?.into_iter().rfind(|it| it.sequence <= sequence) {
+            self.clock().sleep(self.wait_for(&last)).await;
+            self.read_own_back().await?;
+        }
+        let is_uncarried = self.with(|state| state.chains.get(self.me).forked > 0)
+            && self.missed_manifests()?.iter().any(|(it, _)| it.author == self.me);
+        match (self.has_twin(), is_uncarried) {
+            (true, _) => Err(Error::Cloned),
+            (false, true) => Err(SEAT_TAKEN),
+            (false, false) => Ok(()),
+        }
     }
 
     /// Reads back every entry that is not audited yet, and says whether none was replaced.
@@ -142,9 +169,15 @@ impl Space {
             self.put_entries_again(gone.iter().filter_map(|row| kept.get(&row.position)).collect())
                 .await?;
         }
+        let (forked, last) = self.with(|state| {
+            // A closing may yet show a twin.
+            let last = audited.iter().max().filter(|_| state.archive.unread.is_empty());
+            (state.chains.get(self.me).forked, state.chains.surely_saved().min(*last.unwrap_or(&0)))
+        });
+        let blobs = self.forget_spare_blobs(|sequence| forked < sequence && sequence <= last)?;
         // If a crash takes this back, they are only read once more.
         let removals = audited.into_iter().map(|sequence| (Table::Unaudited.key(sequence).0, None));
-        let removals = crate::Batch::from_iter(removals);
+        let removals = crate::Batch::from_iter(removals.chain(blobs));
         if !removals.is_empty() {
             self.db.write(removals, false)?;
         }

@@ -1,7 +1,8 @@
-//! Reading the last entry of each other device's log once more.
+//! Reading the last entry of each other device's log again.
 //!
 //! A copy of that device may have replaced it since. A later entry would show the fork, and so would
-//! either copy if it ran on. Failing both, only a reader of the first entry can tell.
+//! either copy if it ran on. Failing both, only a reader of the first entry can tell. A machine that was
+//! frozen in the middle of a put can finish it at any time, so the reader never stops asking.
 
 use std::cmp::Reverse;
 
@@ -19,6 +20,8 @@ use crate::{
 
 /// The most logs in one go. In a larger space those that grew last go first, and the rest in time.
 const ENDS_AT_ONCE: usize = 16;
+/// The longest pause between two readings of one end, in seconds. Until then each is eight times the last.
+const PAUSE_MAX: u64 = 4 * 3600;
 
 impl State {
     /// The log and position of the last entry that has been read of a device's.
@@ -31,9 +34,10 @@ impl State {
 impl Space {
     /// Reads again the ends that no copy can overwrite any more. What fails is left for the next call.
     ///
-    /// Those who read a large space's logs only through others `share` the work, and each draw one.
+    /// Those who read a large space's logs only through others `share` the work, and each draw one. One that
+    /// `has_cause` does not wait for the end of a pause.
     #[boxed]
-    pub(super) async fn confirm_ends(&self, shares: bool) -> Result<()> {
+    pub(super) async fn confirm_ends(&self, shares: bool, has_cause: bool) -> Result<()> {
         if self.reach.are_homes_short() || self.news.shares_sweeps() || !self.is_caught_up() {
             return Ok(());
         }
@@ -49,7 +53,11 @@ impl Space {
             Vec::from_iter(due.filter_map(|(id, chain)| Some((*chain, state.last_entry(id)?))))
         });
         ends.retain(|(chain, ((_, device), _))| {
-            tables::get(&*self.db, &Table::ConfirmedEnd.key(*device)) != Ok(Some(chain.head))
+            let at = tables::get(&*self.db, &Table::ConfirmedAt.key(*device)).ok().flatten();
+            let pause = |at: u64| at.abs_diff(chain.seen_at).saturating_mul(7).min(PAUSE_MAX);
+            has_cause
+                || at.is_none_or(|at| wall.abs_diff(at) > pause(at))
+                || tables::get(&*self.db, &Table::ConfirmedEnd.key(*device)) != Ok(Some(chain.head))
         });
         if shares {
             ends = ends.into_iter().sample(&mut self.rng(), 1);
@@ -68,6 +76,7 @@ impl Space {
         Box::pin(self.accept(found)).await?;
         // A power cut only has it read once more.
         let row = (Table::ConfirmedEnd.key(log.1).0, Some(encode(&head)));
-        Ok(self.db.write(Batch::from([row]), false)?)
+        let at = (Table::ConfirmedAt.key(log.1).0, Some(encode(&self.wall())));
+        Ok(self.db.write(Batch::from([row, at]), false)?)
     }
 }

@@ -15,8 +15,7 @@ use futures::{
 use crate::{
     Result, Sink, Space,
     blobs::Transfer,
-    content::{self, Wanted},
-    save::Buffer,
+    content::{self, Buffer, Wanted},
     tasks::try_concurrently,
 };
 

@@ -170,6 +170,8 @@ impl Space {
             Box::pin(self.bridge_own_gap()).await?;
             return Box::pin(self.settle()).await;
         }
+        let settled = (self.wall(), self.top().id().depth);
+        self.state.lock().chains.settled.get_or_insert(settled);
         *self.writer.knows_own_log.lock() = true;
         Ok(())
     }
@@ -232,6 +234,9 @@ impl Space {
             {
                 self.ask_members().await?;
                 continue;
+            }
+            if !entry.carried.is_empty() {
+                self.glance_behind(manifest.epoch).await?;
             }
             if !self.report_epoch(&lease).await? {
                 continue;

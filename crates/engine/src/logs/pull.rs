@@ -95,7 +95,7 @@ impl Space {
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
         caught_up.and(mended)?;
-        Box::pin(self.confirm_ends(false)).await
+        Box::pin(self.confirm_ends(false, false)).await
     }
 
     /// [`Self::read_saved`] for a cut-off, if requests are scarce. It goes before other work, and mends

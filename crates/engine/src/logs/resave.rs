@@ -4,24 +4,30 @@
 //! either side of a fork is carried or counts as saved, such files get a [repack](crate::state::repacks)
 //! from the user's own copies.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
     VersionId,
-    document::{Body, Chunk, Version},
+    document::{Body, Chunk, Content, Version},
     enrolment::Role,
     manifest::Fact,
 };
 
 use super::Draft;
 use crate::{
-    Error, Result, Space, VersionRef,
+    Error, Result, Source, Space, VersionRef,
     blobs::Transfer,
-    content::{self, Item},
+    content::{self, Buffer, Item, Wanted},
     state::{State, catalogue::VersionRow, chains::ManifestRow},
     tables::{self, Table},
     upkeep::replenish::Shortfall,
 };
+
+/// A larger file is saved again only from the folder.
+const IN_MEMORY_BYTES_MAX: u64 = 64 << 20;
 
 /// Whether a draft says only what saving again needs to, which even a copy that is stopping may.
 pub(super) fn only_saves_again(draft: &Draft) -> bool {
@@ -50,7 +56,8 @@ impl Space {
     /// [whole](Self::is_whole). Returns whether all are whole.
     #[boxed]
     pub(super) async fn save_forked_files_again(&self) -> Result<bool> {
-        if self.with(State::exposed_up_to) == 0 {
+        let exposed = self.with(State::exposed_up_to);
+        if exposed == 0 {
             return Ok(true);
         }
         self.claims.forget_spares();
@@ -73,6 +80,9 @@ impl Space {
                 }
             }
         }
+        if is_whole && may_save {
+            self.db.write(self.forget_spare_blobs(|sequence| sequence <= exposed)?, false)?;
+        }
         self.note_lost(freed).map(|()| is_whole)
     }
 
@@ -88,21 +98,55 @@ impl Space {
     fn exposed_versions(&self) -> Result<Vec<Version>> {
         let (last, mut versions) = (self.with(State::exposed_up_to), Vec::new());
         let saved = self.with(|state| state.chains.surely_saved());
+        // Both sides may have put a blob under one of these names.
+        let (mut shared, mut finished) = (self.spare_blobs()?, BTreeMap::new());
+        shared.retain(|_| self.with(|state| state.chains.get(self.me).forked > 0));
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(self.me)) {
             let manifest = row?.signed.unverified()?;
-            if manifest.sequence > last {
-                break;
-            }
             for fact in manifest.facts {
-                if let Fact::Version(version) = fact
-                    && (self.may_lack_content(&version)?
-                        || manifest.sequence > saved && self.was_undone(&version)?)
-                {
-                    versions.push(version);
+                match fact {
+                    Fact::Version(it) if manifest.sequence <= last => {
+                        versions.push((manifest.sequence, it));
+                    }
+                    Fact::Upload(it) if it.blobs.len() == 1 => {
+                        let other = finished.insert(it.id, it.blobs[0]);
+                        shared.extend(other.filter(|hash| *hash != it.blobs[0]).map(|_| it.id));
+                    }
+                    _ => {}
                 }
             }
         }
-        Ok(versions)
+        let mut exposed = Vec::new();
+        for (sequence, version) in versions {
+            let is_shared = chunks_of(&version).any(|chunk| shared.contains(&chunk.upload));
+            let row = self.version_row(VersionRef { doc: version.doc, id: version.id })?;
+            if is_shared && row.is_live()
+                || self.may_lack_content(&version)?
+                || (sequence > saved || is_shared) && self.was_undone(&version)?
+            {
+                exposed.push(version);
+            }
+        }
+        Ok(exposed)
+    }
+
+    /// A file that was saved in a spare whose blob this disk still has, if the stores have the rest.
+    async fn file_in_spare(&self, content: &Content) -> Result<Option<Arc<dyn Source>>> {
+        let kept = self.spare_blobs()?;
+        let spare = content.chunks.iter().find(|chunk| kept.contains(&chunk.upload));
+        let Some(spare) = spare.filter(|_| content.size() <= IN_MEMORY_BYTES_MAX) else {
+            return Ok(None);
+        };
+        let (transfer, file) =
+            (Transfer::with_spare_blob(self, spare.upload)?, Buffer::new(content.size()));
+        let content = self.relocated(content.clone())?;
+        let wanted = vec![Wanted { content, have: None, sink: file.clone() }];
+        match content::load(&self.runtime(), &self.content_key(), &transfer, wanted).await.remove(0)
+        {
+            Ok(()) => Ok(Some(Arc::new(file.take()))),
+            Err(error @ Error::Unavailable { .. }) => Err(error),
+            Err(_) => Ok(None),
+        }
     }
 
     /// Whether a version is live, and a compaction or a move has had leave to delete some of it.
@@ -151,8 +195,12 @@ impl Space {
     pub(super) async fn save_again(&self, old: &Version, forebears: &[VersionId]) -> Result<bool> {
         let (Some(node), Some(content)) = (&old.node, old.content()) else { return Ok(false) };
         let this = VersionRef { doc: old.doc, id: old.id };
-        for path in [node.path.clone(), self.conflict_name(&node.path, this)?] {
-            let Some(source) = self.local_file(path, content.size()).await else { continue };
+        for path in [Some(node.path.clone()), Some(self.conflict_name(&node.path, this)?), None] {
+            let source = match path {
+                Some(path) => self.local_file(path, content.size()).await,
+                None => self.file_in_spare(content).await?,
+            };
+            let Some(source) = source else { continue };
             let (runtime, transfer) = (self.runtime(), Transfer::to_save(self));
             let item = Item { doc: old.doc, source, reusable: Vec::new() };
             let mut stored =

@@ -157,23 +157,17 @@ impl Space {
             }
             first_gone -= 1;
         }
-        // With two writers, the other may have just put its own entry there, which would not show yet.
-        if first_gone < length
-            && device != self.me
-            && self.with(|it| it.chains.get(device).forked > 0)
-        {
-            self.clock().sleep(self.staleness()).await;
-            let found = self.read_entry(log, length - 1, Need::Quorum).await?;
-            if !found.is_empty() {
-                return self.accept(found).await.map(|()| false);
-            }
-        }
         // In an epoch that has been followed, the entries may have been deleted on purpose.
         if first_gone == length
             || self.leases.recheck_epoch().await?.epoch.id() != epoch
             || self.with(State::is_abandoned)
         {
             return Ok(false);
+        }
+        // With two writers, the other may have just put its own entry there, which would not show yet.
+        // So these go in this device's log, like the rest of that fork.
+        if device != self.me && self.with(|state| state.chains.has_open_fork(device)) {
+            return self.carry_instead(log, first_gone).map(|()| true);
         }
         self.reach.rare("the stores had lost the end of a log");
         *self.writer.stores_went_back.lock() = true;
@@ -193,6 +187,21 @@ impl Space {
             self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))?;
         }
         Ok(true)
+    }
+
+    /// Has another device's entries from a position on [forwarded](super::forward), once.
+    fn carry_instead(&self, (epoch, device): Log, first: u64) -> Result<()> {
+        let chain = self.with(|state| state.chains.get(device));
+        if chain.forked >= chain.head.sequence {
+            return Ok(());
+        }
+        for (_, entry) in self.entries_of(epoch, device)?.range(first..) {
+            self.doubt_uploads(&entry.manifest)?;
+        }
+        self.update(|state, update| {
+            state.chains.note_fork(update, device, chain.head.sequence);
+            Ok(())
+        })
     }
 
     /// Puts back the entries before one that has just been put, if a sole store has been out since the
@@ -237,7 +246,7 @@ impl Space {
             self.look_for_gaps(now && !self.with(State::is_large)).await?;
             self.mend_gaps().await?;
             self.read_beneath_new_claims().await?;
-            self.confirm_ends(self.with(State::is_large) && !self.news.is_relaying()).await?;
+            self.confirm_ends(self.with(State::is_large) && !self.news.is_relaying(), now).await?;
             let devices = self.with(|state| state.roster.devices.len()) as u32;
             self.clock().sleep(OWN_LOG_PAUSE + OWN_LOG_PAUSE_PER_DEVICE * devices).await;
         }
@@ -283,6 +292,7 @@ impl Space {
         self.put_tally()
             .await
             .or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })?;
+        self.outlast_twins().await?;
         let top = self.leases.hold_epoch().await?.epoch.id();
         let mut is_mended = false;
         for epoch in self.with(|state| state.standing.open.clone()) {

@@ -56,17 +56,76 @@ impl Space {
     /// new epoch, says nothing of those.
     #[boxed]
     pub(crate) async fn look_behind(&self, epoch: EpochId) -> Result<()> {
-        let heard_by = |covered| self.now() < covered + self.staleness() + AWAY_AFTER;
-        if *self.writer.looked_behind.lock() != Some(epoch)
-            && !self.reader.covered().is_some_and(heard_by)
-            && self.keeps(Safeguard::LookForTwin)
-        {
-            // A log is deleted only after its closing, so one of the two shows what it held.
-            self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
-            self.look_for_closings().await?;
+        if self.may_have_missed_a_twin(epoch) {
+            self.hear_twins().await?;
         }
         *self.writer.looked_behind.lock() = Some(epoch);
         if self.has_twin() { Err(Error::Cloned) } else { Ok(()) }
+    }
+
+    /// [`Self::look_behind`] for a queue that is being carried into `epoch`, which it strands. It reads no
+    /// archive, whose lock's holder may be waiting for that queue. A closing's heads tell enough.
+    #[boxed]
+    pub(super) async fn glance_behind(&self, epoch: EpochId) -> Result<()> {
+        if !self.may_have_missed_a_twin(epoch) || self.with(|state| state.chains.is_stranded()) {
+            return Ok(());
+        }
+        let mut queued = Vec::new();
+        for entry in tables::values::<LogEntry>(&self.db, Table::Outbox.key(())) {
+            for signed in entry?.carried {
+                queued.push((signed.unverified()?, signed.hash()));
+            }
+        }
+        let saved = self.with(|state| state.chains.saved);
+        queued.retain(|(it, _)| it.author == self.me && it.sequence > saved);
+        let Some((first, _)) = queued.first() else { return Ok(()) };
+        let is_foreign = |hash| queued.iter().all(|(_, own)| *own != hash);
+        let mut has_twin = false;
+        // A twin can have written the very same, and then gone on.
+        for position in first.position.. {
+            let found = self.read_entry((first.epoch, self.me), position, Need::Quorum).await?;
+            has_twin = found.iter().any(|it| is_foreign(it.entry.manifest.hash()));
+            if has_twin || found.is_empty() {
+                break;
+            }
+        }
+        self.take_in_admin_logs().await?;
+        self.update(|state, update| {
+            let mut heads = state.archive.unread.values().filter_map(|it| it.heads.get(&self.me));
+            if has_twin || heads.any(|head| head.sequence > saved && is_foreign(head.hash)) {
+                update.rare.push("a copy had written under the keys of a queue");
+                state.strand_queue(update);
+            }
+            Ok(())
+        })
+    }
+
+    fn may_have_missed_a_twin(&self, epoch: EpochId) -> bool {
+        let heard_by = |covered| self.now() < covered + self.staleness() + AWAY_AFTER;
+        *self.writer.looked_behind.lock() != Some(epoch)
+            && !self.reader.covered().is_some_and(heard_by)
+            && self.keeps(Safeguard::LookForTwin)
+    }
+
+    /// Reads all that a copy of this device may have added to its logs.
+    #[boxed]
+    pub(crate) async fn hear_twins(&self) -> Result<()> {
+        self.leases.hold_epoch().await?;
+        // A log is deleted only after its closing, so one of the two shows what it held.
+        self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
+        self.look_for_closings().await
+    }
+
+    /// Lets go of the spare reservation unless no image of this run, which has it too, has written since.
+    #[boxed]
+    pub(crate) async fn check_spare(&self) -> Result<()> {
+        if self.claims.has_spare()
+            && self.keeps(Safeguard::LookForTwin)
+            && !self.is_next_position_free(LOOK_LASTS).await?
+        {
+            self.claims.forget_spares();
+        }
+        Ok(())
     }
 
     /// Looks at the seat and at this device's next position while a save has other things to wait for.
@@ -74,17 +133,21 @@ impl Space {
     pub(crate) async fn look_ahead(&self) {
         // One refusal outlasts such a look, which would then be made twice.
         if self.reach.are_homes_at_ease() {
-            tokio::join!(biased; self.look_at_next_position(), self.look_at_seat());
+            // The look that counts is made before the put.
+            let _ = tokio::join!(biased; self.is_next_position_free(LOOK_LASTS / 2), self.look_at_seat());
         }
     }
 
-    async fn look_at_next_position(&self) {
+    /// Whether a look that was sent `within` this time finds nothing after this device's saved entries.
+    async fn is_next_position_free(&self, within: Duration) -> Result<bool> {
         let (sent, (epoch, next)) = (self.now(), self.own_log());
-        if !self.has_looked(epoch, LOOK_LASTS / 2)
-            && self.read_entry((epoch, self.me), next, Need::Quorum).await == Ok(Vec::new())
-        {
+        if !self.has_looked(epoch, within) {
+            if !self.read_entry((epoch, self.me), next, Need::Quorum).await?.is_empty() {
+                return Ok(false);
+            }
             self.note_look(epoch, sent);
         }
+        Ok(true)
     }
 
     /// Notes that no copy had continued the log in `epoch`, by a request that was sent at `sent`. A

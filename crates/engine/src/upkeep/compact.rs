@@ -251,6 +251,7 @@ impl Space {
             self.refresh().await?;
         }
         let survey = self.survey(self.view_of(self.me)?, &run.silenced)?;
+        self.confirm_survey(&survey).await?;
         for (draft, versions) in survey.drops() {
             let count = |_: &mut _, _: &mut _| {
                 run.versions_dropped += versions;
@@ -323,6 +324,7 @@ impl Space {
         // This device needs no published view to know what it will not build on.
         let view = self.unsaid_view()?;
         let survey = self.survey(view, &run.silenced)?;
+        self.confirm_survey(&survey).await?;
         for (draft, versions) in survey.drops() {
             let note = |state: &mut State, update: &mut _| {
                 state.edit_local(update, |local| {
@@ -337,6 +339,14 @@ impl Space {
         let ground = Ground::Garbage(&Verdict { top: survey.top, sequence: 0 });
         self.delete_blobs(&garbage, (Some(store), ground), survey.is_still, run).await?;
         self.make_room_in_vaults(&garbage, store, ground).await
+    }
+
+    /// Waits until no copy of this device can overwrite the entries that made some versions garbage.
+    async fn confirm_survey(&self, survey: &Survey) -> Result<()> {
+        if survey.census.garbage.is_empty() {
+            return Ok(());
+        }
+        self.outlast_twins_up_to(self.with(|state| state.chains.get(self.me).wrote)).await
     }
 
     /// Finds the garbage, given this device's own view.

@@ -239,6 +239,14 @@ impl Space {
                 }
             });
         });
+        // An image of this run has the same uploads under way, and may have finished one.
+        let is_unfinished = |(litter, _): &Row<Object>| {
+            let row = litter.name.blob().map(|name| self.upload_row(name.blob.upload));
+            row.is_some_and(|row| row.is_ok_and(|it| it.complete.is_none()))
+        };
+        let is_unheard = due.iter().any(is_unfinished) && self.hear_twins().await.is_err();
+        due.retain(|row| !(is_unheard && is_unfinished(row)));
+        waits_for_save |= is_unheard;
         let has_blobs = due.iter().any(|(litter, _)| litter.name.blob().is_some());
         let deletions = due.into_iter().map(|(litter, times)| async move {
             let is_rescued = matches!(litter.when, When::Saved(1..));

@@ -22,9 +22,8 @@ use super::{
 use crate::{
     Error, Obstacle, Result, Space, VersionRef,
     blobs::Transfer,
-    content::{self, Item, Wanted},
+    content::{self, Buffer, Item, Wanted},
     logs::Draft,
-    save::Buffer,
     state::{
         State, Update,
         catalogue::VersionRow,

@@ -213,8 +213,7 @@ fn an_admin_that_is_restored_with_one_home_waits_for_the_other() {
 
 /// It takes up that epoch from its own letters, after it has settled where its log ends.
 #[test]
-#[should_panic(expected = "Cloned")]
-fn limit_a_restored_admin_takes_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased() {
+fn a_restored_admin_does_not_take_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased() {
     cranny_sim::simulate(0, async |world| {
         let cluster = &Cluster::create(&world, setup()).await;
         let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
@@ -230,6 +229,11 @@ fn limit_a_restored_admin_takes_itself_for_a_copy_in_an_epoch_whose_commit_a_thi
         ben.start();
         world.sleep(secs(60)).await;
         ben.write("notes", "").await.unwrap();
+        ana.machine().resume();
+        for path in ["plan", "notes"] {
+            sees(cluster, &ana, path).await;
+        }
+        assert_eq!(ben.fate(), None);
     });
 }
 

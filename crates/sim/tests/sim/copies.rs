@@ -5,13 +5,13 @@ use std::sync::{
     atomic::{AtomicU64, Ordering::Relaxed},
 };
 
-use cranny_engine::{Env, Error, StoreErrorKind::Unreachable};
+use cranny_engine::{Env, Error, Space, StoreErrorKind::Unreachable};
 use cranny_format::{
     Hash,
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, Node, Setup, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -240,8 +240,10 @@ fn a_queued_edit_that_others_undo_for_want_of_its_content_is_not_called_saved() 
         let (admin, [one, lost]) = team(cluster, [Writer; 2]).await;
         one.write("plan", "first").await.unwrap();
         let backup = one.snapshot();
-        let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), named(log_of(&one)));
-        one.write("plan", "queued").await.unwrap_err();
+        // It is too large for the spare, whose blob this disk would keep.
+        let after_reservation = named(log_of(&one).split_off(log_end(cluster, &one) + 1));
+        let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), after_reservation);
+        one.write("plan", noise(1_100_000)).await.unwrap_err();
         let queued = one.space().status().written;
         one.machine().set_online(false);
         // The twin gives up the reservation that the edit has used.
@@ -313,7 +315,7 @@ fn a_saved_edit_outlasts_an_image_that_inherited_its_reservation() {
 
 /// The reservation cannot stay for ever, since each crash leaves one.
 #[test]
-fn limit_an_overwritten_edit_needs_its_folder_if_its_author_stays_off_for_a_day() {
+fn an_overwritten_edit_needs_no_folder_although_its_author_stays_off_for_a_day() {
     play(setup(), async |cluster| {
         let [admin, _, one, two] = edit_that_an_image_overwrote(cluster).await;
         skip_a_day(cluster).await;
@@ -323,6 +325,45 @@ fn limit_an_overwritten_edit_needs_its_folder_if_its_author_stays_off_for_a_day(
         compact(cluster, &admin).await;
         one.start();
         cluster.world().sleep(secs(120)).await;
-        assert_eq!(admin.read("plan").await, Err(Error::Missing));
+        assert_eq!(admin.read("plan").await.unwrap(), b"edited");
+    });
+}
+
+#[test]
+fn an_overwritten_edit_outlasts_a_twin_that_takes_the_seat_or_saves_in_the_same_spare() {
+    for takes_seat in [true, false] {
+        play(setup(), async |cluster| {
+            let [admin, _, one, two] = edit_that_an_image_overwrote(cluster).await;
+            if takes_seat {
+                two.skew_clock(5);
+                two.write("three", "more").await.unwrap();
+            } else {
+                // No memory is copied here, so this stands for the twin's put.
+                let is_blob = |it: &Request| {
+                    (it.from, it.verb) == (one.machine().id(), Verb::Put) && is_content(it)
+                };
+                let edit =
+                    cluster.world().with_log(|log| log.iter().map(|it| it.request).rfind(is_blob));
+                lose(cluster, &[edit.unwrap().name]).await;
+            }
+            two.go_away();
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            compact(cluster, &admin).await;
+            one.start();
+            cluster.world().sleep(secs(120)).await;
+            assert_eq!(admin.read("plan").await.unwrap(), b"edited");
+        });
+    }
+}
+
+#[test]
+fn a_stopping_copy_that_waits_for_a_home_says_that_it_is_a_copy() {
+    play(setup(), async |cluster| {
+        let (one, _) = copy_that_waits_for_a_home(cluster).await;
+        one.crash();
+        let process = one.machine().boot();
+        let why = Space::open(process.env(), anchor(&one)).await.err().unwrap().to_string();
+        assert!(why.contains("A copy of this device") && why.contains("store destroyed"), "{why}");
+        one.start();
     });
 }

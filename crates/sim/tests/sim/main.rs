@@ -27,6 +27,7 @@ mod garbage;
 mod heirs;
 mod holds;
 mod hostile;
+mod images;
 mod leftovers;
 mod lies;
 mod links;

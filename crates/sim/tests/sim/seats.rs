@@ -29,7 +29,7 @@ impl LocalFiles for Folder {
     }
 }
 
-async fn idle_copy_of(cluster: &Cluster, device: &Node) -> Node {
+pub async fn idle_copy_of(cluster: &Cluster, device: &Node) -> Node {
     let copy = cluster.clone_from(device.snapshot());
     copy.start_idle();
     copy.opened().await.unwrap();
@@ -329,8 +329,7 @@ fn limit_a_cut_off_misses_the_pickup_of_an_image_whose_twin_overwrote_its_announ
 
 /// One image saves under the old keys, and is archived. The other then shares under numbers that the archive covers.
 #[test]
-#[should_panic(expected = "its keys open a Link")]
-fn limit_done_misses_the_link_of_an_image_whose_twin_wrote_as_the_keys_changed() {
+fn done_covers_the_link_of_an_image_whose_twin_wrote_as_the_keys_changed() {
     play(setup(), async |cluster| {
         let (admin, [one, other]) = team(cluster, [Writer, Writer]).await;
         one.write("plan", "a source").await.unwrap();
@@ -348,7 +347,8 @@ fn limit_done_misses_the_link_of_an_image_whose_twin_wrote_as_the_keys_changed()
         }
         two.go_away();
         cluster.world().sleep(secs(5)).await;
-        one.share("plan").await.unwrap();
+        // It may find its twin first, and stop.
+        let _ = one.share("plan").await;
         one.go_away();
         stale.release();
         admin.reach(&other, Stage::Done).await;

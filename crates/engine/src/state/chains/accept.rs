@@ -40,6 +40,7 @@ impl State {
             update.tx.put(Table::Cursor.key((epoch, author)), &(epoch, author, cursor + 1));
             self.chains.heard.insert(author, update.now);
         }
+        self.note_if_hidden(manifest, mine);
         for signed in &entry.carried {
             let Some(carried) = signed.unverified().ok().filter(Manifest::is_valid) else {
                 continue;
@@ -59,11 +60,34 @@ impl State {
             }
         }
         self.note_closing(update, &entry.manifest, manifest)?;
-        if manifest.sequence > self.chains.get(author).archived || !update.keeps_high_water {
+        if !self.may_be_archived(update, verified)? || !update.keeps_high_water {
             let trust = if mine { Trust::Mine } else { Trust::Verified };
             self.admit(update, &entry.manifest, manifest, epoch, trust)?;
         }
         Ok(next)
+    }
+
+    /// Whether a closing may hold an entry. It holds a twin's under that number, if it did not read so far.
+    fn may_be_archived(&self, update: &Update, it: &Verified) -> Result<bool> {
+        let Manifest { author, sequence, epoch, position, .. } = it.manifest;
+        let chain = self.chains.get(author);
+        if sequence > chain.archived {
+            return Ok(false);
+        }
+        let read: Vector = update.tx.get(&Table::ClosedLogs.key(epoch))?.unwrap_or_default();
+        Ok(read.get(&author) > Some(&position) || chain.head.hash == it.entry.manifest.hash())
+    }
+
+    /// Notes what an entry shows of this device's chain, if it was written before this run in an epoch that
+    /// the run did not find at its start. Found then, it would have shown no running copy either.
+    fn note_if_hidden(&mut self, manifest: &Manifest, mine: bool) {
+        let was_hidden = |(wall, depth)| manifest.time < wall && manifest.epoch.depth > depth;
+        if !mine && self.chains.settled.is_some_and(was_hidden) {
+            let closed = manifest.closing.as_ref().and_then(|it| it.heads.get(&self.me));
+            let own = (manifest.author == self.me).then_some(manifest.sequence);
+            let shown = own.or(closed.map(|head| head.sequence)).unwrap_or(0);
+            self.chains.hidden_up_to = self.chains.hidden_up_to.max(shown);
+        }
     }
 
     /// Takes in an entry that lies beyond its log's closing, as if it had been carried.
@@ -254,7 +278,7 @@ impl State {
         if update.settled
             && !self.chains.is_taking_over
             && update.first_sequence != Some(sequence)
-            && sequence > self.chains.bridged
+            && sequence > self.chains.bridged.max(self.chains.hidden_up_to)
             && !self.may_be_recalled(update, written)
         {
             self.strand_edits(update);

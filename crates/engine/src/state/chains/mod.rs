@@ -58,6 +58,10 @@ pub(crate) struct Chains {
     /// Whether this run is taking the seat for the first time. What it finds in its log meanwhile may
     /// be the last words of the copy that it replaces, or of a self that it has forgotten.
     pub is_taking_over: bool,
+    /// When this run had read its own log to the end, in seconds, and the deepest epoch that it knew.
+    pub settled: Option<(u64, u32)>,
+    /// How far this device's chain went before then, in epochs that were found only later.
+    hidden_up_to: u64,
 }
 
 /// The end of one device's chain: its high-water mark.
@@ -125,6 +129,12 @@ impl Chains {
     pub fn forks(&self) -> Vector {
         let forked = self.iter().filter(|(_, chain)| chain.forked > 0);
         forked.map(|(device, chain)| (device, chain.forked)).collect()
+    }
+
+    /// Whether a chain has had two writers since it was last archived.
+    pub fn has_open_fork(&self, device: DeviceId) -> bool {
+        let chain = self.get(device);
+        chain.forked > chain.archived
     }
 
     /// Whether this device has read at least as far as `vector`.

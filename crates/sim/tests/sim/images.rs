@@ -1,0 +1,154 @@
+//! Two images of one running machine, neither of which can know that it is one.
+
+use cranny_engine::StoreErrorKind::Unreachable;
+use cranny_format::enrolment::Role::*;
+use cranny_sim::{Action, Verb};
+
+use crate::{script::*, seats::idle_copy_of};
+
+/// One saves under the old keys, and is archived. The other then saves under numbers that the archive covers.
+#[test]
+fn a_save_is_seen_although_an_archive_holds_a_twins_under_its_number() {
+    play(setup(), async |cluster| {
+        let (admin, [one, other]) = team(cluster, [Writer, Writer]).await;
+        let two = cluster.clone_from(one.snapshot());
+        two.opened().await.unwrap();
+        one.start();
+        one.opened().await.unwrap();
+        cluster.world().sleep(secs(5)).await;
+        let (first, stale) = (epoch(&admin), all_stale(cluster));
+        admin.revoke(&other).await.unwrap();
+        until(cluster, "the keys change", || epoch(&admin) != first).await;
+        cluster.world().sleep(secs(2)).await;
+        for path in ["notes", "more"] {
+            two.write(path, "text").await.unwrap();
+        }
+        two.go_away();
+        cluster.world().sleep(secs(5)).await;
+        one.write("plan", "a source").await.unwrap();
+        one.go_away();
+        stale.release();
+        sees(cluster, &admin, "plan").await;
+        cluster.world().sleep(secs(60)).await;
+        let newcomer = cluster.join(&admin, Writer).await;
+        sees(cluster, &newcomer, "plan").await;
+        assert_eq!(newcomer.read("plan").await.unwrap(), b"a source");
+    });
+}
+
+#[test]
+fn an_image_that_returns_under_new_keys_does_not_call_saved_what_its_twin_let_go() {
+    play(setup(), async |cluster| {
+        let (admin, [one, lost]) = team(cluster, [Writer; 2]).await;
+        one.write("plan", "first").await.unwrap();
+        let backup = one.snapshot();
+        let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), named(log_of(&one)));
+        one.write("plan", "queued").await.unwrap_err();
+        let (space, queued) = (one.space(), one.space().status().written);
+        one.machine().set_online(false);
+        let two = cluster.clone_from(backup);
+        two.opened().await.unwrap();
+        two.write("two", "bytes").await.unwrap();
+        skip_a_day(cluster).await;
+        two.write("a day later", "").await.unwrap();
+        two.go_away();
+        revoke(&admin, &lost).await;
+        let pages = on(cluster, Action::Fail(Unreachable), (&one, Verb::Get), is_content);
+        mute.release();
+        one.machine().set_online(true);
+        let is_saved = || space.status().saved >= queued;
+        if !cluster.world().until(secs(20), is_saved).await {
+            pages.release();
+            until(cluster, "it is saved", is_saved).await;
+        }
+        one.go_away();
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        let mut texts = Vec::new();
+        for entry in admin.entries() {
+            texts.push(admin.read_version(entry.version).await.unwrap());
+        }
+        assert!(texts.contains(&b"queued".to_vec()));
+    });
+}
+
+#[test]
+fn a_compaction_frees_nothing_for_a_replacement_that_a_twin_overwrites() {
+    play(setup(), async |cluster| {
+        let (one, []) = team(cluster, []).await;
+        one.write("plan", "first").await.unwrap();
+        one.start_idle();
+        one.opened().await.unwrap();
+        let two = idle_copy_of(cluster, &one).await;
+        all_stale(cluster);
+        let slow = on(cluster, Action::Defer, (&two, Verb::Put), named(log_of(&two)));
+        one.delete("plan").await.unwrap();
+        let overwrite = async {
+            cluster.world().sleep(STALENESS - secs(1) / 2).await;
+            let land = async {
+                cluster.world().sleep(secs(1)).await;
+                slow.release();
+            };
+            tokio::join!(biased; two.write("notes", ""), land).0
+        };
+        let compaction = async {
+            let outcome = one.compact().await;
+            one.go_away();
+            outcome
+        };
+        let (_, compacted) = tokio::join!(biased; overwrite, compaction);
+        assert!(compacted.is_err());
+        let recovered = cluster.recover();
+        recovered.opened().await.unwrap();
+        recovered.sync().await.unwrap();
+        if recovered.entry("plan").is_some() {
+            assert_eq!(recovered.read("plan").await.unwrap(), b"first");
+        }
+    });
+}
+
+#[test]
+fn readers_agree_on_an_entry_that_is_replaced_long_after_one_has_confirmed_it() {
+    play(blind_setup(), async |cluster| {
+        let (admin, [one, reader, sleeper]) = team(cluster, [Writer; 3]).await;
+        admin.crash();
+        sleeper.crash();
+        one.start_idle();
+        one.opened().await.unwrap();
+        let two = idle_copy_of(cluster, &one).await;
+        one.write("one", "").await.unwrap();
+        one.go_away();
+        cluster.world().sleep(secs(100)).await;
+        two.write("two", "").await.unwrap();
+        two.go_away();
+        cluster.world().sleep(STALENESS).await;
+        sleeper.start();
+        sees(cluster, &reader, "two").await;
+        sees(cluster, &sleeper, "one").await;
+    });
+}
+
+#[test]
+fn a_reader_carries_the_lost_end_of_a_forked_log_and_puts_nothing_there() {
+    play(blind_setup(), async |cluster| {
+        let (admin, [one, sleeper]) = team(cluster, [Writer; 2]).await;
+        sleeper.crash();
+        one.start_idle();
+        one.opened().await.unwrap();
+        let (two, log) = (idle_copy_of(cluster, &one).await, log_of(&one));
+        one.write("one", "").await.unwrap();
+        sees(cluster, &admin, "one").await;
+        one.go_away();
+        for path in ["two", "three", "four"] {
+            two.write(path, "").await.unwrap();
+            cluster.world().sleep(secs(60)).await;
+        }
+        let end = log_end(cluster, &two);
+        two.go_away();
+        let puts = on(cluster, Action::Watch, (&admin, Verb::Put), named(log.clone()));
+        lose(cluster, &log[end - 1..end]).await;
+        admin.sync().await.unwrap();
+        sleeper.start();
+        sees(cluster, &sleeper, "four").await;
+        assert_eq!(puts.caught().len(), 0);
+    });
+}
