@@ -35,6 +35,8 @@ pub(crate) enum Wait {
     Rotation,
     StartJob,
     TakeOver,
+    /// A move has put in an epoch of this admin's that has not drained.
+    Twin,
     Omissions,
     Volunteer,
 }

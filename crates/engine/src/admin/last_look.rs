@@ -93,6 +93,25 @@ impl Space {
         tokio::try_join!(biased; last_words, reports, self.look_for_twins_grants(epoch)).map(drop)
     }
 
+    /// Returns once no twin's grants can hide the newest epoch unseen, if that is this admin's own and has
+    /// not drained. Until then a copy there may be one that no other device can name.
+    #[boxed]
+    pub(crate) async fn confirm_own_epoch(&self) -> Result<()> {
+        let top = self.top();
+        if top.issuer != self.me || self.with(|state| state.standing.open.len() == 1) {
+            return Ok(());
+        }
+        // The commit shows within S, a twin's last grant is put a lease later, and shows after S more.
+        let wait = 2 * self.staleness() + self.with(State::longest_put_lease);
+        self.clock().sleep(self.wait_left(wait, Wait::Twin, top.id()).unwrap_or_default()).await;
+        let mut confirmed = self.admin.confirmed.lock().await;
+        if *confirmed < Some(top.id()) {
+            self.look_for_twins_grants(top.id()).await?;
+            *confirmed = Some(top.id());
+        }
+        Ok(())
+    }
+
     /// Has this admin rotate again if its grants are overwritten, since then nothing has drained.
     async fn look_for_twins_grants(&self, epoch: EpochId) -> Result<()> {
         if self.with(State::is_kit) || !self.were_grants_replaced(epoch).await? {

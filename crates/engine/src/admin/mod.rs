@@ -14,6 +14,7 @@ mod regrant;
 mod sponsors;
 mod stepping_down;
 mod turns;
+mod twins;
 mod votes;
 
 use std::{
@@ -26,6 +27,7 @@ use cranny_format::{
     DeviceId, Hash,
     chain::Change,
     enrolment::Enrolment,
+    epoch::EpochId,
     manifest::{Chore, Fact},
 };
 use parking_lot::Mutex;
@@ -54,6 +56,8 @@ pub(crate) struct Admin {
     /// The record that this run has just signed and decided, after which it may lead once.
     leads_after: Mutex<Option<Hash>>,
     is_rotating: Mutex<bool>,
+    /// Its latest epoch whose grants a move has seen to stay.
+    confirmed: tokio::sync::Mutex<Option<EpochId>>,
     /// When the last copy of some grant most recently landed.
     pub grant_landed_at: Mutex<Duration>,
     /// Whether it has read what earlier runs decided.

@@ -272,7 +272,7 @@ impl Space {
             // A reader of these pages must know every device that may carry what they lack.
             facts.extend(state.unstated_papers(&*self.db)?);
             facts.extend(state.next_job(below).map(Fact::Clear));
-            Ok(Draft { facts, closing: Some(Box::new(closing)), carried: Vec::new() })
+            Ok(Draft { facts, closing: Some(Box::new(closing)), ..Draft::default() })
         };
         let mut entry = None;
         let then = |state: &mut State, update: &mut Update| {

@@ -59,9 +59,6 @@ impl Space {
     /// Publishes the manifests that a closing missed, and both sides of any fork.
     #[boxed]
     pub(crate) async fn forward(&self) -> Result<Next> {
-        if self.has_twin() {
-            return Err(self.yield_to_twin().await);
-        }
         self.reread_forks().await?;
         self.rescue_strays().await?;
         let mut missed = self.missed_manifests()?;

@@ -19,6 +19,9 @@ use crate::{
 
 const FLAGS_AT_ONCE: usize = 8;
 
+/// How long after a change of keys that is not closed, beyond 2S, its grant is read again, and how often then.
+const GRANT_PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
+
 impl State {
     /// Whether a look for grants has found a commit that this device cannot follow. That commit's issuer
     /// may be emptying this device's epoch, so a lease then serves only for reading.
@@ -76,6 +79,19 @@ impl Space {
         })
     }
 
+    /// Whether to read the latest grant again. If the epochs before stay open, their closer may be gone,
+    /// and a twin of it may have put another grant in that place.
+    fn doubts_grant(&self, top: &Epoch, now: Duration) -> bool {
+        let is_left_open = self.with(|state| state.standing.open.len() > 1);
+        let (first, mut due) =
+            (now + 2 * self.staleness() + GRANT_PAUSES[0], self.lookout.grant_due.lock());
+        let (epoch, at) = due.get_or_insert((top.id(), now));
+        if *epoch != top.id() {
+            (*epoch, *at) = (top.id(), first);
+        }
+        is_left_open && *at <= now && self.reach.are_homes_at_ease()
+    }
+
     async fn walk_grants(&self) -> Result<bool> {
         let sent = self.now();
         let (onward, top) = (self.follow_former_format().await?, self.top());
@@ -92,10 +108,16 @@ impl Space {
         let warden = warden.or(former.warden);
         commits.extend(former.commits);
         let follows = |it: &Branch| it.roster().epochs().any(|id| id == top.id());
-        if (!has_sign || self.with(State::is_in_forgotten_epoch)) && !commits.iter().any(follows) {
+        let is_doubted = self.doubts_grant(&top, sent);
+        if (!has_sign || is_doubted || self.with(State::is_in_forgotten_epoch))
+            && !commits.iter().any(follows)
+        {
             let leads = Box::pin(self.retrace(&top)).await?;
             commits.extend(Box::pin(self.walk_from(leads)).await?.commits);
             commits.sort_by_key(|branch| branch.roster().epoch());
+            if is_doubted {
+                *self.lookout.grant_due.lock() = Some((top.id(), sent + GRANT_PAUSES[1]));
+            }
         }
         self.update(|state, update| {
             state.hear_commits(update, commits)?;

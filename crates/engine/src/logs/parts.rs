@@ -125,6 +125,8 @@ pub(crate) struct Lookout {
     pub(super) seen_alive: Mutex<Option<Duration>>,
     /// The epoch with no admin left of which this run has told the former ones.
     pub(super) demoted_told_in: Mutex<Option<EpochId>>,
+    /// The newest epoch, and when to read its grant again if those before it are still open.
+    pub(super) grant_due: Mutex<Option<(EpochId, Duration)>>,
     pub(super) asking_members: SingleFlight,
     /// When the latest ask of the members that succeeded was sent.
     pub(super) members_asked_at: Mutex<Option<Duration>>,

@@ -34,6 +34,8 @@ pub(crate) struct Draft {
     pub facts: Vec<Fact>,
     pub closing: Option<Box<Closing>>,
     pub carried: Vec<Signed<Manifest>>,
+    /// Whether it only [saves a file again](super::resave).
+    pub is_resave: bool,
 }
 
 impl Draft {

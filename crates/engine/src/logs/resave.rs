@@ -31,11 +31,8 @@ const IN_MEMORY_BYTES_MAX: u64 = 64 << 20;
 
 /// Whether a draft says only what saving again needs to, which even a copy that is stopping may.
 pub(super) fn only_saves_again(draft: &Draft) -> bool {
-    draft.closing.is_none()
-        && draft.facts.iter().all(|fact| match fact {
-            Fact::Version(it) => VersionRef { doc: it.doc, id: it.id }.is_repack(),
-            other => matches!(other, Fact::Reserve { .. } | Fact::Upload(_)),
-        })
+    let is_upload = |fact: &Fact| matches!(fact, Fact::Reserve { .. } | Fact::Upload(_));
+    draft.is_resave || draft.closing.is_none() && draft.facts.iter().all(is_upload)
 }
 
 impl State {
@@ -208,12 +205,17 @@ impl Space {
             let same = stored.contents.remove(0).ok().filter(|new| new.hash == content.hash);
             let (Some(new), Body::File(_, attributes)) = (same, &node.body) else { continue };
             let mut repack = self.repeat(old, forebears)?;
+            // A repack would give way to the version that has undone this one.
+            if self.was_undone(old)? {
+                repack.id = VersionId::drawn_in(self.format(), self.me, &mut self.rng());
+            }
             repack.node.iter_mut().for_each(|it| it.body = Body::File(new.clone(), *attributes));
             let draft = |state: &State| {
                 transfer.clearance.check(state, self.now())?;
                 transfer.keep(&stored.uploads.iter().map(|upload| upload.id).collect());
                 let uploads = stored.uploads.into_iter().map(Fact::Upload);
-                Ok(Draft::from(Vec::from_iter(uploads.chain([Fact::Version(repack)]))))
+                let facts = Vec::from_iter(uploads.chain([Fact::Version(repack)]));
+                Ok(Draft { facts, is_resave: true, ..Draft::default() })
             };
             self.publish_with(draft, |_, _| Ok(())).await?;
             self.reach.rare("a file was saved again after a fork");

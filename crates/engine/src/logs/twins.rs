@@ -33,7 +33,7 @@ const CARRIES_MAX: usize = 4;
 impl Space {
     /// How long after its put an entry may be overwritten by a copy that looked first, and not show
     /// that yet.
-    pub(super) fn contest_time(&self) -> Duration {
+    pub(crate) fn contest_time(&self) -> Duration {
         2 * self.staleness() + LOOK_LASTS + PUT_SLACK
     }
 
@@ -215,14 +215,22 @@ impl Space {
 
     /// Stops this device, which has a twin, once the stores hold all that it has of either side.
     /// After a transient error it is still running, and another call goes on from there.
-    #[boxed]
-    pub(crate) async fn yield_to_twin(&self) -> Error {
+    /// `reset` runs if a fork of the chain is in the way.
+    pub(crate) async fn leave_to_twin(&self, reset: impl Future<Output = Result<()>>) -> Error {
         let _alone = self.writer.yielding.lock().await;
         if tables::get(&*self.db, &Table::Seat.key(())) == Ok(Some(Seat::Left)) {
             return self.reach.stop(Error::Cloned);
         }
         let is_only_admin = |state: &State| state.acting_admins().eq([self.me]);
-        match self.publish_fork().await {
+        let mut published = self.publish_fork().await;
+        if published == Err(FORKED) {
+            published = async {
+                reset.await?;
+                self.publish_fork().await
+            }
+            .await;
+        }
+        match published {
             // Only the kit can end this fork, and nobody fetches it for a device that seems to run.
             // The next start tries again.
             Err(error) if error == FORKED && self.with(is_only_admin) => {
@@ -233,6 +241,7 @@ impl Space {
         }
     }
 
+    #[boxed]
     async fn publish_fork(&self) -> Result<()> {
         self.reach.check_running()?;
         self.catch_up_once().await?;

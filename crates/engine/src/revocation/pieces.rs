@@ -379,7 +379,7 @@ impl Round {
         let may_be_copied = !is_copied && (self.pass == Pass::Last || self.ahead.take(blob));
         if may_be_copied {
             self.rebuilt.lock().insert(piece);
-            if space.retire(old.clone(), ground).await? {
+            if self.retire(&old).await? {
                 return gone();
             }
         }
@@ -391,11 +391,17 @@ impl Round {
         } else if !is_copied && old.is_empty() {
             let stays = space.stays_common(&row, blob, &self.job.from).await?;
             if stays { gone() } else { Ok(Cleared::Missing) }
-        } else if space.retire(old.clone(), ground).await? {
+        } else if self.retire(&old).await? {
             gone()
         } else {
             Ok(if is_copied { Cleared::Unseen(blob) } else { Cleared::Missing })
         }
+    }
+
+    /// Deletes a blob's old pieces, and says whether it has a new copy that allows that.
+    async fn retire(&self, old: &[Piece]) -> Result<bool> {
+        self.space.confirm_own_epoch().await?;
+        self.space.retire(old.to_vec(), Ground::Moved(&self.job)).await
     }
 
     /// Wherever a blob may lie in the job's epochs.

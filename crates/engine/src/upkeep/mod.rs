@@ -222,6 +222,9 @@ impl Duty {
             Self::Clear => Box::pin(space.clear()),
             Self::FinishJob => Box::pin(space.finish_job()),
             Self::Heirs => Box::pin(async { Ok(space.keep_in_touch().await) }),
+            Self::Forward if space.has_twin() => {
+                Box::pin(async { Err(space.yield_to_twin().await) })
+            }
             Self::Forward => Box::pin(space.forward()),
             Self::Report => Box::pin(async {
                 space.tend_tally();

@@ -1,8 +1,8 @@
 //! Two images of one running machine, neither of which can know that it is one.
 
-use cranny_engine::StoreErrorKind::Unreachable;
-use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Verb};
+use cranny_engine::{Error, StoreErrorKind::Unreachable};
+use cranny_format::{enrolment::Role::*, keys::DeviceKeys};
+use cranny_sim::{Action, Cluster, Node, Rule, Verb};
 
 use crate::{script::*, seats::idle_copy_of};
 
@@ -149,6 +149,103 @@ fn a_reader_carries_the_lost_end_of_a_forked_log_and_puts_nothing_there() {
         admin.sync().await.unwrap();
         sleeper.start();
         sees(cluster, &sleeper, "four").await;
+        assert_eq!(puts.caught().len(), 0);
+    });
+}
+
+/// Starts a running admin's image. Both have read their log to its end.
+async fn image_of(cluster: &Cluster, admin: &Node) -> Node {
+    let image = cluster.clone_from(admin.snapshot());
+    image.opened().await.unwrap();
+    admin.start();
+    admin.opened().await.unwrap();
+    cluster.world().sleep(secs(20)).await;
+    image
+}
+
+/// Has two images of an admin decide a rotation each, unseen by the other, and holds their grants.
+async fn decide_apart(cluster: &Cluster, images: [&Node; 2], demoted: &Node) -> [Rule; 2] {
+    let (own, kit) = (keys(images[0]), DeviceKeys::new(cluster.kit().secret).identity());
+    let mut names = Vec::from_iter(cluster.nodes().iter().flat_map(|to| grants(images[0], to)));
+    names.extend((1..20).map(|number| own.pair(&kit).grant(own.id(), kit.id(), number)));
+    let held = images.map(|it| on(cluster, Action::Defer, (it, Verb::Put), named(names.clone())));
+    let stale = all_stale(cluster);
+    images.iter().for_each(|it| it.space().set_role(demoted.id(), ReadOnly).unwrap());
+    for rule in &held {
+        caught(cluster, rule, 1).await;
+    }
+    stale.release();
+    held
+}
+
+#[test]
+fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there() {
+    for role in [Admin, Writer] {
+        play(setup(), async |cluster| {
+            let (one, [reader, demoted]) = team(cluster, [role, Writer]).await;
+            let (two, first) = (image_of(cluster, &one).await, epoch(&one));
+            reader.machine().pause();
+            demoted.crash();
+            let [ones, twos] = decide_apart(cluster, [&one, &two], &demoted).await;
+            let stale = all_stale(cluster);
+            ones.release();
+            until(cluster, "one commits", || epoch(&one) != first).await;
+            twos.release();
+            one.write("plan", "").await.unwrap();
+            one.machine().pause();
+            stale.release();
+            cluster.world().sleep(2 * STALENESS).await;
+            for path in ["notes", "more"] {
+                // It may have found the fork.
+                let _ = two.write(path, "").await;
+            }
+            reader.machine().resume();
+            cluster.world().sleep(secs(15)).await;
+            two.go_away();
+            one.machine().resume();
+            sees(cluster, &reader, "plan").await;
+            until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;
+        });
+    }
+}
+
+#[test]
+fn a_device_leaves_the_epoch_of_an_image_that_is_gone_and_whose_grants_are_replaced() {
+    play(setup(), async |cluster| {
+        let (one, [writer, demoted]) = team(cluster, [Writer; 2]).await;
+        let (two, first) = (image_of(cluster, &one).await, epoch(&one));
+        demoted.crash();
+        let [ones, twos] = decide_apart(cluster, [&one, &two], &demoted).await;
+        let stale = on(cluster, Action::Stale, (&two, Verb::Get), |_| true);
+        cluster.world().stores().iter().for_each(|store| store.tune(|it| it.stale_chance = 0.0));
+        ones.release();
+        until(cluster, "one commits", || epoch(&one) != first).await;
+        writer.start();
+        writer.opened().await.unwrap();
+        until(cluster, "the writer follows", || epoch(&writer) != first).await;
+        one.go_away();
+        twos.release();
+        until(cluster, "two commits", || epoch(&two) != first).await;
+        stale.release();
+        assert_ne!(epoch(&two), epoch(&writer));
+        agree(cluster, &two, &writer).await;
+    });
+}
+
+/// A copy of the disk stands for the twin, so the test watches the put.
+#[test]
+fn an_image_looks_for_its_twin_before_it_saves_in_their_spare() {
+    play(setup(), async |cluster| {
+        let (_, [image]) = team(cluster, [Writer]).await;
+        image.write("plan", "first").await.unwrap();
+        image.machine().pause();
+        let twin = idle_copy_of(cluster, &image).await;
+        twin.write("report", "a source").await.unwrap();
+        twin.go_away();
+        cluster.world().sleep(STALENESS).await;
+        let puts = on(cluster, Action::Watch, (&image, Verb::Put), is_content);
+        image.machine().resume();
+        image.write("plan", "second").await.unwrap_err();
         assert_eq!(puts.caught().len(), 0);
     });
 }
