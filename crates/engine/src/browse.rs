@@ -10,7 +10,6 @@ use cranny_format::{DeviceId, DocId, DocPath};
 use crate::{
     Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
     state::{
-        calendar::Reading,
         catalogue::{VersionRow, file_info, version_of},
         tree,
     },
@@ -239,10 +238,15 @@ impl Space {
         Ok(by.is_some_and(|by| is_unarchived || by.seen_at <= self.history_cutoff()))
     }
 
-    /// What was superseded by this time is past the history period.
-    pub(crate) fn history_cutoff(&self) -> u64 {
-        let now = Reading::of(self.clock());
-        self.with(|state| state.calendar.cutoff(now, state.standing.top.settings.history))
+    /// Whether a version's id is a hash of it, so that no thief has put it in another's place.
+    pub fn is_proven(&self, version: VersionRef) -> Result<bool> {
+        let (VersionRef { doc, id }, body) = (version, self.version_row(version)?.body);
+        Ok(body.is_some_and(|it| id.proves(doc, it.generation, &it.node, &it.parents)))
+    }
+
+    /// Whether a thief has signed a second content under this id, and nothing shows which was saved.
+    pub fn is_disputed(&self, version: VersionRef) -> Result<bool> {
+        self.with(|state| state.is_disputed(&*self.db, version))
     }
 }
 

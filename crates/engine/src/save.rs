@@ -451,8 +451,13 @@ impl Plan {
         facts: &mut Vec<Fact>,
         rng: &mut rand::rngs::StdRng,
     ) -> Written {
+        let mut id = VersionId::drawn_in(format, author, rng);
+        // A version with no chunks could be written again after it was superseded, and must then be new.
+        if node.as_ref().and_then(file_info).is_some_and(|file| file.size > 0) {
+            id = id.bound_to(self.doc, self.generation, &node, &self.parents[&self.doc]);
+        }
         let written = Written {
-            version: VersionRef { doc: self.doc, id: VersionId::drawn_in(format, author, rng) },
+            version: VersionRef { doc: self.doc, id },
             file: node.as_ref().and_then(file_info),
         };
         for (doc, parents) in self.parents {

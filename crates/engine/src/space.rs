@@ -271,6 +271,12 @@ impl Space {
         self.reach.stop(Error::Closed);
     }
 
+    /// What was superseded by this time is past the history period.
+    pub(crate) fn history_cutoff(&self) -> u64 {
+        let now = Reading::of(self.clock());
+        self.with(|state| state.history_cutoff(now))
+    }
+
     /// Changes the state atomically and durably, then tells subscribers.
     pub(crate) fn update<T>(
         &self,
@@ -285,6 +291,7 @@ impl Space {
             me: self.me,
             now: self.now(),
             wall: clocks.wall,
+            vault_cutoff: state.has_vault().then(|| state.history_cutoff(clocks)),
             settled: self.writer.knows_own_log(),
             is_caught_up: self.is_caught_up(),
             first_sequence: self.writer.first_sequence(),

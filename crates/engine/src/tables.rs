@@ -172,6 +172,10 @@ pub enum Table {
     // Earlier releases may have left rows in tables 0x59 and 0x7a, which nothing reads.
     /// Epoch: a digest of its bundles' members, once this admin has swept them, and when if it will again.
     SweptRound = 0x42,
+    /// A number that names a part, document, version: what is in doubt about that version's drop.
+    Drops = 0x46,
+    /// `false` and a blob, or `true` and an upload: what this lender makes of the word that it is freed, or bundled.
+    Ruling = 0x4b,
     /// `true` and a document that has had a deletion: that document. `false`: that those are all.
     Deleted = 0x47,
     /// Kind, hash of the subject, author, and the remark's hash unless only the latest is kept: the remark.

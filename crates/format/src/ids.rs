@@ -6,7 +6,7 @@ use data_encoding::HEXLOWER_PERMISSIVE as HEX;
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Format, FormatError};
+use crate::{Format, FormatError, document::Node, encode};
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident, $len:expr) => {
@@ -106,6 +106,48 @@ impl VersionId {
     /// Draws one as a space of this format has it.
     pub fn drawn_in(format: Format, author: DeviceId, rng: &mut impl CryptoRng) -> Self {
         Self::drawn_by(author, rng).as_in(format)
+    }
+
+    /// The same id, with a hash of the rest of its version in place of the drawn part.
+    pub fn bound_to(
+        self,
+        doc: DocId,
+        generation: u32,
+        node: &Option<Node>,
+        parents: &[Self],
+    ) -> Self {
+        self.bindings(doc, generation, node, parents).last().unwrap_or(self)
+    }
+
+    /// Whether it is [bound to](Self::bound_to) this version. A reader may have added parents at the end.
+    pub fn proves(
+        self,
+        doc: DocId,
+        generation: u32,
+        node: &Option<Node>,
+        parents: &[Self],
+    ) -> bool {
+        self.bindings(doc, generation, node, parents).any(|it| it == self)
+    }
+
+    /// The id that a version would have with none of its parents, with the first, and so on.
+    fn bindings(
+        mut self,
+        doc: DocId,
+        generation: u32,
+        node: &Option<Node>,
+        parents: &[Self],
+    ) -> impl Iterator<Item = Self> {
+        let author = &self.0[VERSION_DRAWN_BYTES..];
+        let start =
+            blake3::derive_key("cranny version id", &encode(&(author, doc, generation, node)));
+        let mut parents = parents.iter();
+        let next =
+            move |key: &[u8; 32]| Some(*blake3::keyed_hash(key, &parents.next()?.0).as_bytes());
+        std::iter::successors(Some(start), next).map(move |digest| {
+            self.0[..VERSION_DRAWN_BYTES].copy_from_slice(&digest[..VERSION_DRAWN_BYTES]);
+            self
+        })
     }
 
     /// From format 3 the author's part is inverted, so that the id itself says by which rule it is kept.

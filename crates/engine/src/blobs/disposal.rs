@@ -3,7 +3,7 @@
 //! A caller says which pieces should go, and on what [`Ground`]. The gate goes by none of its findings.
 //! It reads the upload's record afresh, and deletes only with a [`Proof`] that it has built itself:
 //!
-//! - A saved record makes those pieces unneeded.
+//! - A saved record makes those pieces unneeded. In a vault, the lender has [checked it](super::rulings).
 //! - Or the blob was just read and verified at another place, and lies in [escrow](super::escrow) until
 //!   it has been read again after the deletion.
 //! - Or the pieces are served, make no blob, and are kept as [remains](super::remains).
@@ -184,7 +184,11 @@ impl Space {
         }
         let (doomed, mut proven, mut needed) = (names_of(pieces), Vec::new(), Vec::new());
         for &name in &doomed {
-            let row = self.upload_row(name.blob.upload)?;
+            let mut row = self.upload_row(name.blob.upload)?;
+            while self.awaits_ruling(&row, name.blob.index)? && !self.is_common(name) {
+                self.rule_on_vaulted(Some(name.blob)).await?;
+                row = self.upload_row(name.blob.upload)?;
+            }
             match self.is_unneeded(&row, name, ground)? {
                 true => proven.push(name),
                 false => needed.push((name, row)),

@@ -17,6 +17,7 @@ mod put;
 mod receipts;
 mod remains;
 mod resume;
+mod rulings;
 mod sizes;
 mod spare_blobs;
 mod throttle;
@@ -73,6 +74,8 @@ pub(crate) struct Freight {
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
     escrow: escrow::Escrow,
+    /// The turn to check what admins say of vaulted blobs.
+    ruling: tokio::sync::Mutex<()>,
     /// The memory for blobs that are read before a deletion, and after it. Those that wait for room in
     /// the escrow hold the first, and so cannot keep the second from its own place.
     proving: Window,
@@ -96,6 +99,7 @@ impl Default for Freight {
             hedges: Semaphore::new(HEDGES_MAX),
             receipts,
             escrow,
+            ruling: Default::default(),
         }
     }
 }

@@ -60,6 +60,10 @@ impl Space {
                 return self.edit_link(kept.id, |row| row.shown = Some((version.id, head.number)));
             }
         }
+        // Nothing shows which of its two contents was shared.
+        if kept.followed().is_none() && self.is_disputed(version)? {
+            return self.give_link_up(kept.id);
+        }
         self.put_edition(&ticket, version).await
     }
 

@@ -74,7 +74,7 @@ impl State {
     }
 
     /// The revoked admins since whose going this device has not compared the archive.
-    fn doubted_closers(&self) -> BTreeSet<DeviceId> {
+    pub(crate) fn doubted_closers(&self) -> BTreeSet<DeviceId> {
         if self.role(self.me) < Role::Writer || !self.is_at_rest() {
             return BTreeSet::new();
         }

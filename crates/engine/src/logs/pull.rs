@@ -19,7 +19,7 @@ use crate::{
     placement::{Placement, Site},
     promise::wait_for_promise,
     reach::Need,
-    state::{State, catalogue, chains::Verified},
+    state::{State, chains::Verified, drops},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -208,7 +208,7 @@ impl Space {
             }
             *self.reader.caught_up.lock() = true;
             self.reach.announce_change();
-            self.update(|_, update| catalogue::finish_early_drops(update))?;
+            self.update(|_, update| drops::finish_early(update))?;
         }
         let mut covered = self.reader.covered.lock();
         *covered = covered.max(Some(moment));

@@ -16,8 +16,9 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{
-    State, Update, catalogue,
+    State, Update,
     chains::{ManifestRow, Withheld},
+    drops,
     facts::{Origin, raise},
     forks::Comparison,
     snapshot::{is_restated, restated},
@@ -210,7 +211,7 @@ impl State {
                 return Ok(());
             };
             let mut versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
-            versions.try_for_each(|version| catalogue::forget(update, version))
+            versions.try_for_each(|version| drops::forget(update, version).map(drop))
         })?;
         let brought_news = self.extent(update) != known;
         if brought_news || read.is_none() {
@@ -286,6 +287,7 @@ impl State {
         self.forget_archived(update, closing)?;
         self.note_log_lengths(update, closing)?;
         self.judge_unarchived_again(update)?;
+        self.void_early_drops(update, closing.below)?;
         self.archive.discard_replaced(update, closing);
         self.archive.note_if_concurrent(update, hash, closing);
         // A sleeper's closing is replaced too, though by one that it never saw.

@@ -191,9 +191,6 @@ impl State {
         }
         for (id, slot) in slots {
             self.edit_upload(update, id, |row| row.slot = slot)?;
-            if slot.is_none() {
-                update.tx.remove(Table::Member.key(id));
-            }
         }
         note_edit(update, bundle.epoch)
     }

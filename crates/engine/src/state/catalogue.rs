@@ -4,25 +4,20 @@
 //! so the same manifests give the same catalogue. Concurrent edits both stay live, and so does an
 //! edit that is concurrent with a deletion. Only a [repack](super::repacks) gives way to a concurrent change.
 
-use std::{cmp::Reverse, collections::BTreeSet};
-
 use cranny_format::{
-    DeviceId, DocId, DocPath, Format, Hash, VersionId,
+    DeviceId, DocId, DocPath, VersionId,
     document::{Body, Content, Node, Version},
-    encode,
     manifest::{Fact, Manifest},
 };
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Update,
+    Update, drops,
     facts::Origin,
     repacks::{self, Repacks},
+    rivals,
 };
-use crate::{
-    FileInfo, Result, VersionRef, superseded,
-    tables::{self, Table},
-};
+use crate::{FileInfo, Result, VersionRef, superseded, tables::Table};
 
 /// What is known of one version. Its child or its drop can arrive before it does.
 #[derive(Default, Serialize, Deserialize)]
@@ -97,34 +92,32 @@ pub(crate) fn file_info(node: &Node) -> Option<FileInfo> {
 pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> Result<()> {
     let this = VersionRef { doc: version.doc, id: version.id };
     let mut row = read(update, this)?;
-    // Older programs let a version supersede itself.
-    let is_strict = version.id.names(origin.author) >= Some(Format::Three);
     let (mut parents, node) = (version.parents.clone(), version.node.clone());
-    parents.retain(|parent| *parent != version.id || !is_strict);
+    parents.retain(|parent| *parent != version.id);
     let mut body =
         VersionBody { parents: parents.clone(), generation: version.generation, node, origin };
     if let Some(first) = &row.body {
-        let Some(kept) = settle_rivals(update, this, first, body)? else { return Ok(()) };
-        body = kept;
+        let Some(kept) = rivals::settle(update, this, first, body)? else { return Ok(()) };
+        (body, row) = (kept, read(update, this)?);
         if row.is_live() {
             unlist(update, this, &row);
         }
         count_replaced(update, &row, u64::saturating_sub)?;
     }
     if !row.dropped {
-        if let Some(node) = body.node.as_ref().filter(|_| row.is_live()) {
-            let (author, generation) = (body.origin.author, body.generation);
-            let summary = PathRow { file: file_info(node), author, generation };
-            update.tx.put(Table::Path.key((&node.path, this)), &summary);
-            touch(update, &node.path);
-        }
         row.body = Some(body);
-        count_replaced(update, &row, u64::saturating_add)?;
-        update.tx.put(Table::Version.key(this), &row);
-        superseded::note(&mut update.tx, this, &row, None);
+        put(update, this, &row)?;
         update.versions.push(this);
-    } else {
+    } else if version.id == VersionId::default() || drops::take_awaited(update, this)? {
         note_outlived(update, version.doc, &parents)?;
+    } else {
+        // The version that had this id superseded none of these, so this is its rival.
+        for id in parents {
+            if read(update, VersionRef { id, ..this })?.is_live() {
+                rivals::delete_in_place_of(update, this, (origin, version.generation), id)?;
+            }
+        }
+        return Ok(());
     }
     let (mut is_crossing, is_late) = (false, row.superseded.is_some());
     for parent in &parents {
@@ -132,11 +125,7 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         let row = read(update, parent)?;
         if row.is_live() {
             supersede(update, parent, row, origin, version.node.as_ref())?;
-            if update.is_caught_up
-                && update.tx.get::<(DocId, VersionId)>(&Table::EarlyDrop.key(parent))?.is_some()
-            {
-                forget(update, parent)?;
-            }
+            drops::note_superseded(update, parent)?;
         } else if let Some(other) = row.superseded {
             is_crossing = true;
             if [other.author, origin.author].contains(&update.me) {
@@ -160,6 +149,62 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         }
     }
     Ok(())
+}
+
+/// Writes the row of a version that has arrived, and its entries in the indexes.
+fn put(update: &mut Update, version: VersionRef, row: &VersionRow) -> Result<()> {
+    if let Some(VersionBody { node: Some(node), origin, generation, .. }) = &row.body
+        && row.is_live()
+    {
+        let summary =
+            PathRow { file: file_info(node), author: origin.author, generation: *generation };
+        update.tx.put(Table::Path.key((&node.path, version)), &summary);
+        touch(update, &node.path);
+    }
+    count_replaced(update, row, u64::saturating_add)?;
+    update.tx.put(Table::Version.key(version), row);
+    superseded::note(&mut update.tx, version, row, None);
+    Ok(())
+}
+
+/// Keeps a version in the history under another id. Anyone can name that id as a parent beforehand.
+pub(super) fn put_aside(
+    update: &mut Update,
+    aside: VersionRef,
+    body: VersionBody,
+    by: Origin,
+) -> Result<()> {
+    let row = read(update, aside)?;
+    if row.dropped || row.body.is_some() && !row.is_live() {
+        return Ok(());
+    }
+    unlist(update, aside, &row);
+    let superseded = Some(Origin { seen_at: update.wall, ..by });
+    put(update, aside, &VersionRow { body: Some(body), superseded, dropped: false })
+}
+
+/// Takes back the drop of a version. Says whether it is live again, as one is that a rewritten archive
+/// dropped without leaving its document any live version.
+pub(crate) fn reinstate(
+    update: &mut Update,
+    version: VersionRef,
+    mut row: VersionRow,
+) -> Result<bool> {
+    let document = update.tx.values::<VersionRow>(Table::Version.key(version.doc))?;
+    let heir = document.values().filter(|it| it.is_live()).find_map(|it| it.body.as_ref());
+    row.superseded = row.superseded.or(heir.map(|it| Origin { seen_at: update.wall, ..it.origin }));
+    put(update, version, &row)?;
+    let mut next = vec![version.id];
+    while let Some(one) = next.pop().map(|id| VersionRef { id, ..version }) {
+        if update.tx.get::<()>(&Table::Outlived.key(one))?.is_some() {
+            update.tx.remove(Table::Outlived.key(one));
+        }
+        for id in read(update, one)?.body.into_iter().flat_map(|body| body.parents) {
+            let key = Table::Outlived.key(VersionRef { id, ..version });
+            next.extend(update.tx.get::<()>(&key)?.map(|()| id));
+        }
+    }
+    Ok(row.is_live())
 }
 
 fn note_crossing(update: &mut Update, doc: DocId) {
@@ -208,68 +253,6 @@ fn end_overtaken_repacks(update: &mut Update, doc: DocId) -> Result<()> {
     Ok(())
 }
 
-/// What an id stands for once a `second` version has come under it, unless that changes nothing.
-///
-/// A writer can sign two, and readers may meet them in either order. So the id goes to the one that it
-/// names as its author, then to the earlier in that author's chain, and then to the higher hash. The
-/// other stays in the history as one more parent. What only that one supersedes gets a deletion in its
-/// signer's name, which can be undone.
-///
-/// For an id of format 2, as in older programs, the chain is not asked, and it supersedes the parents of both.
-fn settle_rivals(
-    update: &mut Update,
-    this: VersionRef,
-    first: &VersionBody,
-    second: VersionBody,
-) -> Result<Option<VersionBody>> {
-    let digest = |it: &VersionBody| Hash::of(&encode(&(it.generation, &it.node)));
-    let is_same = (first.generation, &first.node) == (second.generation, &second.node);
-    let rank = |it: &VersionBody| {
-        let place = |format| (format >= Format::Three).then_some(Reverse(it.origin.sequence));
-        (this.id.names(it.origin.author).map(place), (!is_same).then(|| digest(it)))
-    };
-    let takes_id = rank(&second) > rank(first);
-    let (mut kept, mut other) =
-        if takes_id { (second, first.clone()) } else { (first.clone(), second) };
-    let is_strict = this.id.names(other.origin.author) >= Some(Format::Three);
-    if is_strict && (!is_same || other.origin.sequence != kept.origin.sequence) {
-        let parents = Vec::from_iter(other.parents.extract_if(.., |it| !kept.parents.contains(it)));
-        if !parents.is_empty() {
-            let (id, generation) =
-                (id_from(Hash::of(&encode(&(this, &parents)))), other.generation);
-            insert(
-                update,
-                other.origin,
-                &Version { doc: this.doc, id, parents, generation, node: None },
-            )?;
-        }
-    }
-    let mut parents = other.parents.clone();
-    if !is_same {
-        let aside = VersionRef { id: id_from(digest(&other)), ..this };
-        let mut row = read(update, aside)?;
-        parents.push(aside.id);
-        if row.is_live() {
-            unlist(update, aside, &row);
-            count_replaced(update, &row, u64::saturating_sub)?;
-            row.superseded = Some(Origin { seen_at: update.wall, ..kept.origin });
-            row.body = Some(other);
-            count_replaced(update, &row, u64::saturating_add)?;
-            update.tx.put(Table::Version.key(aside), &row);
-            superseded::note(&mut update.tx, aside, &row, None);
-            update.rare.push("two versions had one id");
-        }
-    }
-    let mut named = BTreeSet::from_iter(kept.parents.iter().copied());
-    parents.retain(|parent| named.insert(*parent));
-    kept.parents.extend(&parents);
-    Ok((takes_id || !parents.is_empty()).then_some(kept))
-}
-
-fn id_from(hash: Hash) -> VersionId {
-    VersionId(std::array::from_fn(|at| hash.0[at]))
-}
-
 /// Begins the history period anew for what a manifest of this device's superseded, now that it is saved.
 /// While it was queued, every other device had those versions as the present ones.
 pub(crate) fn note_saved(update: &mut Update, manifest: &Manifest) -> Result<()> {
@@ -290,24 +273,9 @@ pub(crate) fn note_saved(update: &mut Update, manifest: &Manifest) -> Result<()>
     Ok(())
 }
 
-/// Drops a version once another supersedes it, as is true of all that an honest admin drops.
-///
-/// Whether a drop counts can depend on when it is read: its author may have been demoted. So it must
-/// not decide which files there are.
-pub(super) fn drop_version(update: &mut Update, version: VersionRef) -> Result<()> {
-    if read(update, version)?.is_live() {
-        update.tx.put(Table::EarlyDrop.key(version), &(version.doc, version.id));
-        return Ok(());
-    }
-    forget(update, version)
-}
-
-/// Forgets a version, and remembers that it is forgotten.
-pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<()> {
-    let (row, early) = (read(update, version)?, Table::EarlyDrop.key(version));
-    if update.tx.get::<(DocId, VersionId)>(&early)?.is_some() {
-        update.tx.remove(early);
-    }
+/// Forgets a version, and remembers that it is forgotten. Returns what was known of it.
+pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<VersionRow> {
+    let row = read(update, version)?;
     if row.is_live() {
         unlist(update, version, &row);
     }
@@ -316,7 +284,8 @@ pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<()> {
     }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
-    note_outlived(update, version.doc, &row.body.map(|body| body.parents).unwrap_or_default())
+    note_outlived(update, version.doc, row.body.as_ref().map_or(&[], |body| &body.parents))?;
+    Ok(row)
 }
 
 /// Takes the kept ancestors of a dropped version out of the history, where nothing would show when
@@ -335,16 +304,7 @@ fn note_outlived(update: &mut Update, doc: DocId, parents: &[VersionId]) -> Resu
     Ok(())
 }
 
-/// Drops the versions that were left until this device had caught up.
-pub(crate) fn finish_early_drops(update: &mut Update) -> Result<()> {
-    for row in tables::values(&update.tx.db.clone(), Table::EarlyDrop.key(())) {
-        let version = row.map(|(doc, id)| VersionRef { doc, id })?;
-        drop_version(update, version)?;
-    }
-    Ok(())
-}
-
-fn read(update: &Update, version: VersionRef) -> Result<VersionRow> {
+pub(super) fn read(update: &Update, version: VersionRef) -> Result<VersionRow> {
     Ok(update.tx.get(&Table::Version.key(version))?.unwrap_or_default())
 }
 

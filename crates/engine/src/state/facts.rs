@@ -8,7 +8,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, catalogue, store_notes::Note};
-use crate::{Result, VersionRef, holdings, tables::Table};
+use crate::{Result, holdings, tables::Table};
 
 /// The manifest that a fact comes from.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,18 +64,7 @@ impl State {
                 return catalogue::insert(update, origin, version);
             }
             Fact::Drop { versions, seen } => {
-                let key = Table::DropSeen.key(());
-                let mut all: Vector = update.tx.get(&key)?.unwrap_or_default();
-                raise(&mut all, seen);
-                update.tx.put(key, &all);
-                let mut versions = versions.iter().map(|&(doc, id)| VersionRef { doc, id });
-                // Until their successors are read too, the files would seem to be gone.
-                if !update.is_caught_up && !self.chains.covers(seen) {
-                    versions
-                        .for_each(|it| update.tx.put(Table::EarlyDrop.key(it), &(it.doc, it.id)));
-                    return Ok(());
-                }
-                return versions.try_for_each(|version| catalogue::drop_version(update, version));
+                return self.apply_drop(update, author, versions, seen);
             }
             Fact::View { base, beyond } => {
                 let key = Table::View.key(author);

@@ -12,6 +12,7 @@ pub(crate) mod chains;
 mod deeds;
 mod disputes;
 pub(crate) mod doubts;
+pub(crate) mod drops;
 pub(crate) mod epochs;
 pub(crate) mod facts;
 pub(crate) mod forks;
@@ -29,6 +30,7 @@ pub(crate) mod pleas;
 mod queue;
 pub(crate) mod remarks;
 pub(crate) mod repacks;
+mod rivals;
 pub(crate) mod roll;
 pub(crate) mod roster;
 pub(crate) mod shelves;
@@ -103,6 +105,8 @@ pub(crate) struct Update {
     pub now: Duration,
     /// Wall time in seconds.
     pub wall: u64,
+    /// In a space with a vault, what was superseded by this time is past the history period.
+    pub vault_cutoff: Option<u64>,
     /// Whether this device has read its own log to the end in this run. From then on, a manifest
     /// of its own that it did not write is a clone's.
     pub settled: bool,
@@ -188,6 +192,11 @@ impl State {
         }
         self.chains.forget_cursors(&mut update.tx, &self.standing.open);
         update.standing_changed = true;
+    }
+
+    /// What was superseded by this time is past the history period.
+    pub fn history_cutoff(&self, now: calendar::Reading) -> u64 {
+        self.calendar.cutoff(now, self.standing.top.settings.history)
     }
 
     /// Changes what only this device knows.

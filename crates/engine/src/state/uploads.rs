@@ -277,7 +277,7 @@ impl State {
     }
 
     /// Changes an upload's row, and the counts that it is in.
-    pub(super) fn edit_upload(
+    pub fn edit_upload(
         &mut self,
         update: &mut Update,
         id: UploadId,
@@ -290,7 +290,11 @@ impl State {
         }
         let mut row = row.unwrap_or_else(|| UploadRow::new(id));
         let (before, was_unfinished, was_vaulted) = (row.totals(), row.unfinished(), row.vaulted());
+        let was_member = row.slot.is_some();
         edit(&mut row);
+        if was_member && row.slot.is_none() {
+            update.tx.remove(Table::Member.key(id));
+        }
         if let Some((owner, blobs)) = was_unfinished {
             recount_unfinished(update, owner, |count| count.saturating_sub(blobs))?;
         }

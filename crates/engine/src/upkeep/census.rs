@@ -66,6 +66,11 @@ impl Census {
         }
     }
 
+    /// Keeps these blobs where they are.
+    pub fn pin(&mut self, blobs: impl IntoIterator<Item = BlobId>) {
+        blobs.into_iter().for_each(|blob| self.needed.entry(blob).or_default().is_pinned = true);
+    }
+
     /// Counts what is needed of a bundle's members as needed of the blobs that hold them.
     pub fn add_holders<E>(
         &mut self,

@@ -74,6 +74,7 @@ impl Space {
             if self.with(State::is_admin_at_rest) {
                 let live = self.with(|state| BTreeSet::from_iter(state.live_epochs()));
                 self.confirm_batches(&live).await.or_else(Error::unless_transient)?;
+                self.reinstate().await.or_else(Error::unless_transient)?;
             }
         }
         let mut check = self.check_through(Scope { store: None, content: true, repair }).await?;

@@ -35,6 +35,7 @@ use crate::{
     state::{
         State, bundles,
         catalogue::{ReplacedRow, VersionRow},
+        drops,
         uploads::{self, UploadRow},
     },
     tables::{self, Key, Table},
@@ -321,6 +322,7 @@ impl Space {
         if self.with(|state| state.role(self.me)) < Role::Admin {
             return Ok(());
         }
+        self.rule_on_vaulted(None).await?;
         // This device needs no published view to know what it will not build on.
         let view = self.unsaid_view()?;
         let survey = self.survey(view, &run.silenced)?;
@@ -380,6 +382,13 @@ impl Space {
         let linked = self.linked_versions();
         for document in self.documents(Table::Version.key(())) {
             census.count(&document?, &floor, cutoff, &linked);
+        }
+        if !self.with(State::kept_vaults).is_empty() {
+            for row in drops::set_aside(&self.db) {
+                let (_, ended_at, row) = row?;
+                census.pin(self.blobs_of(&row)?.into_iter().filter(|_| ended_at > cutoff));
+            }
+            census.pin(self.spared_blobs()?.1);
         }
         census.add_holders(|blob| bundles::holder(&*self.db, blob))?;
         if drop_seen()? != others_saw {

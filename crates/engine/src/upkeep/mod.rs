@@ -7,6 +7,7 @@ mod compact;
 pub(crate) mod hung;
 pub(crate) mod litter;
 mod refill;
+mod reinstate;
 mod repack;
 mod repair;
 pub(crate) mod replenish;
@@ -254,7 +255,7 @@ impl Duty {
             Self::OwnLog => Box::pin(space.outlast_trouble(self, space.watch_own_log())),
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
-            Self::Omissions => Box::pin(space.mend_omissions()),
+            Self::Omissions => Box::pin(space.mend_after_admins()),
             Self::Lend => Box::pin(space.lend()),
             Self::Recall => Box::pin(space.recall()),
             Self::Shelve => Box::pin(space.shelve_on_schedule()),

@@ -70,8 +70,17 @@ pub(super) fn sparse_blobs(uploads: &[UploadRow], census: &Census) -> BTreeSet<B
 
 impl Space {
     /// Repacks the files that have chunks in these blobs, and counts them.
-    #[boxed]
     pub(super) async fn repack(&self, sparse: &BTreeSet<BlobId>) -> Result<u64> {
+        self.repack_files(sparse, false).await
+    }
+
+    /// The same, even for the sides of a conflict, which may then swap names.
+    pub(super) async fn repack_all_of(&self, blobs: &BTreeSet<BlobId>) -> Result<u64> {
+        self.repack_files(blobs, true).await
+    }
+
+    #[boxed]
+    async fn repack_files(&self, sparse: &BTreeSet<BlobId>, with_conflicts: bool) -> Result<u64> {
         if sparse.is_empty() {
             return Ok(0);
         }
@@ -79,9 +88,13 @@ impl Space {
         let _pin = self.claims.begin_reuse();
         let (mut batch, mut bytes, mut chunks, mut repacked) = (Vec::new(), 0, 0, 0);
         for document in self.documents(Table::Version.key(())) {
-            let Some(planned) = self.plan_repack(&document?, sparse)? else { continue };
-            (bytes, chunks) = (bytes + planned.bytes(), chunks + planned.chunks().len());
-            batch.push(planned);
+            for file in live_files(&document?).take(if with_conflicts { usize::MAX } else { 1 }) {
+                let Some(planned) = self.plan_repack(file, sparse, with_conflicts)? else {
+                    continue;
+                };
+                (bytes, chunks) = (bytes + planned.bytes(), chunks + planned.chunks().len());
+                batch.push(planned);
+            }
             if bytes >= BATCH_BYTES_MAX || chunks >= BATCH_CHUNKS_MAX {
                 repacked += self.publish_repacks(std::mem::take(&mut batch)).await?;
                 (bytes, chunks) = (0, 0);
@@ -208,10 +221,10 @@ impl Space {
 
     fn plan_repack(
         &self,
-        document: &Document,
+        (old, row): &(VersionRef, VersionRow),
         sparse: &BTreeSet<BlobId>,
+        with_conflicts: bool,
     ) -> Result<Option<Planned>> {
-        let Some((old, row)) = live_files(document).next() else { return Ok(None) };
         let (Some(body), Some(content), Some(path)) = (&row.body, row.content(), row.path()) else {
             return Ok(None);
         };
@@ -224,7 +237,7 @@ impl Space {
         let chunks = self.relocated(content.clone())?.chunks;
         let moving = Vec::from_iter((0..chunks.len()).filter(|at| moves(&chunks[*at])));
         // Where documents vie for a path, a new version could make them swap names.
-        if moving.is_empty() || self.entries_at(path)?.len() > 1 {
+        if moving.is_empty() || !with_conflicts && self.entries_at(path)?.len() > 1 {
             return Ok(None);
         }
         let version = Version {

@@ -29,6 +29,7 @@ impl Space {
     #[boxed]
     pub async fn publish_view(&self) -> Result<()> {
         self.catch_up_once().await?;
+        self.release_old_drops()?;
         let published = self.view_of(self.me)?;
         // A view is kept back while a save relies on stored chunks. The next one will cover more.
         let held_back = || self.claims.is_reusing();

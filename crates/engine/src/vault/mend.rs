@@ -111,6 +111,7 @@ impl Space {
 
     #[boxed]
     pub(super) async fn delete_freed(&self, vault: &Kept) -> Result<()> {
+        self.rule_on_vaulted(None).await?;
         let (mut sites, mut deleted) = (BTreeSet::new(), Batch::new());
         let mut rows = uploads::stored(&self.db).peekable();
         while let Some(row) = rows.next() {

@@ -114,6 +114,24 @@ pub fn ancestors<'a>(
     all
 }
 
+/// The versions in a circle of parents, and all that those supersede. An honest history has none.
+pub fn tangled(history: &[Revision]) -> BTreeSet<VersionId> {
+    let mut left = BTreeMap::from_iter(history.iter().map(|it| (it.version.id, (it, 0))));
+    for id in history.iter().flat_map(|it| &it.parents) {
+        left.entry(*id).and_modify(|(_, children)| *children += 1);
+    }
+    let mut ends = Vec::from_iter(left.values().filter(|it| it.1 == 0).map(|it| it.0));
+    while let Some(end) = ends.pop() {
+        left.remove(&end.version.id);
+        for id in &end.parents {
+            let Some((parent, children)) = left.get_mut(id) else { continue };
+            *children -= 1;
+            ends.extend((*children == 0).then_some(*parent));
+        }
+    }
+    left.into_keys().collect()
+}
+
 /// Whether a deletion only takes back repacks that a change had crossed.
 pub fn is_withdrawal(history: &[Revision], version: &Revision) -> bool {
     let is_parent = |one: &&Revision| version.parents.contains(&one.version.id);

@@ -181,7 +181,14 @@ impl Rewrite {
                     .or_else(|_| choose(all.clone(), prefix))?;
                 // A thief can use one of its device's ids again, for a new document at the same path.
                 let namesakes = all.into_iter().filter(|one| one.version.id == like.version.id);
-                namesakes.min_by_key(|one| one.sequence).unwrap_or(like)
+                let is_proven = |one: &Revision| space.is_proven(one.version) == Ok(true);
+                let like = namesakes.min_by_key(|it| (!is_proven(it), it.sequence)).unwrap_or(like);
+                if space.is_disputed(like.version)? {
+                    return Err(invalid(
+                        "a stolen device signed two contents under that id, so choose one by its own id",
+                    ));
+                }
+                like
             }
         };
         // If the document lives on under another name, this becomes a new one.

@@ -10,7 +10,7 @@ use cranny_format::{DocPath, VersionId};
 
 use super::{
     Fate, Rewrite, Tampered,
-    lineage::{ancestors, is_withdrawal, last_sound, made_at, shape},
+    lineage::{ancestors, is_withdrawal, last_sound, made_at, shape, tangled},
 };
 use crate::Result;
 
@@ -22,6 +22,8 @@ pub(super) fn review(
     is_suspect: impl Fn(&Revision) -> bool,
     may_be_suspect: impl Fn(&Revision) -> bool,
 ) -> Result<(Vec<Tampered>, Vec<Rewrite>)> {
+    let opened = without_circles(history, |it| is_suspect(it) || may_be_suspect(it));
+    let history = opened.as_deref().unwrap_or(history);
     let (sure, doubted) = (tainted(history, is_suspect), tainted(history, may_be_suspect));
     let is_sure = |one: &Revision| sure.contains(&one.version.id);
     let is_doubted = |one: &Revision| doubted.contains(&one.version.id);
@@ -47,6 +49,30 @@ pub(super) fn review(
         }
     }
     Ok((changed, rewrites))
+}
+
+/// A history in which each suspect version that descends from itself is a deletion, if it has any. A thief
+/// can sign such a circle, which supersedes a file and leaves nothing live in its place.
+fn without_circles(
+    history: &[Revision],
+    is_suspect: impl Fn(&Revision) -> bool,
+) -> Option<Vec<Revision>> {
+    let mut opened = None::<Vec<Revision>>;
+    let suspects = history.iter().enumerate().filter(|(_, it)| !it.live && is_suspect(it));
+    let tangled = suspects.clone().next().map(|_| tangled(history))?;
+    for (at, one) in suspects.filter(|(_, it)| tangled.contains(&it.version.id)) {
+        let (now, id) = (opened.as_deref().unwrap_or(history), one.version.id);
+        let before = ancestors(now, [&now[at]]);
+        if before.contains(&id) {
+            let all = opened.get_or_insert_with(|| history.to_vec());
+            let circle = all.iter_mut().filter(|it| before.contains(&it.version.id));
+            circle.for_each(|it| it.parents.retain(|parent| *parent != id));
+            if all.iter().all(|it| !it.parents.contains(&id)) {
+                (all[at].live, all[at].path, all[at].file) = (true, None, None);
+            }
+        }
+    }
+    opened
 }
 
 /// The suspect versions, with their repacks and what goes back from one to another of its run.

@@ -11,7 +11,9 @@ use cranny_format::{
 };
 use cranny_sim::{Action, Cluster, Node, Setup, Verb, simulate};
 
-use super::{Forger, Plot, address, last, readable, revoke_stolen, rng, spare_keys, theft};
+use super::{
+    Forger, Plot, address, last, last_version, readable, revoke_stolen, rng, spare_keys, theft,
+};
 use crate::script::{
     STALENESS, agree, epoch, epoch_key, is_content, is_move, is_stored, log_end, log_of, lose, on,
     play, revoke, secs, sees, setup, team, until,
@@ -197,11 +199,6 @@ fn a_version_under_the_id_of_a_device_that_a_reader_has_not_met_is_ignored() {
             assert!(node.space().revision(version).unwrap().is_none());
         }
     });
-}
-
-fn last_version(cluster: &Cluster, node: &Node) -> Version {
-    let mut facts = last(cluster, node).unverified().unwrap().facts.into_iter();
-    facts.find_map(|it| if let Fact::Version(it) = it { Some(it) } else { None }).unwrap()
 }
 
 #[test]

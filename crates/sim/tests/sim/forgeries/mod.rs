@@ -4,6 +4,7 @@ mod archives;
 mod cut_offs;
 mod demotions;
 mod epochs;
+mod garbage;
 mod links;
 mod moves;
 mod pairing_keys;
@@ -20,7 +21,7 @@ use cranny_crack::{Kind, Loot};
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
-    document::UploadId,
+    document::{UploadId, Version},
     enrolment::{Consent, Enrolment, Role},
     keys::{DeviceKeys, Identity, Secret},
     manifest::{Fact, LogEntry, Manifest},
@@ -59,6 +60,12 @@ fn last(cluster: &Cluster, node: &Node) -> Signed<Manifest> {
 fn last_upload(cluster: &Cluster, node: &Node) -> UploadId {
     let mut facts = last(cluster, node).unverified().unwrap().facts.into_iter();
     facts.find_map(|it| if let Fact::Upload(upload) = it { Some(upload.id) } else { None }).unwrap()
+}
+
+/// The first version in a device's last manifest.
+fn last_version(cluster: &Cluster, node: &Node) -> Version {
+    let mut facts = last(cluster, node).unverified().unwrap().facts.into_iter();
+    facts.find_map(|it| if let Fact::Version(it) = it { Some(it) } else { None }).unwrap()
 }
 
 /// A stolen device, switched off, whose log the thief continues.

@@ -1,15 +1,17 @@
 //! A writer signs two versions under one id.
 
 use cranny_engine::VersionRef;
+use cranny_folder::{Rewrite, Suspects};
 use cranny_format::{
-    DocPath, VersionId,
+    DocPath, Signed, VersionId,
     document::{Body, Node, Version},
     enrolment::Role,
     manifest::Fact,
 };
+use cranny_sim::Cluster;
 
-use super::{Forger, last, revoke_stolen, rng, theft};
-use crate::script::{PAST_THE_PROMISE, STALENESS, sees, team};
+use super::{Forger, last, last_version, revoke_stolen, rng, theft};
+use crate::script::{PAST_THE_PROMISE, STALENESS, agree, secs, sees, team};
 
 fn folder(this: VersionRef, path: &str, parents: &[VersionId]) -> Vec<Fact> {
     let node = Some(Node { path: DocPath::new(path).unwrap(), body: Body::Folder });
@@ -103,28 +105,67 @@ fn an_id_keeps_its_bytes_when_a_thief_later_signs_others_under_it() {
     });
 }
 
-/// Nothing shows a reader which side of the fork the device's owner wrote.
+/// Signs a stolen writer's last manifest again, with another file's bytes under the id of `saved`.
+async fn fork_with(
+    cluster: &Cluster,
+    stolen: &cranny_sim::Node,
+    saved: VersionRef,
+    other: Version,
+) {
+    let other = Version { doc: saved.doc, id: saved.id, ..other };
+    let mut twin = last(cluster, stolen).unverified().unwrap();
+    let mut forger = Forger::steal(cluster, stolen).await;
+    let tries = (0..64).map(|generation| Version { generation, ..other.clone() });
+    twin.facts = tries.map(Fact::Version).collect();
+    let twin = Signed::new(&twin, forger.chain.epoch.settings.space, &forger.keys);
+    forger.append(Vec::new(), vec![twin]).await;
+}
+
 #[test]
-fn limit_a_thief_that_forks_the_chain_at_a_save_can_put_other_bytes_under_its_id() {
+fn an_id_keeps_its_bytes_when_a_thief_forks_the_chain_at_its_save() {
     theft(async |cluster| {
         let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
         stolen.write("sources", "a name").await.unwrap();
         cluster.world().sleep(STALENESS).await;
-        let mut facts = last(cluster, &stolen).unverified().unwrap().facts.into_iter();
-        let other = facts.find_map(|it| if let Fact::Version(it) = it { Some(it) } else { None });
+        let other = last_version(cluster, &stolen);
         let saved = stolen.write("report", "redacted").await.unwrap();
         sees(cluster, &admin, "report").await;
-        let other = Version { doc: saved.doc, id: saved.id, ..other.unwrap() };
-        let mut twin = last(cluster, &stolen).unverified().unwrap();
-        let mut forger = Forger::steal(cluster, &stolen).await;
-        let tries = (0..64).map(|generation| Version { generation, ..other.clone() });
-        twin.facts = tries.map(Fact::Version).collect();
-        let twin = cranny_format::Signed::new(&twin, admin.space().id(), &forger.keys);
-        forger.append(Vec::new(), vec![twin]).await;
-        // The checker of reads would object.
-        let space = admin.space();
-        space.refresh().await.unwrap();
-        assert_eq!(space.read(saved).await.unwrap(), b"a name");
+        let link = admin.share("report").await.unwrap();
+        fork_with(cluster, &stolen, saved, other).await;
+        admin.sync().await.unwrap();
+        assert_eq!(admin.read_version(saved).await.unwrap(), b"redacted");
+
+        revoke_stolen(&admin, &stolen).await;
+        let joiner = cluster.join(&admin, Role::Writer).await;
+        joiner.restore_version(saved).await.unwrap();
+        assert_eq!(joiner.read("report").await.unwrap(), b"redacted");
+        assert_eq!(cluster.open_link(&link).await.unwrap(), b"redacted");
+    });
+}
+
+/// An empty file's id is drawn, as are all that earlier releases made.
+#[test]
+fn a_drawn_id_with_two_contents_is_not_restored_and_each_has_an_id_of_its_own() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        stolen.write("report", "a name").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        let other = last_version(cluster, &stolen);
+        let saved = stolen.write("report", "").await.unwrap();
+        agree(cluster, &admin, &stolen).await;
+        fork_with(cluster, &stolen, saved, other).await;
+        revoke_stolen(&admin, &stolen).await;
+        for node in [&cluster.join(&admin, Role::Writer).await, &admin] {
+            node.sync().await.unwrap();
+            let (space, path) = (node.space(), DocPath::new("report").unwrap());
+            let restore =
+                |it: VersionRef| Rewrite::restoring(&space, &path, Some(&it.id.to_string()));
+            assert!(restore(saved).is_err_and(|it| it.to_string().contains("two contents")));
+            let mut history = space.history(saved.doc).unwrap().into_iter();
+            let empty =
+                history.find(|it| it.version != saved && it.file.is_some_and(|it| it.size == 0));
+            restore(empty.unwrap().version).unwrap();
+        }
     });
 }
 
@@ -153,6 +194,49 @@ fn a_circle_of_parents_is_a_deletion_that_all_agree_on_and_that_undo_takes_back(
         let joiner = cluster.join(&admin, Role::Writer).await;
         joiner.sync().await.unwrap();
         assert_eq!((admin.entry("plan"), joiner.entry("plan")), (None, None));
+        admin.undo(&stolen).await.unwrap();
+        assert_eq!(admin.read("plan").await.unwrap(), b"a source");
+    });
+}
+
+#[test]
+fn undo_takes_back_a_circle_of_new_versions() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        let plan = admin.write("plan", "a source").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let mut rng = rng();
+        let [one, two] =
+            [(); 2].map(|()| VersionRef { id: VersionId::drawn_by(stolen.id(), &mut rng), ..plan });
+        let circle = [folder(one, "junk", &[plan.id, two.id]), folder(two, "junk", &[one.id])];
+        forger.append(circle.concat(), Vec::new()).await;
+        revoke_stolen(&admin, &stolen).await;
+        assert_eq!(admin.entry("plan"), None);
+        admin.undo(&stolen).await.unwrap();
+        assert_eq!(admin.read("plan").await.unwrap(), b"a source");
+        let suspects = Suspects { device: stolen.id(), since: 0, trust_its_clock: false };
+        assert!(suspects.assess(&admin.space()).unwrap().1.is_empty());
+    });
+}
+
+#[test]
+fn undo_takes_back_a_circle_through_an_id_that_compaction_has_dropped() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Writer]).await;
+        let first = stolen.write("plan", "a draft").await.unwrap();
+        sees(cluster, &admin, "plan").await;
+        let second = admin.write("plan", "a source").await.unwrap();
+        agree(cluster, &admin, &stolen).await;
+        stolen.call(async |space| space.publish_view().await).await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        admin.compact().await.unwrap();
+        assert_eq!(admin.space().revision(first).unwrap(), None);
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        forger.append(folder(first, "junk", &[second.id]), Vec::new()).await;
+        revoke_stolen(&admin, &stolen).await;
+        let joiner = cluster.join(&admin, Role::Writer).await;
+        joiner.sync().await.unwrap();
+        assert_eq!(joiner.entries(), admin.entries());
         admin.undo(&stolen).await.unwrap();
         assert_eq!(admin.read("plan").await.unwrap(), b"a source");
     });
