@@ -179,7 +179,7 @@ impl Space {
                     let records: Vec<Record> = decode(&page)
                         .or_else(|it| self.apply_pages(&mut batch).and(Err(it.into())))?;
                     records.iter().for_each(|record| comparison.observe(record));
-                    batch.push((layer, records));
+                    batch.push(records);
                     bytes += page.len();
                     if bytes >= PAGE_BYTES || batch.len() == PAGES_AT_ONCE || latest.contains(layer)
                     {
@@ -199,11 +199,9 @@ impl Space {
     }
 
     /// Applies pages in one transaction, and takes them off the list.
-    fn apply_pages(&self, pages: &mut Vec<(&Layer, Vec<Record>)>) -> Result<()> {
+    fn apply_pages(&self, pages: &mut Vec<Vec<Record>>) -> Result<()> {
         self.update(|state, update| {
-            pages.drain(..).try_for_each(|(layer, records)| {
-                records.iter().try_for_each(|record| state.apply_record(update, layer, record))
-            })
+            pages.drain(..).flatten().try_for_each(|record| state.apply_record(update, &record))
         })
     }
 

@@ -7,8 +7,9 @@ use std::{
 
 use cranny_format::{
     DeviceId, Hash, Signed,
-    checkpoint::{Closing, Head, Layer, Record},
+    checkpoint::{Closing, Head, Record},
     document::{Upload, UploadId},
+    enrolment::Role,
     epoch::EpochId,
     keys::Identity,
     manifest::{Fact, Manifest, Vector},
@@ -158,13 +159,8 @@ impl State {
         self.standing.open.contains(&epoch) && !self.archive.unread.values().any(closes)
     }
 
-    /// Applies one archived manifest of a layer.
-    pub fn apply_record(
-        &mut self,
-        update: &mut Update,
-        layer: &Layer,
-        record: &Record,
-    ) -> Result<()> {
+    /// Applies one archived manifest.
+    pub fn apply_record(&mut self, update: &mut Update, record: &Record) -> Result<()> {
         let Record { author, head, time, seen_at, .. } = *record;
         let origin =
             Origin { author, sequence: head.sequence, time, seen_at: seen_at.min(update.wall) };
@@ -200,9 +196,8 @@ impl State {
                 self.apply_signed(update, (recent, *epoch), fact)?;
             }
         }
-        // An admin that archives its own changes is no witness of when it made them.
-        let is_own_word = layer.uploads.iter().any(|upload| upload.id.names(author));
-        let witnessed = if is_own_word { recent } else { origin };
+        // An admin is no witness of when it made its own changes, and a layer does not prove who wrote it.
+        let witnessed = if self.ever_was(author, Role::Admin) { recent } else { origin };
         vouched.try_for_each(|fact| {
             self.weigh_claim(update, (author, fact), false)?;
             self.apply(update, witnessed, fact)?;

@@ -54,7 +54,7 @@ impl Doubts {
 }
 
 /// Tells the changes whose date of first sight may be the lost device's own word. A device that came
-/// after the loss has that date from an archive, in which an admin sees its own changes as it makes them.
+/// after the loss has that date from an archive, into which an admin can write any.
 pub(super) fn unwitnessed(
     space: &Space,
     suspects: &Suspects,
@@ -62,7 +62,7 @@ pub(super) fn unwitnessed(
     let device = suspects.device;
     let is_admin = space.devices().iter().any(|it| it.id == device && it.role == Role::Admin);
     let may_be = is_admin && came_after(space, suspects.since);
-    move |it| may_be && it.author == device && it.seen_at.abs_diff(it.time) <= 1
+    move |it| may_be && it.author == device
 }
 
 fn came_after(space: &Space, moment: u64) -> bool {

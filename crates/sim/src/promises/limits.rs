@@ -111,11 +111,23 @@ pub(super) fn may_be_lost(world: &World, history: &History, version: VersionRef)
     let cut_off_at = history.cases.get(&write.author).and_then(|case| case.cut_off_at);
     let in_vain = cut_off_at.filter(|at| *at <= write.written_at);
     (hidden.map(|it| it.excuse))
-        .or_else(|| may_be_dropped_by_thief(history, version))
         .or_else(|| in_vain.and_then(|_| may_have_pickup_back(world, history, write.author)))
 }
 
-/// A stolen admin can drop any version, and with it the proof that its forebears were seen.
+/// A thief's second version under a saved id deletes what it names as parents. That is excused only while
+/// a live deletion stands for it, which `undo` takes back, or the version is still there to restore.
+pub(super) fn may_be_deleted_by_rival(
+    history: &History,
+    space: &Space,
+    version: VersionRef,
+) -> Option<Excuse> {
+    let mut kept = space.history(version.doc).ok()?.into_iter();
+    let shows =
+        kept.any(|it| it.version == version || it.parents == [version.id] && it.path.is_none());
+    (shows && history.named_again.contains(&version)).then_some(SignedInRole)
+}
+
+/// A stolen admin can drop a superseded version, which takes its forebears out of the history too.
 pub(super) fn may_be_dropped_by_thief(history: &History, version: VersionRef) -> Option<Excuse> {
     let mut line = history.descendants(version).into_iter().chain([version]);
     line.any(|it| history.signed.contains(&Claim::Drop(it))).then_some(SignedInRole)

@@ -6,7 +6,9 @@ use cranny_engine::{Error, Result, VersionRef};
 
 use super::{
     demand, judge,
-    limits::{may_be_destroyed, may_be_lost, may_hide_its_drop, was_never_saved},
+    limits::{
+        may_be_destroyed, may_be_dropped_by_thief, may_be_lost, may_hide_its_drop, was_never_saved,
+    },
 };
 use crate::Node;
 
@@ -75,7 +77,8 @@ fn kept_files(node: &Node, period: Duration) -> Vec<VersionRef> {
                 Retention,
                 node,
                 kept || expired || was_never_saved(&history, *version),
-                may_be_lost(node.world(), &history, *version),
+                may_be_lost(node.world(), &history, *version)
+                    .or_else(|| may_be_dropped_by_thief(&history, *version)),
                 "{version:?} was dropped within the period"
             );
             kept.then_some(*version)

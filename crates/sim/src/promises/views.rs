@@ -5,7 +5,7 @@ use cranny_engine::{Entry, Space};
 use super::{
     demand, judge,
     limits::{
-        may_be_destroyed, may_be_dropped_by_thief, may_be_lost, may_be_unarchived, may_be_undone,
+        may_be_deleted_by_rival, may_be_destroyed, may_be_lost, may_be_unarchived, may_be_undone,
         was_never_saved,
     },
 };
@@ -76,8 +76,7 @@ pub(super) fn check_converged(nodes: &[Node]) {
             && successors.clone().all(|child| was_never_saved(&history, *child));
         let excuse = || match live {
             true => may_be_destroyed(first.world(), &history, *version)
-                .or_else(|| may_be_dropped_by_thief(&history, *version))
-                .or(history.named_again.contains(version).then_some(super::Excuse::SignedInRole)),
+                .or_else(|| may_be_deleted_by_rival(&history, &space, *version)),
             false => successors.try_fold(None, |found, child| {
                 let excuse = may_be_lost(first.world(), &history, *child);
                 (excuse.is_some() || was_never_saved(&history, *child)).then(|| found.or(excuse))
@@ -102,7 +101,6 @@ fn check_shows(node: &Node, space: &Space, witness: &Node) {
             node,
             history.is_seen(space, version),
             may_be_undone(world, &history, space, version)
-                .or_else(|| may_be_dropped_by_thief(&history, version))
                 .or_else(|| may_be_unarchived(world, &history, version)),
             "{node} lacks {version:?}, which {witness} has shown"
         );

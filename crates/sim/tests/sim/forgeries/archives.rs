@@ -1,6 +1,7 @@
 //! What a stolen admin keeps out of the archive is put back.
 
 use cranny_engine::{Stage, VersionRef};
+use cranny_folder::Suspects;
 use cranny_format::{
     DocId, Name, VersionId,
     checkpoint::{Closing, Head},
@@ -318,5 +319,30 @@ fn the_kit_revokes_the_only_admin_although_its_thief_has_destroyed_the_archive()
         let admin = cluster.recover();
         until(cluster, "the kit recovers", || admin.try_space().is_some()).await;
         revoke_stolen(&admin, &founder).await;
+    });
+}
+
+#[test]
+fn exposure_names_an_edit_that_a_thiefs_archive_says_was_seen_before_the_theft() {
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Admin]).await;
+        stolen.write("note", "").await.unwrap();
+        let plan = admin.write("plan", "a source").await.unwrap();
+        cluster.world().sleep(secs(600)).await;
+        let since = cluster.world().wall();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let (id, parents) = (VersionId::drawn_by(stolen.id(), &mut rng()), vec![plan.id]);
+        let deletion = Version { doc: plan.doc, id, parents, generation: 1, node: None };
+        forger.archive(&admin, &[forger.record(since - 300, vec![Fact::Version(deletion)])]);
+        until(cluster, "the archive is read", || admin.entry("plan").is_none()).await;
+        revoke_hider(&admin, &stolen).await;
+        cluster.world().sleep(secs(60)).await;
+        for node in [&admin, &cluster.join(&admin, Writer).await] {
+            let space = node.space();
+            space.refresh().await.unwrap();
+            let suspects = Suspects { device: stolen.id(), since, trust_its_clock: false };
+            let changed = suspects.assess(&space).unwrap().0.changed;
+            assert!(changed.iter().any(|it| it.after.is_none()), "{node}: {changed:?}");
+        }
     });
 }

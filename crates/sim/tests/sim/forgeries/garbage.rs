@@ -19,7 +19,7 @@ use super::{Forger, readable, rng};
 use crate::{
     bundles::{bundled, bundling, save_notes},
     races::lending::{OLD, library, reads_all},
-    script::{agree, epoch, secs, seeds, setup, team},
+    script::{epoch, secs, seeds, sees, setup, team},
 };
 
 /// Longer than a lender leaves between two passes over its vault.
@@ -88,7 +88,7 @@ fn a_vaulted_file_that_a_thief_deletes_drops_and_frees_comes_back_with_the_lende
         lie(cluster, &lender, &stolen, vec![Fact::Version(deletion), drop_of(old), freed]).await;
         lender.compact().await.unwrap();
         lender.undo(&stolen).await.unwrap();
-        agree(cluster, &lender, &reader).await;
+        sees(cluster, &reader, OLD[0]).await;
         reads_all(&reader).await;
     });
 }
@@ -140,5 +140,26 @@ fn a_thiefs_drop_of_a_live_version_does_not_take_it_at_an_edit_after_done() {
             node.sync().await.unwrap();
             assert_eq!(node.read_version(plan).await.unwrap(), b"a source");
         }
+    });
+}
+
+#[test]
+fn a_live_vaulted_file_that_a_thiefs_archive_drops_comes_back_for_all() {
+    with_history(setup(), async |cluster| {
+        let (lender, [stolen, reader]) = library(cluster, [Admin, ReadOnly]).await;
+        let (old, upload) = locate(&lender, OLD[0]);
+        stolen.write("note", "").await.unwrap();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let freed = Fact::Freed { upload, blobs: vec![0], epoch: epoch(&lender) };
+        forger
+            .archive(&lender, &[forger.record(cluster.world().wall(), vec![drop_of(old), freed])]);
+        // The checkers would object to what follows.
+        let (space, path) = (lender.space(), OLD[0].parse().unwrap());
+        cluster.world().sleep(secs(2)).await;
+        space.refresh().await.unwrap();
+        assert_eq!(space.entry(&path).unwrap(), None);
+        space.revoke(&[stolen.id()], Some(0)).unwrap();
+        cluster.world().sleep(A_PASS).await;
+        reads_all(&reader).await;
     });
 }

@@ -21,9 +21,12 @@ use cranny_crack::{Kind, Loot};
 use cranny_engine::Stage;
 use cranny_format::{
     Signed,
-    document::{UploadId, Version},
+    checkpoint::{Closing, Head, Layer, Page, Record},
+    document::{Chunk, Content, Upload, UploadId, Version},
+    encode,
     enrolment::{Consent, Enrolment, Role},
     keys::{DeviceKeys, Identity, Secret},
+    layout::Layout,
     manifest::{Fact, LogEntry, Manifest},
 };
 use cranny_sim::{Cluster, Node, simulate};
@@ -142,6 +145,54 @@ impl<'a> Forger<'a> {
             rotations: self.chain.roster.rotations().clone(),
             ..self.chain.epoch.roots[0].clone()
         }
+    }
+
+    /// Begins an epoch with a closing whose one page holds these records, and claims no chain.
+    fn archive(&mut self, to: &Node, records: &[Record]) {
+        let issuer = (&self.keys, self.chain.next_number(self.keys.id()));
+        self.chain.rotate(&self.keys, Plot::plain(), &mut rng());
+        for to in [address(to), self.chain.epoch.settings.kit.clone()] {
+            self.chain.grant(self.cluster, issuer, &to, &mut rng());
+        }
+        let (epoch, plain) = (self.chain.epoch.clone(), encode(&records));
+        (self.next.epoch, self.next.position) = (epoch.id(), 0);
+        let (id, hash) =
+            (UploadId::random(20, &mut rng()), epoch.settings.content_key.hash(&plain));
+        let layout = Layout::new(&epoch.stratum, id.blob(0));
+        let sealed = layout.seal(&plain, &[0], &mut rng()).remove(&0);
+        for store in self.cluster.world().stores() {
+            store.poke(layout.name().on_the_wire(), sealed.clone());
+        }
+        let size = plain.len() as u32;
+        let chunks = vec![Chunk { id: hash, size, upload: id, offset: 0, stored: size }];
+        let covers = [(self.keys.id(), u64::MAX)].into();
+        let layer = Layer {
+            uploads: vec![Upload {
+                id,
+                epochs: vec![epoch.id()],
+                size: size.into(),
+                blobs: vec![hash],
+            }],
+            pages: vec![Page { content: Content { hash, chunks }, covers }],
+        };
+        let (heads, forked, logs, replaces, retired) = Default::default();
+        let closing = Closing {
+            below: epoch.id(),
+            heads,
+            forked,
+            layers: vec![layer],
+            logs,
+            replaces,
+            retired,
+        };
+        let manifest = self.sign(|it| it.closing = Some(closing.into()));
+        self.put_signed(manifest, Vec::new());
+    }
+
+    /// A record of the stolen device's that stands for no manifest, and was first seen at this time.
+    fn record(&self, seen_at: u64, facts: Vec<Fact>) -> Record {
+        let head = Head { sequence: 1, hash: Default::default() };
+        Record { author: self.keys.id(), head, time: seen_at - 10, seen_at, facts, proof: None }
     }
 
     /// Issues the next epoch to the kit and to one device, and waits until that has looked at it.

@@ -11,7 +11,7 @@ use cranny_format::{
 use cranny_sim::Cluster;
 
 use super::{Forger, last, last_version, revoke_stolen, rng, theft};
-use crate::script::{PAST_THE_PROMISE, STALENESS, agree, secs, sees, team};
+use crate::script::{PAST_THE_PROMISE, STALENESS, secs, sees, team};
 
 fn folder(this: VersionRef, path: &str, parents: &[VersionId]) -> Vec<Fact> {
     let node = Some(Node { path: DocPath::new(path).unwrap(), body: Body::Folder });
@@ -152,7 +152,7 @@ fn a_drawn_id_with_two_contents_is_not_restored_and_each_has_an_id_of_its_own() 
         cluster.world().sleep(STALENESS).await;
         let other = last_version(cluster, &stolen);
         let saved = stolen.write("report", "").await.unwrap();
-        agree(cluster, &admin, &stolen).await;
+        cluster.world().sleep(PAST_THE_PROMISE).await;
         fork_with(cluster, &stolen, saved, other).await;
         revoke_stolen(&admin, &stolen).await;
         for node in [&cluster.join(&admin, Role::Writer).await, &admin] {
@@ -226,7 +226,7 @@ fn undo_takes_back_a_circle_through_an_id_that_compaction_has_dropped() {
         let first = stolen.write("plan", "a draft").await.unwrap();
         sees(cluster, &admin, "plan").await;
         let second = admin.write("plan", "a source").await.unwrap();
-        agree(cluster, &admin, &stolen).await;
+        cluster.world().sleep(PAST_THE_PROMISE).await;
         stolen.call(async |space| space.publish_view().await).await.unwrap();
         cluster.world().sleep(secs(10)).await;
         admin.compact().await.unwrap();
