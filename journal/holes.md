@@ -251,7 +251,7 @@ These remain. The numbers are those of the five things that [such stores make im
 | A store is restored between the read and the put of an admin's raise before a look, or of a lender's after a deletion. | That count does not show the restore. Only the look or the read-back that follows can. | Found by reading. The second name would add up to S to `done`. |
 | A thief overwrites its call to one lender before the other has read the knock. | That one raises its counts only every five minutes. | A stated limit of waivers. Raising at every call was tried. It disturbed running copies, and a thief can put the old knock back. |
 | An admin demotes one that is off, its letters and grants to that one are erased, and the old epoch is emptied. | The demoted admin misses the other side's saves. | A loud stop: [it asks for the kit](bugs/demoted-admin-misses-a-moved-pickup.md). |
-| A stolen writer forks its chain at or before one of its own saves, and signs other bytes under that id. | The id can stand for the thief's bytes. | 1. [It could erase that entry too](bugs/a-thief-changed-the-bytes-of-a-saved-id.md). `forgeries/versions.rs` pins it. |
+| A stolen writer forks its chain, and signs other bytes under one of its random ids. | The file can show either content, and `restore` refuses the id. | [Nothing tells them apart](forged-data.md#proofs). |
 | Two running copies announce pickups at one position, 0.6 s apart (`clones` 81006 with lenders). | `cut off` misses the one that was overwritten. | 5. `seats.rs` pins it. |
 | An image overwrites a saved edit, and its author stays off for a day. | The edit's content is freed, and only its folder can save it again. | 5. [Each crash leaves such a reservation](bugs/undone-edit-and-dropped-pin.md). `copies.rs` pins it. |
 | A vandal erases a reader's enrolment, the only admin is lost, and the kit recovers without that reader. A late closing then lists it (`thief --drives` 511 at `b1e1856c`). | It knows no admin that remains, finds its keys out of use, and must join again. | A loud stop. 4 |
