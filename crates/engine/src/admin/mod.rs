@@ -134,6 +134,13 @@ impl State {
     }
 }
 
+impl State {
+    /// Differs once a record has been decided, published or committed.
+    pub fn chain_progress(&self) -> impl PartialEq + use<> {
+        (self.authority.place(), self.authority.notes.published, self.is_committed())
+    }
+}
+
 impl Space {
     /// Takes the chain one step on, if it needs that and it is this admin's turn.
     #[boxed]
@@ -163,13 +170,10 @@ impl Space {
         if turn > 0 && self.give_way(Chore::Rotation(0), deference.unwrap_or_default()).await {
             return Ok(Next::Again);
         }
-        let progress = |state: &State| {
-            (state.authority.place(), state.authority.notes.published, state.is_committed())
-        };
-        let before = self.with(progress);
+        let before = self.with(State::chain_progress);
         self.advance_chain(None).await?;
         // A record may have nowhere to be published, as in an epoch that looks emptied.
-        if self.with(|state| progress(state) == before && state.check_writable().is_err()) {
+        if self.with(|state| state.chain_progress() == before && state.check_writable().is_err()) {
             return Ok(Next::After(TAKEOVER_STEP));
         }
         // The signer of a rotation that turns out to lack its commit has had its turn already.

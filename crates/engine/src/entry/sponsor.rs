@@ -620,7 +620,12 @@ impl Space {
         self.flush().await?;
         let waits = || self.with(|state| enrolled.iter().any(|(it, _)| !it.is_admitted(state)));
         while waits() && self.owes_decision() {
+            let before = self.with(State::chain_progress);
             self.advance_chain(None).await?;
+            // It may have waited for nothing, and what it lacks takes another task.
+            if self.with(State::chain_progress) == before {
+                self.clock().sleep(POLL_FRESH).await;
+            }
         }
         self.flush().await?;
         self.hold_clean_epoch().await?;

@@ -334,7 +334,9 @@ fn exposure_names_an_edit_that_a_thiefs_archive_says_was_seen_before_the_theft()
         let (id, parents) = (VersionId::drawn_by(stolen.id(), &mut rng()), vec![plan.id]);
         let deletion = Version { doc: plan.doc, id, parents, generation: 1, node: None };
         forger.archive(&admin, &[forger.record(since - 300, vec![Fact::Version(deletion)])]);
-        until(cluster, "the archive is read", || admin.entry("plan").is_none()).await;
+        cluster.world().sleep(secs(2)).await;
+        admin.space().refresh().await.unwrap();
+        assert_eq!(admin.entry("plan"), None);
         revoke_hider(&admin, &stolen).await;
         cluster.world().sleep(secs(60)).await;
         for node in [&admin, &cluster.join(&admin, Writer).await] {
