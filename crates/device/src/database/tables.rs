@@ -2,7 +2,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -27,6 +27,7 @@ const SETTINGS: &str = "
     PRAGMA locking_mode = EXCLUSIVE;
     PRAGMA synchronous = NORMAL;
     PRAGMA journal_mode = WAL;
+    PRAGMA wal_autocheckpoint = 0;
     PRAGMA journal_size_limit = 500000;
     PRAGMA cache_size = 64;
     PRAGMA temp_store = MEMORY;
@@ -76,8 +77,12 @@ pub(super) struct Tables {
     cache: RefCell<Cache>,
     /// No id is used twice while the database is open, so the cache is never out of date.
     last_block: Cell<i64>,
-    /// Whether SQLite is set to sync each commit, and how long a log it is set to copy.
-    commits: Cell<Option<(bool, usize)>>,
+    /// Whether SQLite is set to sync each commit.
+    syncs: Cell<Option<bool>>,
+    log: PathBuf,
+    /// Whether a sync of the log may have failed. Linux tells of that once, and never writes those pages.
+    /// After a power cut the log would end there, however many later commits were synced.
+    is_log_doubted: Cell<bool>,
 }
 
 impl Tables {
@@ -89,6 +94,10 @@ impl Tables {
             std::fs::create_dir_all(dir).map_err(failed)?;
             files::private_file().open(path).map_err(failed)?;
         }
+        let mut log = path.to_owned();
+        log.as_mut_os_string().push("-wal");
+        // A run that ended well has left none.
+        let is_log_doubted = Cell::new(log.exists());
         let connection = connect(path, key)?;
         if !has_table(&connection, "runs")? {
             connection.execute_batch(SCHEMA).map_err(explain)?;
@@ -99,7 +108,14 @@ impl Tables {
         let last =
             connection.query_row("SELECT ifnull(max(id), 0) FROM blocks", [], |it| it.get(0));
         let last_block = Cell::new(last.map_err(explain)?);
-        Ok(Self { connection, cache: RefCell::default(), last_block, commits: Cell::default() })
+        Ok(Self {
+            connection,
+            cache: RefCell::default(),
+            last_block,
+            syncs: Cell::default(),
+            log,
+            is_log_doubted,
+        })
     }
 
     /// Hands over each batch of the journal, oldest first.
@@ -129,14 +145,15 @@ impl Tables {
         durable: bool,
         allowance: usize,
     ) -> Result<(), DiskError> {
-        // The fold reuses the journal's pages, so copying them out of the log any earlier is wasted.
-        self.set_commits(durable, allowance)?;
         let rows = batch.iter().map(|(key, value)| (Raw(key), value.as_deref().map(Raw)));
         let mut bytes = encode(&rows.collect::<Vec<_>>());
         if bytes.len() >= PACKED_BYTES_MIN {
             bytes = pack(&bytes);
         }
-        self.execute("INSERT INTO journal (batch) VALUES (?)", [&bytes])
+        // The fold reuses the journal's pages, so copying them out of the log any earlier is wasted.
+        self.commit(durable, allowance, || {
+            self.execute("INSERT INTO journal (batch) VALUES (?)", [&bytes])
+        })
     }
 
     pub(super) fn empty_journal(&self) -> Result<(), DiskError> {
@@ -149,10 +166,11 @@ impl Tables {
         durable: bool,
         change: impl FnOnce() -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
-        self.set_commits(durable, FOLDED_LOG_BYTES)?;
-        let transaction = self.connection.unchecked_transaction().map_err(explain)?;
-        change()?;
-        transaction.commit().map_err(explain)
+        self.commit(durable, FOLDED_LOG_BYTES, || {
+            let transaction = self.connection.unchecked_transaction().map_err(explain)?;
+            change()?;
+            transaction.commit().map_err(explain)
+        })
     }
 
     /// Every run with the start of its shard, oldest first.
@@ -238,14 +256,36 @@ impl Tables {
         statement.and_then(|mut statement| statement.execute(params)).map(drop).map_err(explain)
     }
 
-    fn set_commits(&self, durable: bool, log_bytes: usize) -> Result<(), DiskError> {
-        if self.commits.take() != Some((durable, log_bytes)) {
-            let (level, pages) = (if durable { "FULL" } else { "NORMAL" }, log_bytes / PAGE_BYTES);
-            let sql = format!("PRAGMA synchronous = {level}; PRAGMA wal_autocheckpoint = {pages}");
-            self.connection.execute_batch(&sql).map_err(explain)?;
+    /// Runs a transaction, and then copies the log into the main file if it has `log_bytes`. SQLite
+    /// would do that itself, but hide a failure.
+    fn commit(
+        &self,
+        durable: bool,
+        log_bytes: usize,
+        transaction: impl FnOnce() -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        if durable && self.is_log_doubted.get() {
+            self.copy_log()?;
         }
-        self.commits.set(Some((durable, log_bytes)));
+        if self.syncs.take() != Some(durable) {
+            let level = if durable { "FULL" } else { "NORMAL" };
+            self.connection.pragma_update(None, "synchronous", level).map_err(explain)?;
+        }
+        self.syncs.set(Some(durable));
+        transaction().inspect_err(|_| self.is_log_doubted.set(true))?;
+        if self.log.metadata().is_ok_and(|it| it.len() >= log_bytes as u64) {
+            // The commit stands, and the next durable one reports this.
+            self.is_log_doubted.set(self.copy_log().is_err() || self.is_log_doubted.get());
+        }
         Ok(())
+    }
+
+    /// Writes the log's pages anew, into the main file. If that has no room, a commit may still fit the log.
+    fn copy_log(&self) -> Result<(), DiskError> {
+        match self.connection.query_row("PRAGMA wal_checkpoint", [], |_| Ok(())) {
+            Err(error) if error.sqlite_error_code() == Some(ErrorCode::DiskFull) => Ok(()),
+            copied => copied.map(|()| self.is_log_doubted.set(false)).map_err(explain),
+        }
     }
 }
 
