@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::{Database, Home, Result, Slot, SlotState, database_path};
 
-/// Deposits leave this much of the disk to the database, which must record the move's progress.
+/// Deposits leave as much of the disk as they take, and at least this, for the database and the user's files.
 const SPARE_BYTES: u64 = 4 << 20;
 /// The same for a lone deposit, without which a move on a single store cannot go on.
 const SPARE_BYTES_MIN: u64 = 256 << 10;
@@ -24,12 +24,14 @@ pub struct SlotDisk {
     home: Arc<Home>,
     slot: Slot,
     database: Mutex<Option<Arc<Database>>>,
+    /// The bytes of this run's deposits, with those that are being written.
+    deposited: Mutex<u64>,
 }
 
 impl SlotDisk {
     /// The disk of a slot, which the device file need not hold yet.
     pub fn new(home: Arc<Home>, slot: Slot) -> Self {
-        Self { home, slot, database: Mutex::new(None) }
+        Self { home, slot, database: Mutex::new(None), deposited: Mutex::new(0) }
     }
 
     /// Closes the database and drops its key, whoever else still refers to it.
@@ -87,17 +89,26 @@ impl Disk for SlotDisk {
     fn write_deposit(&self, name: Name, bytes: Option<&[u8]>) -> Result<(), DiskError> {
         let dir = self.deposits_dir();
         let path = dir.join(name.to_string());
+        let count = |change: i64| {
+            let mut deposited = self.deposited.lock();
+            *deposited = deposited.saturating_add_signed(change);
+            *deposited
+        };
         let Some(bytes) = bytes else {
+            count(fs::metadata(&path).map_or(0, |it| -(it.len() as i64)));
             return unless_absent(&dir, fs::remove_file(path)).map(drop);
         };
-        let is_lone =
-            || self.deposits().is_ok_and(|all| all.into_iter().all(cranny_engine::is_remains));
+        let deposited = count(bytes.len() as i64);
+        let is_lone = || {
+            deposited == bytes.len() as u64
+                && self.deposits().is_ok_and(|all| all.into_iter().all(cranny_engine::is_remains))
+        };
         let write = || {
             files::create_private_dir_if_absent(&dir)?;
             let room = Directory::open(&dir)?.room();
             if room.is_some_and(|room| {
                 let spare = room.saturating_sub(bytes.len() as u64);
-                spare < SPARE_BYTES_MIN || spare < SPARE_BYTES && !is_lone()
+                spare < SPARE_BYTES_MIN || spare < SPARE_BYTES.max(deposited) && !is_lone()
             }) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
@@ -106,7 +117,9 @@ impl Disk for SlotDisk {
             file.sync_all()?;
             dir.ancestors().take(2).try_for_each(files::sync_dir)
         };
-        write().map_err(|error| deposit_error(&dir, &error))
+        write()
+            .inspect_err(|_| _ = count(-(bytes.len() as i64)))
+            .map_err(|error| deposit_error(&dir, &error))
     }
 
     fn read_deposit(&self, name: Name) -> Result<Option<Vec<u8>>, DiskError> {
