@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Batch, Check, Result, Space,
-    blobs::Ground,
+    blobs::{Ground, LOOKS},
     state::{State, uploads, uploads::UploadRow},
     tables,
 };
@@ -177,7 +177,7 @@ impl Space {
         stores: Option<&BTreeSet<StoreId>>,
         repair: bool,
     ) -> Result<(Check, BTreeSet<BlobId>)> {
-        let (mut check, mut lost, mut after) = (Check::default(), Vec::new(), None);
+        let (mut check, mut doubted, mut after) = (Check::default(), Vec::new(), None);
         while let rows @ [.., last] = &self.next_rows(vault, after)?[..] {
             after = Some(last.id);
             let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
@@ -189,28 +189,33 @@ impl Space {
                     && sites.any(|it| stores.is_none_or(|all| all.contains(&it.0)))
             };
             let items = Vec::from_iter(all.filter(is_due));
-            let checks = self.for_each_blob(&items, |space, item| {
-                let vault = vault.clone();
-                async move { space.check_vaulted(&vault, item, repair).await }
-            });
-            for (one, missing) in checks.await? {
-                check.add(one);
-                lost.extend(missing);
+            for (blob, one, is_lost) in self.check_each_vaulted(vault, &items, repair).await? {
+                let is_doubted = is_lost || one.bad_copies > one.repaired;
+                check.add(Check { bad_copies: one.repaired, ..one });
+                doubted.extend(is_doubted.then_some(blob));
             }
-        }
-        if !lost.is_empty() {
-            // Another lender may have moved them meanwhile, or another admin freed them.
-            let size = lost.iter().map(|blob| Size::of(blob.upload)).fold(Size::Small, Size::max);
-            self.clock().sleep(self.staleness_for(size)).await;
-            self.refresh().await?;
         }
         let mut gone = Vec::new();
-        for item in self.items(lost)? {
-            let is_owed = item.0.vaulted().is_some() && item.0.is_kept(item.1.index);
-            if is_owed && self.check_vaulted(vault, item.clone(), false).await?.1.is_some() {
-                gone.push(item);
+        for look in 2..=LOOKS {
+            if doubted.is_empty() {
+                break;
+            }
+            // Their pieces may be on their way, another lender may have moved them, or an admin freed them.
+            let size = doubted.iter().map(|it| Size::of(it.upload)).fold(Size::Small, Size::max);
+            self.clock().sleep(self.staleness_for(size).max(self.reach.patience())).await;
+            self.refresh().await?;
+            let mut items = self.items(std::mem::take(&mut doubted))?;
+            items.retain(|(row, blob)| row.vaulted().is_some() && row.is_kept(blob.index));
+            for (blob, one, is_lost) in self.check_each_vaulted(vault, &items, false).await? {
+                if look < LOOKS {
+                    doubted.extend((is_lost || one.bad_copies + one.unchecked > 0).then_some(blob));
+                } else {
+                    check.add(Check { objects: 0, ..one });
+                    gone.extend(is_lost.then_some(blob));
+                }
             }
         }
+        let gone = self.items(gone)?;
         check.bad_copies += gone.len() as u64;
         let mut lost = BTreeSet::from_iter(gone.iter().map(|(_, blob)| *blob));
         if repair && !gone.is_empty() {
@@ -218,6 +223,23 @@ impl Space {
             check.repaired += self.restore_blobs(&mut lost).await?;
         }
         Ok((check, lost))
+    }
+
+    /// Says of each blob what one look finds, and whether it is lost.
+    async fn check_each_vaulted(
+        &self,
+        vault: &Kept,
+        items: &[Item],
+        repair: bool,
+    ) -> Result<Vec<(BlobId, Check, bool)>> {
+        let checks = self.for_each_blob(items, |space, item| {
+            let (vault, blob) = (vault.clone(), item.1);
+            async move {
+                let (check, lost) = space.check_vaulted(&vault, item, repair).await?;
+                Ok((blob, check, lost.is_some()))
+            }
+        });
+        checks.await
     }
 
     /// Makes the uploads of lost blobs common again, so that any device with the files can put them back.
