@@ -40,9 +40,11 @@ a backup from before the move holds the same content. The request is part of the
 
 ## What is left
 
-- A deletion that timed out, was repeated and read back, and lands once more after a later restore.
-- A second restore of a sole store while the first is being swept. That sweep keeps nothing on the disk.
+Three losses remain, and the same argument covers them. Take a blob that no device keeps, and a sole store that goes back to a state without it. No get returns those bytes, and no put can be made of them.
+So a client prevents the loss only if it keeps the bytes at that moment. It cannot know the moment, so it would have to keep every blob for ever, which is what a device that follows everything does.
 
-No client can prevent the first: a delete has no condition and cannot be recalled, so the bytes would have to be kept for ever. The second could be narrowed by reading and
-keeping every blob that a sweep deletes, which would make each sweep a download of the backup. That is not built. In both, what is deleted came from the backup,
-which still has it, and `check` names the files.
+- **A save after the backup.** This is that case itself.
+- **A deletion that timed out, and lands after a later restore.** A delete has no condition and cannot be recalled, and the two together leave such a state.
+- **A restore late in a `store remove` of over 1 GiB.** It loses no blob that the same restore would spare a second after the removal's end. A larger escrow would only move that moment.
+
+In each, `check` names the files.

@@ -248,7 +248,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | An archive or some papers are destroyed, and one admin is off. | `done` waits until that admin runs or is revoked. | 1. [It may have them](bugs/admins-wait-for-each-other.md). |
 | A device joins on a twin's side of a fork. | It is told that it was left behind. | A loud stop. |
 | A failed put of an admin's count, from before a restart, lands over a later one while another home is out or destroyed (`faults` 6101000942 at `56d3a667`). | That admin discounts a sound home, and reads no news while the other is away. | A loud stop. [The trace, and the remedy within one run](seeds-after-format-3.md#a-count-that-lands-late). |
-| A store is restored between the read and the put of an admin's raise before a look, or of a lender's after a deletion. | That count does not show the restore. Only the look or the read-back that follows can. | Found by reading. The second name would add up to S to `done`. |
 | A thief overwrites its call to one lender before the other has read the knock. | That one raises its counts only every five minutes. | A stated limit of waivers. Raising at every call was tried. It disturbed running copies, and a thief can put the old knock back. |
 | An admin demotes one that is off, its letters and grants to that one are erased, and the old epoch is emptied. | The demoted admin misses the other side's saves. | A loud stop: [it asks for the kit](bugs/demoted-admin-misses-a-moved-pickup.md). |
 | A stolen writer forks its chain, and signs other bytes under one of its random ids. | The file can show either content, and `restore` refuses the id. | [Nothing tells them apart](forged-data.md#proofs). |

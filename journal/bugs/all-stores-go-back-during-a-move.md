@@ -13,6 +13,6 @@
 **Tests.** In `tests/cases`: `all-stores-go-back-during-a-move`, `second-restore-during-a-sweep-deletes-only-copies`, `rescue-deletes-the-restored-copy`, `cut-short-copy-releases-the-escrow`, `move-deletes-on-puts-that-were-dropped` and `mover-with-little-disk-finishes`.
 
 **A regression.** CI found that the second restore lost the photos again once a sweep waited out a drain. That restore had taken the newest commit, and the sweep deleted the
-older marker, so the admin took its own epoch for abandoned and never put its deposits back. The sweep now secures the commit just before that deletion. By reading, a restore
-between those two requests still strands it.
+older marker, so the admin took its own epoch for abandoned and never put its deposits back. The sweep now secures the commit just before that deletion. A restore
+between those two requests [still stranded it](second-restore-at-a-sweeps-marker-strands-the-escrow.md).
 It does so only before a drain. Doing it before every marker kept `done` from coming while a thief spoiled every name, which `r07_the_thief_spoils_every_name…` showed.

@@ -19,4 +19,6 @@ But each recovery put its epoch under all the kit's earlier numbers too.
 | Drop the alarm once the kit has signed any later rotation. | That recovery may have missed the same home. |
 | Copy the kit's earlier grants to itself as they are, and make one anew only if it is gone. Chosen. | One read for each earlier number. The old grant leads to the next. |
 
-If every home had lost that grant before the later recovery, the false alarm remains.
+If every home had lost that grant before the later recovery, the false alarm remained. The project's own records admitted that, and a developer, a model, scripted it.
+A grant that was made anew lies on a quorum, and an earlier recovery's only on the home that was missed. So the same bytes on a quorum raise no alarm, if the kit has since signed on this
+admin's own chain. The script is `a_lost_grant_that_a_later_recovery_makes_anew_is_no_sign_of_an_earlier_one`.

@@ -21,4 +21,10 @@ writer runs or an admin is revoked. So does a lender's put in the vault.
 
 **Tests.** In `crates/sim/tests/sim`: `a_put_that_lands_after_done_is_deleted_though_its_writer_never_runs_again` and
 `a_commit_that_lands_after_done_withdraws_it_until_the_revoker_has_deleted_it`, in place of the `limit_` test that pinned the stay.
-`limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off` pins what is left.
+`a_blob_that_lands_long_after_done_is_deleted_while_its_writer_is_off` covers the next paragraph.
+
+**Later puts.** One that landed after the look at 16 minutes stayed for good. Now the looks go on, each after eight times the last interval, so a year costs each admin five more.
+A put that is late by some time stays for at most about eight times as long, if an admin runs.
+
+**Why it can land at all.** A put has no condition, so a store takes it whatever was deleted before. A run in which the network still holds a dead writer's put, and one in which that
+was never sent, give every get the same answer. So a rule that says `done` in the second says it in the first.

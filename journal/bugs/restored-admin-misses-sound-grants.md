@@ -9,6 +9,6 @@
 **Fix.** A disk that finds manifests of its own that it has forgotten gives up those hashes.
 
 **Cost.** Until its next repair, which puts those grants anew, such an admin sees only whether they are there. A disk that has
-forgotten grants and no manifest still gives the false alarm, which `check --repair` ends.
+forgotten grants and no manifest [still gave the false alarm](restored-admin-that-forgot-only-grants-calls-them-lost.md).
 
 **Tests.** In `tests/cases`: `restored-admin-misses-sound-grants`.

@@ -42,3 +42,11 @@ def try_kit(world: World, name: str, timeout: float = 20) -> tuple[int, dict[str
 def keep_signposts(world: World, lines: list[Line]) -> None:
     """Keeps with the kit each signpost that a command has printed."""
     world.kit += "".join(f"\n{line['signpost']}" for line in lines if "signpost" in line)
+
+
+def read_by_kit(world: World, name: str) -> list[str]:
+    """The names that the kit reads on a new computer, in order."""
+    device = world.device(name)
+    (device.root / "kit").write_text(world.kit)
+    device.do("recover", "--check", "--kit-file", device.root / "kit")
+    return list(dict.fromkeys(it.name for it in world.requests if (it.who, it.status) == (name, 200)))

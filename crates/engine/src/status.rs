@@ -63,7 +63,7 @@ impl Space {
             role: state.role_to_be(),
             epoch: top.id(),
             written: state.chains.get(self.me).head.sequence,
-            saved: state.chains.surely_saved(),
+            saved: self.vouched_part(state.chains.surely_saved()),
             news_age,
             warnings: self.warnings(&state, news_age),
             stores: stores

@@ -196,6 +196,11 @@ pub enum Table {
     Misgivings,
     /// Document, version: nothing, for one that was lost with a closing.
     Unarchived,
+    /// Upload: its id and the sequence of its manifest, which has waited, until its blobs have been seen.
+    Unseen = 0x54,
+    /// 0: that earlier releases' litter is sorted. 1, epoch, store: the `Token` of that sweep. 2, name: that
+    /// and its epoch, of an entry that this device put although it had found the epoch empty.
+    Sweeps = 0x55,
     /// No key: what other devices' cards have asked for, and when each cancellation was first read.
     Pleas = 0x5a,
     /// Id of a key that was drawn for an invite: the existing member whom that invite names.
@@ -253,6 +258,7 @@ pub enum Table {
     /// Epoch: its id and `Offer`, if only a report tells of it, until this admin has emptied it.
     Hidden = 0x7b,
     /// No key: this admin's count on each store, and what is owed to those that have gone back.
+    /// Store: the count at its second place.
     Restores = 0x7c,
     /// No key: which stores may be other places than they seem.
     Places = 0x63,

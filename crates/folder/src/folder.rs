@@ -157,7 +157,11 @@ impl Folder {
         }
         self.0.rescan();
         // Stores that refuse what is queued must not keep others' files from arriving.
-        let (flush, pass) = (Box::pin(self.0.space.flush()), Box::pin(self.pass()));
+        let flush = async {
+            self.0.space.flush().await?;
+            self.0.space.vouch_for_queue().await
+        };
+        let (flush, pass) = (Box::pin(flush), Box::pin(self.pass()));
         let (flushed, status) = tokio::join!(biased; flush, pass);
         flushed?;
         let status = status?;

@@ -111,7 +111,7 @@ impl Shared {
                 let own = heads.iter().all(|(author, _)| *author == self.device);
                 self.state.lock().hear(own, &versions, &paths, self.runtime.now())
             }
-            News::Saved(_) => !self.state.lock().unsaved.is_empty(),
+            News::Saved(_) | News::StatusChanged => !self.state.lock().unsaved.is_empty(),
             _ => false,
         };
         if concerned {

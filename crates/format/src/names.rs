@@ -11,6 +11,7 @@ use crate::{
     code::Invite,
     document::{BlobId, UploadId},
     envelope::Place,
+    epoch::EpochId,
     keys::{DeviceKeys, PairSecret, Secret},
     pickup::Ticket,
 };
@@ -150,6 +151,21 @@ impl DeviceKeys {
     /// A count that an admin raises on each store, and that shows one which has gone back.
     pub fn store_count(&self) -> Place {
         Place::derive(self.root(), "store count", &())
+    }
+
+    /// The place that takes turns with that one.
+    pub fn second_store_count(&self) -> Place {
+        Place::derive(self.root(), "second store count", &())
+    }
+
+    /// A meaningless object, whose download shows that a store's answers arrive whole.
+    pub fn trial(&self, subject: Name) -> Place {
+        Place::derive(self.root(), "download trial", &subject)
+    }
+
+    /// What lies on a store while this device sweeps it of an epoch, and is gone if it goes back meanwhile.
+    pub fn sweep_token(&self, epoch: EpochId) -> Place {
+        Place::derive(self.root(), "sweep token", &epoch)
     }
 }
 

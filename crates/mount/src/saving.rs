@@ -237,6 +237,7 @@ impl Volume {
         };
         let written = self.space.status().written;
         self.space.flush().await?;
+        self.space.vouch_for_queue().await?;
         if self.space.status().saved < written {
             return Err(Error::Waiting("the stores have not confirmed the last save").into());
         }

@@ -370,7 +370,7 @@ impl fmt::Display for Blocker {
             Self::Drain => "writes under the old keys to finish, and an admin's device to collect them",
             Self::Move => "old data to be moved under the new keys",
             Self::LostHelper => "an admin's device to check that old data was moved, because a device that said so is lost too",
-            Self::FullLook => "an admin to update Cranny and run `cranny sync`, because an earlier release checked only a sample of the old data",
+            Self::FullLook => "an admin to update Cranny and run `cranny sync` while the stores have room, because an earlier release checked only a sample of the old data",
             Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",

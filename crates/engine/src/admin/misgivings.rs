@@ -6,7 +6,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cranny_format::{DeviceId, Hash, Name, StoreId, chain::Change, limits::RECORD_BYTES_MAX};
+use cranny_format::{
+    DeviceId, Hash, Name, StoreId, chain::Change, limits::RECORD_BYTES_MAX, pickup::write_quorum,
+};
 use serde::{Deserialize, Serialize};
 
 use super::qualms::Qualms;
@@ -85,6 +87,12 @@ impl State {
         })
     }
 
+    fn has_recovery_after(&self, depth: u32) -> bool {
+        let chain = self.authority.own.chain.chain();
+        let mut kits = chain.records().filter(|it| it.signer == chain.founding().kit);
+        kits.any(|it| it.change.rotation().is_some_and(|new| new.epoch.depth > depth))
+    }
+
     /// Fails while a device that should be out might read what this one saves, or others might miss it.
     pub fn check_misgivings(&self) -> Result<()> {
         if self.has_rival_recovery() {
@@ -126,13 +134,27 @@ impl Space {
     pub(crate) async fn look_for_earlier_recovery(&self) -> Result<()> {
         let grant = self.with(|state| state.authority.misgivings.recovery.clone());
         if let Some(mut grant) = grant.filter(|it| !it.is_rivalled) {
+            let mut others = BTreeMap::<Hash, usize>::new();
             for home in self.reach.existing(&grant.homes) {
                 let held =
                     self.reach.get(home, grant.name, RECORD_BYTES_MAX, Traffic::Control).await?;
-                grant.is_rivalled |=
-                    held.is_some_and(|bytes| !grant.hashes.contains(&Hash::of(&bytes)));
+                let other = held.map(|it| Hash::of(&it)).filter(|it| !grant.hashes.contains(it));
+                other.into_iter().for_each(|it| *others.entry(it).or_default() += 1);
             }
+            // A later recovery makes a lost grant anew, on a quorum. An earlier one's is left only on
+            // the home that this one missed.
+            let is_on_a_quorum = |copies: &usize| *copies >= write_quorum(grant.homes.len());
+            if others.values().any(is_on_a_quorum) {
+                self.leases.recheck_epoch().await?;
+                let is_followed = self.with(|state| state.has_recovery_after(grant.depth));
+                others.retain(|_, copies| !(is_followed && is_on_a_quorum(copies)));
+            }
+            grant.is_rivalled = !others.is_empty();
             self.edit_misgivings(|it| it.recovery = grant.is_rivalled.then_some(grant))?;
+        }
+        // The kit's reset ends it for good, even if a later reset goes on from another side.
+        if !self.with(State::has_rival_recovery) {
+            self.edit_misgivings(|it| _ = it.recovery.take_if(|it| it.is_rivalled))?;
         }
         match self.with(State::has_rival_recovery) {
             true => Err(Obstacle::EarlierRecovery.error()),

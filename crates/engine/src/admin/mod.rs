@@ -60,6 +60,8 @@ pub(crate) struct Admin {
     confirmed: tokio::sync::Mutex<Option<EpochId>>,
     /// When the last copy of some grant most recently landed.
     pub grant_landed_at: Mutex<Duration>,
+    /// Whether it has made a lost grant anew, and no manifest has followed that.
+    has_regranted: Mutex<bool>,
     /// Whether it has read what earlier runs decided.
     has_recalled: Mutex<bool>,
     /// When it is to listen to each admin that it has cut off, unless it has done so.

@@ -203,6 +203,7 @@ impl Space {
         if repair && may_issue && (is_gone || is_unknown) {
             good = self.grant_anew(site, under).await?;
             bad = self.reach.existing(&site.homes);
+            *self.admin.has_regranted.lock() = true;
         }
         let is_behind = good.as_ref().is_some_and(is_hold);
         if let Some(bytes) = good.filter(|_| repair && !bad.is_empty()) {
@@ -229,6 +230,14 @@ impl Space {
         hashes.insert(Hash::of(bytes));
         let row = (Table::GrantPut.key(name).0, Some(encode(&hashes)));
         Ok(self.db.write(Batch::from([row]), false)?)
+    }
+
+    /// Follows grants that were made anew with a manifest, by which a backup of this disk learns that it
+    /// has forgotten something.
+    #[boxed]
+    pub(crate) async fn mark_new_grants(&self) -> Result<()> {
+        let is_due = std::mem::take(&mut *self.admin.has_regranted.lock());
+        if is_due { self.publish(Vec::new()).await } else { Ok(()) }
     }
 
     /// Has a restored disk give up its notes, since it may have put those grants anew and forgotten that.

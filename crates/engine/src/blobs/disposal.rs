@@ -62,12 +62,14 @@ pub(crate) enum Ground<'a> {
 /// While this lives, the names that it covers may be deleted. Only this module can make one.
 pub(crate) struct Proof {
     names: BTreeSet<BlobName>,
+    /// Those that need no deletion, since nothing is served there.
+    vacant: BTreeSet<BlobName>,
     _deposit: Option<Deposit>,
 }
 
 impl Proof {
     fn of(names: impl IntoIterator<Item = BlobName>, deposit: Option<Deposit>) -> Self {
-        Self { names: names.into_iter().collect(), _deposit: deposit }
+        Self { names: names.into_iter().collect(), vacant: BTreeSet::new(), _deposit: deposit }
     }
 
     pub fn covers(&self, name: BlobName) -> bool {
@@ -139,11 +141,12 @@ impl Space {
     #[boxed]
     async fn delete_proven(
         &self,
-        pieces: Vec<Piece>,
+        mut pieces: Vec<Piece>,
         ground: Ground<'_>,
         leeway: Option<&Leeway>,
     ) -> Result<Vec<Piece>> {
         let proof = &self.prove(&pieces, ground).await?;
+        pieces.retain(|(_, name)| !proof.vacant.contains(name));
         let (mut proven, rest): (Vec<_>, _) = pieces.into_iter().partition(|it| proof.covers(it.1));
         let Some((_, first)) = proven.first() else { return Ok(rest) };
         let are_members = bundles::slot(&*self.db, first.blob.upload)?.is_some();
@@ -198,7 +201,7 @@ impl Space {
             row.slot.map_or(name.blob, |slot| slot.blob())
         };
         let Some(holder) = needed.first().map(holder_of) else {
-            return Ok(Proof::of(proven, None));
+            return self.prove_by_records(pieces, ground).await;
         };
         if holder != needed[0].0.blob {
             self.flush().await?;
@@ -224,6 +227,32 @@ impl Space {
             proven.extend((holder_of(&now) == holder && is_inside).then_some(name));
         }
         Ok(Proof::of(proven, Some(self.deposit(holder, plain, doomed).await?)))
+    }
+
+    /// The proof for pieces that the records make unneeded. A lender's word says nothing of a backup that
+    /// comes back later, so the copy from which a blob was vaulted goes into escrow if it is still there.
+    #[boxed]
+    async fn prove_by_records(&self, pieces: &[Piece], ground: Ground<'_>) -> Result<Proof> {
+        let mut proof = Proof::of(names_of(pieces), None);
+        for name in names_of(pieces) {
+            let (blob, row) = (name.blob, self.upload_row(name.blob.upload)?);
+            let is_first_copy = self.with(|state| state.has_first_copy(&row, [name.epoch]));
+            if !is_first_copy || !row.is_kept(blob.index) || !self.is_common(name) {
+                continue;
+            }
+            let own = Vec::from_iter(pieces.iter().copied().filter(|it| it.1 == name));
+            if !self.shows_any(&own).await? {
+                // A move reads it back. Nothing would see to a late put that does not show yet.
+                proof.vacant.extend(matches!(ground, Ground::Moved(_)).then_some(name));
+                continue;
+            }
+            let _room = self.freight.proving.admit_blob(blob).await;
+            let layout = Arc::new(Layout::new(&self.stratum(name.epoch), blob));
+            if let Some(plain) = self.read_any(vec![layout], &row, blob).await? {
+                proof._deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
+            }
+        }
+        Ok(proof)
     }
 
     async fn prove_surplus(&self, pieces: &[Piece]) -> Result<Proof> {
@@ -321,7 +350,7 @@ impl Space {
     }
 
     /// Whether a name is one that every device of its epoch knows, unlike a vault's.
-    fn is_common(&self, name: BlobName) -> bool {
+    pub(super) fn is_common(&self, name: BlobName) -> bool {
         Layout::new(&self.stratum(name.epoch), name.blob).name() == name
     }
 }

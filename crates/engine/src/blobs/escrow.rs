@@ -19,8 +19,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{LOOKS, UNSERVED, is_remains};
 use crate::{
-    Overwrite, Result, Space,
+    Overwrite, Result, Space, Traffic,
     content::offload,
+    reach::Need,
     tasks::{Signal, concurrently},
 };
 
@@ -359,7 +360,7 @@ impl Space {
             let is_anothers =
                 row.vaulted().is_some_and(|(_, id)| vaults.iter().all(|it| it.id != id));
             if !row.is_kept(blob.index)
-                || is_anothers
+                || is_anothers && !self.may_have_gone_back(&entry.left).await?
                 || self.read_any(refuges, &row, blob).await?.is_some()
             {
                 return Ok(());
@@ -382,6 +383,24 @@ impl Space {
             self.clock().sleep_until(self.now() + self.time_to_show(blob)).await;
         }
         Err(UNSERVED)
+    }
+
+    /// Whether a common name was deleted, and the homes have lost the newest commit. That is
+    /// all that shows the loss of a vault's copy, to a device that cannot read it.
+    #[boxed]
+    async fn may_have_gone_back(&self, left: &BTreeSet<BlobName>) -> Result<bool> {
+        if !left.iter().any(|it| self.is_common(*it)) {
+            return Ok(false);
+        } else if self.with(|state| !state.restores.unfilled.is_empty()) {
+            // This device may have put the commit back.
+            return Ok(true);
+        }
+        let top = self.top();
+        let homes = &top.stratum.homes;
+        let commit = top.stratum.key.commit().name;
+        let found =
+            self.reach.find(homes, commit, Need::Quorum, Traffic::Move, |_| Some(())).await?;
+        Ok(found.values.is_empty() && self.leases.recheck_epoch().await?.epoch.id() == top.id())
     }
 
     /// Enters the files of earlier runs in the ledger, once.

@@ -23,6 +23,7 @@ mod spare_blobs;
 mod throttle;
 mod told;
 mod transfer;
+mod trial;
 mod vouching;
 mod way;
 
@@ -45,7 +46,7 @@ pub(crate) use self::{
     disposal::{Ground, Piece, Proof, UNSERVED},
     escrow::Deposit,
     local::Recipes,
-    permit::Warrant,
+    permit::{Pass, Warrant},
     transfer::Transfer,
 };
 use crate::{

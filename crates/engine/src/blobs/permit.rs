@@ -5,11 +5,17 @@
 //! move waits out (I5). All of it is asked again after each wait.
 
 use bytes::Bytes;
-use cranny_format::{StoreId, document::BlobId, epoch::EpochId, layout::Layout};
+use cranny_format::{
+    StoreId,
+    document::BlobId,
+    epoch::EpochId,
+    layout::{BlobName, Layout},
+};
 
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     leases::EpochLease,
+    reach::Cover,
     state::{
         State,
         uploads::{self, UploadRow},
@@ -36,6 +42,22 @@ pub(crate) struct Permit {
     lease: EpochLease,
     blob: BlobId,
     warrant: Warrant,
+}
+
+/// A blob's name, and what must hold for as long as it is being put. Only this module can make one.
+pub(crate) struct Pass {
+    name: BlobName,
+    cover: Cover,
+}
+
+impl Pass {
+    pub fn name(&self) -> BlobName {
+        self.name
+    }
+
+    pub fn cover(&self) -> &Cover {
+        &self.cover
+    }
 }
 
 impl Permit {
@@ -87,6 +109,12 @@ impl Space {
         self.check_permit(&permit).map(|()| permit)
     }
 
+    /// Allows a put at a place in a vault, whose own records lead to it.
+    pub(crate) fn pass_into_vault(&self, lease: &EpochLease, name: BlobName) -> Pass {
+        assert!(!self.is_common(name), "a common name is put only with a permit");
+        Pass { name, cover: self.leases.cover(lease) }
+    }
+
     fn check_permit(&self, permit: &Permit) -> Result<()> {
         if matches!(permit.warrant, Warrant::Move(_)) && !self.keeps(Safeguard::VaultedOnce) {
             return Ok(());
@@ -114,7 +142,7 @@ impl Space {
         let cover = self.leases.cover(lease).provided(move || space.check_permit(&again));
         let name = Layout::new(&self.stratum(permit.epoch()), permit.blob).name();
         // A put that failed may have landed all the same.
-        let put = self.reach.put(&cover, store, name, piece, traffic).await;
+        let put = self.reach.put_piece(&Pass { name, cover }, store, piece, traffic).await;
         if put.is_err() {
             self.note_failed_put(lease, name, vec![store]);
         }

@@ -1,7 +1,7 @@
 //! What is left of a kept blob that can be read nowhere: too few shards, or bytes that do not open.
 //!
 //! A revocation cannot wait for ever for those names to go, since a thief can spoil any of them. But one
-//! bad answer proves nothing. So each is asked for many times, and what it serves is kept on this disk
+//! bad answer proves nothing. So each is asked for many times, between [trials](super::trial), and what it serves is kept on this disk
 //! for as long as the blob is lost. Shards that a restored store brings later are joined with those.
 
 use std::sync::Arc;
@@ -93,11 +93,15 @@ impl Space {
         let file = Name(std::array::from_fn(|at| *MARK.get(at).unwrap_or(&hash.0[at])));
         let earlier = self.read_from_escrow::<Remains>(file).await?;
         let mut served = earlier.map(|it| it.served).unwrap_or_default();
-        for (rank, store) in layout.stores.iter().enumerate() {
-            if pieces.iter().any(|(it, _)| it == store) {
-                served.extend(self.best_answer(layout, rank).await?.map(|it| (rank, it)));
-            }
-        }
+        let size = row.blob_size(blob.index).map_or(blob.upload.blob_size(), |it| it as usize);
+        let size = size.div_ceil(layout.scheme.needed);
+        let sites = layout.stores.iter().copied().enumerate();
+        let sites = sites.filter(|(_, store)| pieces.iter().any(|(it, _)| it == store));
+        let asks = Vec::from_iter(sites).into_iter().map(|(rank, store)| async move {
+            let answer = self.between_trials((store, file), size, self.best_answer(layout, rank));
+            Ok::<_, Error>(answer.await?.map(|it| (rank, it)))
+        });
+        served.extend(try_join_all(asks).await?.into_iter().flatten());
         let (shared, sealed) = (layout.clone(), served.clone());
         let open = move |(rank, bytes)| Some((rank, shared.open(rank, bytes).ok()?));
         let opened =

@@ -87,7 +87,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn share_losses(&self) -> Result<()> {
         self.hear_of_losses().await?;
-        self.vouch(&|_| true).await?;
+        self.vouch(&|_| true).await.or_else(Error::unless_transient)?;
         while self.has_losses_to_tell()? {
             if let Err(error) = self.publish(Vec::new()).await {
                 return Error::unless_transient(error);

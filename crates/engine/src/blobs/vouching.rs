@@ -1,10 +1,10 @@
 //! Asking for an upload's blobs when the stores' acknowledgements may no longer stand.
 //!
 //! Refills and checks pass an unfinished upload over. So a save that has waited, or outlasted a change of
-//! keys, asks before it is signed, and a manifest that has waited asks before its save returns. So does a
+//! keys, asks before it is signed, and a manifest that has waited asks before it counts as saved. So does a
 //! device that hears of [another's loss](super::told).
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
     content_only::Size,
@@ -17,15 +17,52 @@ use futures::FutureExt;
 
 use super::receipts::QUEUE_SECONDS_MAX;
 use crate::{
-    Batch, Error, Result, Space, Traffic,
+    Batch, Error, Event, Result, Space, Traffic,
     state::uploads::UploadRow,
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
+    upkeep::replenish::Shortfall,
 };
 
 const LOOKS_AT_ONCE: usize = 16;
 
+/// How many pieces of a blob the stores show, in the epoch that has most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Shown {
+    TooFewToRead,
+    TooFewToSave,
+    Enough,
+}
+
+/// What asking for an upload has found.
+#[derive(Default)]
+struct Answer {
+    /// The lost blobs that a common copy would mend.
+    lost: Vec<BlobId>,
+    /// Why it is to be asked for again.
+    outstanding: Option<Error>,
+}
+
 impl Space {
+    /// Asks for the content of the queued manifests that have been put, unless a save is about to.
+    #[boxed]
+    pub async fn vouch_for_queue(&self) -> Result<()> {
+        let mut due = BTreeSet::from_iter(self.unseen()?.into_iter().map(|(upload, _)| upload));
+        due.retain(|upload| !self.claims.reserved.lock().contains(upload));
+        if due.is_empty() { Ok(()) } else { self.vouch(&|it| due.contains(it)).await }
+    }
+
+    /// How much of this device's chain counts as saved, of so much that the stores have.
+    pub(crate) fn vouched_part(&self, acknowledged: u64) -> u64 {
+        let unseen = self.unseen().unwrap_or_default();
+        unseen.into_iter().map(|(_, sequence)| sequence - 1).fold(acknowledged, Ord::min)
+    }
+
+    /// The uploads whose manifests do not count as saved yet, each with its sequence.
+    pub(crate) fn unseen(&self) -> Result<Vec<(UploadId, u64)>> {
+        tables::values(&self.db, Table::Unseen.key(())).collect()
+    }
+
     /// Has the uploads of a manifest asked for, if it has waited. It is about to count as saved.
     pub(crate) fn question_if_late(&self, manifest: &Manifest) -> Result<()> {
         let is_late = |it: &Upload| {
@@ -40,7 +77,10 @@ impl Space {
         // An archive has checks of its own, and whoever forwards a manifest rescues its content.
         let is_save = manifest.author == self.me && manifest.closing.is_none();
         let is_due = |it: &&Upload| is_save && (is_late(it) || it.epochs != [self.top().id()]);
-        self.question(uploads.filter(is_due).map(|upload| upload.id), Batch::new())
+        let due = Vec::from_iter(uploads.filter(is_due).map(|upload| upload.id));
+        let row =
+            |id: &UploadId| (Table::Unseen.key(*id).0, Some(encode(&(id, manifest.sequence))));
+        self.question(due.clone(), due.iter().map(row).collect())
     }
 
     /// Notes that uploads are to be asked for, along with other `rows`.
@@ -59,52 +99,86 @@ impl Space {
 
     /// Asks for the uploads in question that `is_due` accepts. What is gone is noted as lost, and put back
     /// from this device's files. One about which a store that is out has yet to answer stays in question.
+    /// It fails if that keeps a manifest from counting.
     #[boxed]
     pub(crate) async fn vouch(&self, is_due: &(dyn Fn(&UploadId) -> bool + Sync)) -> Result<()> {
         let all = tables::values::<UploadId>(&self.db, Table::Unvouched.key(()));
-        let due = all.collect::<Result<Vec<_>>>()?.into_iter().filter(is_due);
-        let asks = Vec::from_iter(due).into_iter().map(|upload| self.ask_for_upload(upload));
-        let (lost, answered): (Vec<_>, Vec<_>) =
-            try_concurrently(LOOKS_AT_ONCE, asks).boxed().await?.into_iter().unzip();
-        let restored = self.restore_blobs(&mut BTreeSet::from_iter(lost.concat())).await;
-        let rows = answered.into_iter().flatten().map(|it| (Table::Unvouched.key(it).0, None));
-        let rows = Batch::from_iter(rows);
-        if !rows.is_empty() {
-            self.db.write(rows, false)?;
+        let due = Vec::from_iter(all.collect::<Result<Vec<_>>>()?.into_iter().filter(is_due));
+        let asks = due.clone().into_iter().map(|upload| async move {
+            self.ask_for_upload(upload).await.map(|answer| (upload, answer))
+        });
+        let answers = try_concurrently(LOOKS_AT_ONCE, asks).boxed().await?;
+        let mut lost = BTreeSet::from_iter(answers.iter().flat_map(|(_, it)| it.lost.clone()));
+        let restored = self.restore_blobs(&mut lost).await.map(drop);
+        let (mut rows, mut counted, mut has_counted) = (Batch::new(), Ok(()), false);
+        for (upload, answer) in answers {
+            let is_unmended = answer.lost.iter().any(|blob| lost.contains(blob));
+            let is_awaited = tables::any(&*self.db, &Table::Unseen.key(upload))?;
+            match answer.outstanding.or(restored.clone().err().filter(|_| is_unmended)) {
+                Some(error) if is_awaited => counted = Err(error),
+                Some(_) => {}
+                None => {
+                    has_counted |= is_awaited;
+                    rows.extend(
+                        [Table::Unvouched, Table::Unseen].map(|it| (it.key(upload).0, None)),
+                    );
+                }
+            }
         }
-        restored.map(drop).or_else(Error::unless_transient)
+        if !rows.is_empty() {
+            self.db.write(rows, has_counted)?;
+        }
+        if has_counted {
+            self.reach.emit(Event::StatusChanged);
+        }
+        restored.or_else(Error::unless_transient).and(counted)
     }
 
-    /// Returns the lost blobs that a common copy would mend, and the upload if no answer is outstanding.
     #[boxed]
-    async fn ask_for_upload(&self, id: UploadId) -> Result<(Vec<BlobId>, Option<UploadId>)> {
+    async fn ask_for_upload(&self, id: UploadId) -> Result<Answer> {
         let row = &self.upload_row(id)?;
-        let mut doubted = self.with(|state| state.blobs_told_lost(row));
-        let others = row.blobs().filter(|it| row.is_wanted(it.index) && !doubted.contains(it));
-        let others = Vec::from_iter(others);
-        doubted.extend(self.unshown(row, others).await);
-        // That search notes what it finds.
-        let searches = doubted.into_iter().map(|blob| async move {
-            (blob, self.get_anywhere(row.clone(), blob).await.map(drop))
+        let told = self.with(|state| state.blobs_told_lost(row));
+        let others = row.blobs().filter(|it| row.is_wanted(it.index) && !told.contains(it));
+        let others = self.short_of_pieces(row, Vec::from_iter(others)).await;
+        let doubted = told.into_iter().map(|blob| (blob, Shown::TooFewToRead)).chain(others);
+        let searches = Vec::from_iter(doubted).into_iter().map(|(blob, shown)| async move {
+            let found = match shown {
+                // That search notes what it finds.
+                Shown::TooFewToRead => self.get_anywhere(row.clone(), blob).await.map(drop),
+                _ => self.add_pieces(row.clone(), blob).await,
+            };
+            (blob, found)
         });
-        let (mut lost, mut answered) = (Vec::new(), Some(id));
+        let mut answer = Answer::default();
         for (blob, found) in concurrently(LOOKS_AT_ONCE, searches).boxed().await {
             match found {
                 Ok(()) => {}
-                Err(Error::Missing) => lost.extend(row.vaulted().is_none().then_some(blob)),
-                Err(error) if error.is_transient() => answered = None,
+                Err(Error::Missing) => answer.lost.extend(row.vaulted().is_none().then_some(blob)),
+                Err(error) if error.is_transient() => answer.outstanding = Some(error),
                 Err(error) => return Err(error),
             }
         }
-        Ok((lost, answered))
+        Ok(answer)
+    }
+
+    /// Gives a blob the pieces that it lacks. Those that a store or a move holds up are made later.
+    async fn add_pieces(&self, row: Arc<UploadRow>, blob: BlobId) -> Result<()> {
+        let (check, lost) = self.check_blob(row, blob, None, true).await?;
+        let is_short = lost.is_some() || check.unchecked > 0 || check.repaired < check.bad_copies;
+        self.note_shortfalls(is_short.then_some(Shortfall::Blob(blob)))
     }
 
     /// Whether one of these blobs of an upload that has yet to be signed is in no store.
     #[boxed]
     pub(super) async fn lacks_any_of(&self, upload: &Upload, blobs: Vec<BlobId>) -> Result<bool> {
         let row = &UploadRow::of(upload);
-        let doubted = self.unshown(row, blobs).await.into_iter();
-        let searches = doubted.map(|blob| async move { self.get_blob(row, blob).await.map(drop) });
+        let mut doubted = self.short_of_pieces(row, blobs).await;
+        // Those get the rest once they are on record.
+        let thin = Vec::from_iter(doubted.extract_if(.., |it| it.1 == Shown::TooFewToSave));
+        self.note_shortfalls(thin.into_iter().map(|(blob, _)| Shortfall::Blob(blob)))?;
+        let searches = doubted
+            .into_iter()
+            .map(|(blob, _)| async move { self.get_blob(row, blob).await.map(drop) });
         match try_concurrently(LOOKS_AT_ONCE, searches).boxed().await {
             Err(Error::Missing) => Ok(true),
             found => found.map(|_| false),
@@ -112,23 +186,32 @@ impl Space {
     }
 
     /// Those of these blobs of which no epoch shows enough pieces at once. It fetches none whole.
-    async fn unshown(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Vec<BlobId> {
+    async fn short_of_pieces(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Vec<(BlobId, Shown)> {
         let looks = blobs.into_iter().map(|blob| async move {
+            let mut most = Shown::TooFewToRead;
             for epoch in self.with(|state| state.holders(row)) {
-                let layout = Layout::new(&self.stratum(epoch), blob);
-                let mut lacking = layout.scheme.needed;
-                for rank in self.ranks_to_try(&layout) {
-                    let look =
-                        self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
-                    let answer = self.clock().timeout(self.reach.lease_length(), look).await;
-                    lacking -= usize::from(answer == Some(Ok(true)));
-                    if lacking == 0 {
-                        return None;
-                    }
+                most = most.max(self.shown_of(&Layout::new(&self.stratum(epoch), blob)).await);
+                if most == Shown::Enough {
+                    return None;
                 }
             }
-            Some(blob)
+            Some((blob, most))
         });
         concurrently(LOOKS_AT_ONCE, looks).boxed().await.into_iter().flatten().collect()
+    }
+
+    async fn shown_of(&self, layout: &Layout) -> Shown {
+        let (ranks, needed) = (self.ranks_to_try(layout), layout.scheme.needed);
+        let quorum = layout.scheme.quorum.min(ranks.len()).max(needed);
+        let mut shown = 0;
+        for rank in ranks {
+            let look = self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
+            let answer = self.clock().timeout(self.reach.lease_length(), look).await;
+            shown += usize::from(answer == Some(Ok(true)));
+            if shown == quorum {
+                return Shown::Enough;
+            }
+        }
+        if shown < needed { Shown::TooFewToRead } else { Shown::TooFewToSave }
     }
 }

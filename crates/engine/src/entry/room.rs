@@ -153,7 +153,7 @@ impl Reach {
     }
 
     /// Puts a meaningless object on a write quorum of `homes`, and deletes it again.
-    async fn try_put_of(&self, homes: &[StoreId], size: usize) -> Result<()> {
+    pub(crate) async fn try_put_of(&self, homes: &[StoreId], size: usize) -> Result<()> {
         let (name, bytes) = (Name::random(&mut self.runtime().rng()), vec![0; size].into());
         let outcome = match self.put_quorum(&Cover::READ_LEASE, homes, name, bytes).await {
             Ok(rest) => Ok(self.runtime().timeout(TIDYING_TIME, rest.landed()).await),

@@ -6,12 +6,20 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{Name, StoreId, epoch::Epoch};
+use cranny_format::{
+    DeviceId, Name, StoreId,
+    epoch::{Epoch, EpochId, Stratum},
+};
 use futures::future::join_all;
 
 use crate::{
-    Error, Obstacle, Result, Space, Traffic, leases::SLOW_EPOCH_LEASE, reach::Need, state::State,
+    Error, Obstacle, Result, Space, Traffic,
+    leases::SLOW_EPOCH_LEASE,
+    reach::Need,
+    state::State,
+    tables::{self, Table},
     tasks::try_concurrently,
+    upkeep::litter::{Litter, When},
 };
 
 /// Why nothing is saved in an epoch that has been emptied.
@@ -49,6 +57,29 @@ impl Space {
             *self.lookout.seen_alive.lock() = Some(sent);
         }
         shows == Ok(true)
+    }
+
+    /// Arranges to delete an entry that is about to be put, if its epoch is abandoned. No move will.
+    pub(super) fn note_if_put_in_vain(&self, stratum: &Stratum, name: Name) -> Result<()> {
+        if !self.with(State::is_abandoned) {
+            return Ok(());
+        }
+        self.update(|_, update| {
+            let (stores, when) = (stratum.homes.clone(), When::Emptied(stratum.id));
+            Litter { name, stores, when }.record(update);
+            update.tx.put(Table::Sweeps.key((2u64, name)), &(name, stratum.id));
+            Ok(())
+        })
+    }
+
+    /// Whether a device's keys name such an entry in an emptied epoch, which this one has yet to delete.
+    pub(crate) fn has_left_an_entry_for(&self, state: &State, device: DeviceId) -> bool {
+        let entries = tables::values::<(Name, EpochId)>(&self.db, Table::Sweeps.key(2u64));
+        entries.flatten().any(|(name, epoch)| {
+            state.standing.emptied.contains(&epoch)
+                && state.epochs.strata.get(&epoch).is_some_and(|it| !it.excluded.contains(&device))
+                && tables::any(&*self.db, &Table::Litter.key(name)) != Ok(false)
+        })
     }
 
     /// Notes that the newest epoch is not emptied, whatever the stores have lost of it.
@@ -89,7 +120,9 @@ impl Space {
         }
         let looks = markers.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
         let is_marked = try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true);
-        Ok(is_marked || self.is_marked_on_a_former_home(epoch).await)
+        Ok(is_marked
+            || self.is_marked_on_a_former_home(epoch).await
+            || self.has_lost_a_sweep_token(epoch.id()).await?)
     }
 
     /// Whether an earlier epoch that has yet to be emptied has its marker on a store that is being left.

@@ -31,6 +31,7 @@ mod scan;
 mod seat;
 mod spare;
 mod strays;
+mod sweep_tokens;
 mod tally;
 mod twins;
 mod unheard;

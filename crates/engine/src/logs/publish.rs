@@ -249,6 +249,7 @@ impl Space {
             }
             let stratum = &lease.epoch.stratum;
             let place = stratum.key.log(self.me, manifest.position);
+            self.note_if_put_in_vain(stratum, place.name)?;
             let bytes = place.seal(&entry, &mut self.rng());
             let put = self.put_own_entry(&lease, manifest.position, bytes);
             let first_sent = self.first_try(manifest.sequence);

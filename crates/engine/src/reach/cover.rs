@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cranny_format::{Name, StoreId};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 
-use super::{Named, Reach};
+use super::Reach;
 use crate::{Error, Lease, Result, Traffic};
 
 type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
@@ -84,11 +84,10 @@ impl Reach {
         &self,
         cover: &Cover,
         store: StoreId,
-        name: impl Named,
+        name: Name,
         bytes: Bytes,
         traffic: Traffic,
     ) -> Result<()> {
-        let name = name.into().name();
         self.may_write(store).await?;
         if !cover.is_repeatable {
             return self.put_once(cover, store, name, bytes, traffic).await;

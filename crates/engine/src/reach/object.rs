@@ -1,11 +1,14 @@
-//! The two kinds of name. Either can be fetched or put, but a blob's is deleted only with a proof.
+//! The two kinds of name. Either can be fetched, but a blob's is put only with a pass, and deleted only with a proof.
 
-use cranny_format::{Name, layout::BlobName};
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cranny_format::{Name, StoreId, layout::BlobName};
 
 use super::Reach;
 use crate::{
     Result, Traffic,
-    blobs::{Piece, Proof},
+    blobs::{Pass, Piece, Proof},
 };
 
 /// What a request is about.
@@ -41,6 +44,11 @@ impl Object {
         if let Self::Blob(name) = self { Some(name) } else { None }
     }
 
+    /// Takes its entry out of a map of the plain names that an earlier release has recorded.
+    pub fn take_from<T>(self, map: &mut BTreeMap<Name, T>) -> Option<T> {
+        map.remove(&self.name())
+    }
+
     pub(super) fn name(self) -> Name {
         match self {
             Self::Record(name) => name,
@@ -50,6 +58,17 @@ impl Object {
 }
 
 impl Reach {
+    /// Puts a piece of a blob.
+    pub async fn put_piece(
+        &self,
+        pass: &Pass,
+        store: StoreId,
+        bytes: Bytes,
+        traffic: Traffic,
+    ) -> Result<()> {
+        self.put(pass.cover(), store, pass.name().on_the_wire(), bytes, traffic).await
+    }
+
     /// Deletes a piece of a blob. It [erases](Self::erase) one whose deletion `is_final`.
     #[boxed]
     pub async fn delete_piece(&self, proof: &Proof, piece: Piece, is_final: bool) -> Result<()> {

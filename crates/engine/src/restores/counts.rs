@@ -1,5 +1,8 @@
 //! An admin's count on each store, which only it can name and which only grows. One that is gone or old
 //! shows a store that has lost all that it was given since some moment.
+//!
+//! A store can go back between the read and the put of a raise. So two places take turns, and the one that
+//! was not written still shows it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,13 +14,25 @@ use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
 use super::Restores;
-use crate::{Error, Result, Space, Traffic, reach::Cover, tables::Table};
+use crate::{
+    Error, Result, Space, Traffic,
+    reach::Cover,
+    tables::{self, Table},
+};
 
 /// How many of a store's [`Unanswered`] counts are remembered.
 const UNANSWERED_MAX: usize = 64;
 
 /// The counts that this run has sent to a store, and that may still land. None is sent again.
 type Unanswered = BTreeSet<u64>;
+
+/// One of the two places of a count.
+#[derive(Clone, Copy, PartialEq)]
+enum Slot {
+    /// The only one that earlier releases know.
+    First,
+    Second,
+}
 
 /// Lets one caller at a time read or raise each store's count.
 #[derive(Default)]
@@ -45,8 +60,8 @@ impl Space {
         let mut unanswered = self.count_turns.take(store).await;
         let is_watched = self.top().stratum.stores.contains(&store)
             || self.with(|state| state.keeps_a_vault_on(store));
-        if is_watched && self.expected_count(store).1.is_some() {
-            self.compare_count(store, &mut unanswered).await?;
+        if is_watched && self.expected_count(store, Slot::First)?.1.is_some() {
+            self.compare_count((store, Slot::First), &mut unanswered).await?;
         }
         Ok(())
     }
@@ -68,7 +83,7 @@ impl Space {
         let put =
             self.reach.put(&Cover::READ_LEASE, store, guard.name, sealed, Traffic::Control).await;
         if let Err(error) = put {
-            return self.compare_count(store, &mut unanswered).await.and(Err(error));
+            return self.compare_count((store, Slot::First), &mut unanswered).await.and(Err(error));
         }
         // A put that fails may have landed.
         let raised = self.compare_and_raise(store, &mut unanswered).await;
@@ -81,9 +96,11 @@ impl Space {
     }
 
     async fn compare_and_raise(&self, store: StoreId, unanswered: &mut Unanswered) -> Result<()> {
-        let expected = self.expected_count(store).1;
-        let found = self.compare_count(store, unanswered).await?;
-        self.put_count(store, found.max(expected), unanswered).await
+        let [first, second] = [Slot::First, Slot::Second].map(|it| self.expected_count(store, it));
+        let has_first = self.with(|state| state.restores.has_count_on(store));
+        let older = if has_first && second?.1 < first?.1 { Slot::Second } else { Slot::First };
+        let found = self.compare_count((store, older), unanswered).await?;
+        self.put_count((store, older), found, unanswered).await
     }
 
     /// Reads a number, and again after S if it is below the one expected.
@@ -105,38 +122,53 @@ impl Space {
         read().await
     }
 
-    /// Returns the count that the store has by the end.
+    /// Returns the highest count that the store has by the end, or had before. It reads the places that should
+    /// have one, and the `next` to be written.
     async fn compare_count(
         &self,
-        store: StoreId,
+        (store, next): (StoreId, Slot),
         unanswered: &mut Unanswered,
     ) -> Result<Option<u64>> {
-        let (place, expected) = self.expected_count(store);
-        let found = self.read_at_least(store, &place, expected).await?;
-        if found >= expected {
-            unanswered.retain(|count| Some(*count) != found);
-            return Ok(found);
+        let read = |slot| async move {
+            let (place, expected) = self.expected_count(store, slot)?;
+            if expected.is_none() && slot != next {
+                return Ok((slot, None, None));
+            }
+            Ok::<_, Error>((slot, expected, self.read_at_least(store, &place, expected).await?))
+        };
+        let (first, second) = tokio::try_join!(biased; read(Slot::First), read(Slot::Second))?;
+        let mut highest = [first.1, first.2, second.1, second.2].into_iter().max().flatten();
+        let mut behind = vec![first, second];
+        behind.retain(|(_, expected, found)| found < expected);
+        if !behind.is_empty() {
+            self.reach.rare("a store had lost an admin's count");
+            let is_sure =
+                behind.iter().any(|it| it.2.is_none_or(|count| !unanswered.contains(&count)));
+            self.note_gone_back(store, is_sure)?;
         }
-        self.reach.rare("a store had lost an admin's count");
-        let is_sure = found.is_none_or(|count| !unanswered.contains(&count));
-        self.note_gone_back(store, is_sure)?;
-        match self.put_count(store, expected, unanswered).await {
-            // A full store must not hold up the deletions that make room.
-            Err(error) if error.is_full() => self.expect_count(store, found)?,
-            put => put?,
+        for (slot, _, found) in behind {
+            match self.put_count((store, slot), highest, unanswered).await {
+                // A full store must not hold up the deletions that make room.
+                Err(error) if error.is_full() => self.expect_count((store, slot), found)?,
+                put => put?,
+            }
+            highest = highest.max(self.expected_count(store, slot)?.1);
         }
-        unanswered.retain(|count| Some(*count) != found);
-        Ok(self.expected_count(store).1)
+        unanswered.retain(|count| ![first.2, second.2].contains(&Some(*count)));
+        Ok(highest)
     }
 
     async fn put_count(
         &self,
-        store: StoreId,
+        (store, slot): (StoreId, Slot),
         above: Option<u64>,
         unanswered: &mut Unanswered,
     ) -> Result<()> {
-        let above = above.max(unanswered.last().copied());
-        let (place, count) = (self.keys.store_count(), above.map_or(0, |it| it.saturating_add(1)));
+        let count = above.max(unanswered.last().copied()).map_or(0, |it| it.saturating_add(1));
+        let place = match slot {
+            Slot::First => self.keys.store_count(),
+            Slot::Second => self.keys.second_store_count(),
+        };
         let sealed = place.seal(&count, &mut self.rng());
         if unanswered.len() == UNANSWERED_MAX {
             unanswered.pop_first();
@@ -144,21 +176,31 @@ impl Space {
         unanswered.insert(count);
         self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await?;
         unanswered.remove(&count);
-        self.expect_count(store, Some(count))
+        self.expect_count((store, slot), Some(count))
     }
 
     /// Where a store's count lies, and the least that it may be. Earlier releases kept one for each vault.
-    fn expected_count(&self, store: StoreId) -> (Place, Option<u64>) {
-        self.with(|state| match (state.restores.counts.get(&store), state.vault_marker_on(store)) {
-            (None, Some((vault, count))) => (self.keys.vault_marker(vault), Some(count)),
-            (count, _) => (self.keys.store_count(), count.copied().flatten()),
-        })
+    fn expected_count(&self, store: StoreId, slot: Slot) -> Result<(Place, Option<u64>)> {
+        if slot == Slot::Second {
+            let count = tables::get::<Option<u64>>(&*self.db, &Table::Restores.key(store))?;
+            return Ok((self.keys.second_store_count(), count.flatten()));
+        }
+        Ok(self.with(|state| {
+            match (state.restores.counts.get(&store), state.vault_marker_on(store)) {
+                (None, Some((vault, count))) => (self.keys.vault_marker(vault), Some(count)),
+                (count, _) => (self.keys.store_count(), count.copied().flatten()),
+            }
+        }))
     }
 
-    fn expect_count(&self, store: StoreId, count: Option<u64>) -> Result<()> {
+    fn expect_count(&self, (store, slot): (StoreId, Slot), count: Option<u64>) -> Result<()> {
         self.update(|state, update| {
-            state.restores.counts.insert(store, count);
-            update.tx.put(Table::Restores.key(()), &state.restores);
+            if slot == Slot::Second {
+                update.tx.put(Table::Restores.key(store), &count);
+            } else {
+                state.restores.counts.insert(store, count);
+                update.tx.put(Table::Restores.key(()), &state.restores);
+            }
             Ok(())
         })
     }

@@ -64,6 +64,14 @@ impl State {
         owed
     }
 
+    /// Whether a cut-off that this admin owes only repeats one whose revocation is over. That takes a
+    /// single pass, and no verdict waits for it.
+    pub fn only_repeats_cut(&self, device: DeviceId) -> bool {
+        !self.local.cuts.contains_key(&device)
+            && self.is_locked_out(device)
+            && !self.revoked_by_own_wish().contains(&device)
+    }
+
     /// Whether this device can open another's tickets.
     pub fn can_cut(&self, device: DeviceId) -> bool {
         self.roster.owner(device).is_some()
@@ -84,7 +92,9 @@ impl Space {
 
     async fn cut_off(self, device: DeviceId) {
         while self.with(|state| state.cuts_owed().contains(&device)) && self.duties.are_running() {
-            let everywhere = self.with(|state| state.cut_reaches(device, |cut| cut.quorum));
+            let everywhere = self.with(|state| {
+                state.cut_reaches(device, |cut| cut.quorum) || state.only_repeats_cut(device)
+            });
             // Once the device is cut off, the new keys and the news need the requests more.
             let urgency = if everywhere { Urgency::Move } else { Urgency::CutOff };
             if everywhere {
@@ -215,9 +225,11 @@ impl Space {
                 true => _ = places.cut_on.remove(&device),
                 false => _ = places.cut_on.insert(device, homes),
             });
+            let is_repeat = state.only_repeats_cut(device);
             state.edit_local(update, |local| {
                 let cut = local.cuts.entry(device).or_default();
                 *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;
+                cut.quorum = cut.quorum.max(if is_repeat { count } else { 0 });
             });
             Ok(())
         })

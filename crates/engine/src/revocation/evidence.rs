@@ -48,7 +48,7 @@ impl State {
         let target = |id: &DeviceId| Target {
             keys: self.keys_of(*id),
             is_cut: self.cut_reaches(*id, |cut| cut.quorum),
-            is_cut_owed: owed.contains(id),
+            is_cut_owed: owed.contains(id) && !self.only_repeats_cut(*id),
             hides_a_pickup: self.doubts.uncut.contains(id),
             rests_on_a_lost_word: self.rests_on_a_lost_word(*id),
             awaits_a_full_look: self.awaits_a_full_look(*id),
@@ -85,7 +85,10 @@ impl Space {
     /// How far a device's revocation has come, and what keeps it from advancing.
     pub(crate) fn judge_revocation(&self, state: &State, device: DeviceId) -> Revocation {
         let devices = state.revoked_with(device);
-        let evidence = state.evidence(device, &devices, self.wall());
+        let mut evidence = state.evidence(device, &devices, self.wall());
+        for (target, id) in evidence.targets.iter_mut().zip(&devices) {
+            target.keys.holds_resurfaced |= self.has_left_an_entry_for(state, *id);
+        }
         let verdict = evidence.judge();
 
         let (mut cut_offs, mut duties) = (self.revoker.cut_off_troubles(), self.duties.troubles());

@@ -24,6 +24,8 @@ use crate::{
 
 const EPOCHS_AT_ONCE: usize = 16;
 const STORES_AT_ONCE: usize = 64;
+/// Room for the manifests that tell of a look.
+const WORD_BYTES: usize = 32 << 10;
 
 /// An admin's word that no store served any name of these epochs, or of those that they follow.
 #[derive(Serialize, Deserialize)]
@@ -76,6 +78,8 @@ impl Space {
             return Ok(());
         }
         let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
+        // A word that the stores refuse would stay queued, and every `sync` would wait for it.
+        self.reach.try_put_of(&top.stratum.homes, WORD_BYTES).boxed().await?;
         // One that was removed and emptied may be switched off.
         let removed = Vec::from_iter(stores.extract_if(.., |it| !top.stratum.stores.contains(it)));
         let asks =

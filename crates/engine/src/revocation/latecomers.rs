@@ -2,7 +2,7 @@
 //!
 //! No store can refuse one, and its writer may never run again. So the admin that finished a move keeps
 //! looking for the commits, and every admin asks for every name once more when no connection can still
-//! deliver one.
+//! deliver one. A proxy can hold one for longer, so such looks go on, at ever longer intervals.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +29,8 @@ use crate::{
 const FIRST_AGE: u64 = 10;
 /// A running admin puts the last look off by up to these seconds, if it then needs no second one.
 const SECOND_LOOK_SPARED: u64 = 30;
+/// Each later look for every name waits so many times as long as the last. A year then has five.
+const LATER_FACTOR: u64 = 8;
 
 /// When this run first knew each epoch to be empty, by a clock that nobody can set.
 #[derive(Default)]
@@ -53,7 +55,8 @@ enum Look {
     First,
     /// One for every name at once, since the move seems long over.
     Overdue,
-    /// One more for every name, in case the first was early because the clock was set forward.
+    /// One more for every name, in case the first was early because the clock was set forward, and
+    /// all later ones.
     Second,
 }
 
@@ -72,17 +75,18 @@ impl Watch {
     }
 
     /// What is owed after a look that began at `wall`, and at least `sure_age` after the move. No single
-    /// step of the clock ends a watch.
-    fn after_look(self, wall: u64, last_age: u64, sure_age: u64) -> Option<Self> {
-        let anew = |next| Some(Self { since: wall, age: last_age, next, ..self });
+    /// step of the clock spends the look at the last age.
+    fn after_look(self, wall: u64, last_age: u64, sure_age: u64) -> Self {
+        let anew = |age, next| Self { since: wall, age, next, ..self };
+        let later = anew(self.age.max(last_age).saturating_mul(LATER_FACTOR), Look::Second);
         match self.next {
             _ if !self.wants_every_name(wall, last_age) => {
-                Some(Self { age: last_age.min(2 * wall.abs_diff(self.since)), ..self })
+                Self { age: last_age.min(2 * wall.abs_diff(self.since)), ..self }
             }
-            _ if sure_age >= last_age => None,
-            _ if wall < self.since => anew(Look::First),
-            Look::First | Look::Overdue => anew(Look::Second),
-            Look::Second => None,
+            _ if sure_age >= last_age => later,
+            _ if wall < self.since => anew(last_age, Look::First),
+            Look::First | Look::Overdue => anew(last_age, Look::Second),
+            Look::Second => later,
         }
     }
 }
@@ -180,7 +184,7 @@ impl Space {
             } else {
                 whole.insert(watch.epoch);
             }
-            owed.push((watch.key(), watch.after_look(wall, last_age, sure_age)));
+            owed.push((watch.key(), Some(watch.after_look(wall, last_age, sure_age))));
         }
         self.look_at_every_name(&whole, &[store], &[]).await?;
         self.update(|_, update| {
@@ -209,15 +213,15 @@ mod tests {
     const END: u64 = 100_000;
     const LAST: u64 = 960;
 
-    /// Whether a watch outlasts runs at these wall times, each too short to measure anything.
+    /// Whether the look at the last age outlasts runs at these wall times, each too short to measure anything.
     fn outlasts(walls: &[u64]) -> bool {
         let (epoch, store) = Default::default();
         let first = Watch { epoch, store, since: END, age: FIRST_AGE, next: Look::First };
         let run = |watch: Watch, wall: &u64| match watch.is_due(*wall) {
             true => watch.after_look(*wall, LAST, 0),
-            false => Some(watch),
+            false => watch,
         };
-        walls.iter().try_fold(first, run).is_some()
+        walls.iter().fold(first, run).age <= LAST
     }
 
     #[test]

@@ -240,12 +240,11 @@ impl Reach {
         let (blobs, mut kept): (Copies, _) = again.iter().partition(|it| it.1.blob().is_some());
         kept.extend(self.never_absent(blobs, traffic).await?);
         let mut rng = self.runtime().rng();
-        let canaries: Copies =
-            (0..ANSWERS_MIN).map(|_| (store.id, Name::random(&mut rng).into())).collect();
+        let names = Vec::from_iter((0..ANSWERS_MIN).map(|_| Name::random(&mut rng)));
+        let canaries: Copies = names.iter().map(|name| (store.id, (*name).into())).collect();
         let (cover, bytes) = (Cover::READ_LEASE, Bytes::from_static(&[0]));
-        let puts = canaries
-            .iter()
-            .map(|(store, name)| self.put(&cover, *store, *name, bytes.clone(), traffic));
+        let puts =
+            names.iter().map(|name| self.put(&cover, store.id, *name, bytes.clone(), traffic));
         try_concurrently(REQUESTS_AT_ONCE, puts).await?;
         // Reading them also puts them in any cache that stands before the store.
         let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;

@@ -186,6 +186,12 @@ impl Space {
         self.edit_local(|local| local.resurfaced.insert(key))?;
         self.withdraw_cuts_undone_by(store).await?;
         let is_habitable = self.is_habitable(stratum, store, leaving).await?;
+        if self.has_sweep_token(stratum.id, store)? {
+            self.secure_commit_if_gone(store).await?;
+        }
+        if self.top().stratum.homes.contains(&store) {
+            self.put_sweep_token(stratum.id, store).await?;
+        }
         self.secure_commit().await?;
         self.doubt_vaults_on(store, stratum.id).await?;
         self.read_sleepers(stratum, store).await?;
@@ -206,7 +212,19 @@ impl Space {
         self.clock().sleep_until(self.now() + staleness.max(own)).await;
         self.read_back(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
             .await?;
+        if self.has_sweep_token(stratum.id, store)? {
+            self.secure_commit_if_gone(store).await?;
+            self.delete_sweep_token(stratum.id, store).await?;
+        }
         self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
+    }
+
+    /// Secures the commit if a store may have gone back again. One that a thief keeps spoiling holds up nothing.
+    async fn secure_commit_if_gone(&self, store: StoreId) -> Result<()> {
+        match self.reach.holds(store, self.top().stratum.key.commit().name, Traffic::Move).await? {
+            true => Ok(()),
+            false => self.secure_commit().await,
+        }
     }
 
     /// Whether a device that has slept since a backup could take this epoch for the newest, and save in it.

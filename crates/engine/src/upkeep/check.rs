@@ -85,6 +85,7 @@ impl Space {
         check.lapsed = self.count_lapsed()?;
         self.share_losses().await?;
         if repair {
+            self.mark_new_grants().await.or_else(Error::unless_transient)?;
             self.mend_links().await?;
         }
         if repair && check.unchecked == 0 && self.with(State::is_admin_at_rest) {

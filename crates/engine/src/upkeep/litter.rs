@@ -1,12 +1,12 @@
 //! Objects that this device put and that nobody else knows to delete.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{collections::BTreeMap, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use cranny_format::{
     Hash, Name, StoreId, encode,
     epoch::{EpochId, Stratum},
-    layout::BlobName,
+    layout::{BlobName, Layout},
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,7 +16,7 @@ use crate::{
     blobs::Ground,
     leases::EpochLease,
     reach::{Named, Object, Rest},
-    state::{State, Update},
+    state::{State, Update, uploads},
     tables::{self, Key, Table, Tx},
     tasks::concurrently,
 };
@@ -215,12 +215,46 @@ impl Space {
         Ok(())
     }
 
+    /// Finds the kept blobs among what earlier releases have listed by name alone, so that they pass the gate.
+    fn sort_earlier_litter(&self) -> Result<()> {
+        let is_sorted = Table::Sweeps.key(0u64);
+        if tables::any(&*self.db, &is_sorted)? {
+            return Ok(());
+        }
+        let rows = tables::values::<Row<Name>>(&self.db, Table::Litter.key(()));
+        let rows = rows.map(|row| row.map(|(litter, _)| (litter.name, litter)));
+        let (mut listed, mut blobs) = (rows.collect::<Result<BTreeMap<_, _>>>()?, Vec::new());
+        let count = if listed.is_empty() { 0 } else { usize::MAX };
+        for row in uploads::stored(&self.db).take(count) {
+            let row = row?;
+            self.with(|state| {
+                for stratum in state.epochs.strata.values().filter(|it| state.may_hold(&row, it.id))
+                {
+                    let kept = row.blobs().filter(|blob| row.is_kept(blob.index));
+                    let names = kept.map(|blob| Layout::new(stratum, blob).name());
+                    blobs.extend(
+                        names.filter_map(|it| Some((it, Object::from(it).take_from(&mut listed)?))),
+                    );
+                }
+            });
+        }
+        self.update(|_, update| {
+            for (name, Litter { name: plain, stores, when }) in blobs {
+                update.tx.remove(key_of(plain.into()));
+                Litter { name, stores, when }.record(update);
+            }
+            update.tx.put(is_sorted, &());
+            Ok(())
+        })
+    }
+
     /// Deletes what is due. A store that is out keeps its objects on the list.
     #[boxed]
     pub(crate) async fn sweep_litter(&self) -> Result<Next> {
         if self.departures.load(Relaxed) > 0 {
             return Ok(Next::Idle);
         }
+        self.sort_earlier_litter()?;
         let records = tables::values::<Row<Name>>(&self.db, Table::Litter.key(()));
         let blobs = tables::values::<Row<BlobName>>(&self.db, Table::BlobLitter.key(()));
         let rows = records.map(|row| row.map(widen)).chain(blobs.map(|row| row.map(widen)));

@@ -74,6 +74,7 @@ pub(crate) enum Duty {
     Sweeps,
     LookBack,
     Bundle,
+    Vouch,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -113,7 +114,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 39] = [
+    const ALL: [Self; 40] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -153,6 +154,7 @@ impl Duty {
         Self::Sweeps,
         Self::LookBack,
         Self::Bundle,
+        Self::Vouch,
     ];
 
     /// Where it stands when requests are scarce.
@@ -160,9 +162,12 @@ impl Duty {
         match self {
             // Every save waits for the rotation that follows a cut-off.
             Self::StateRevocations | Self::CutOff | Self::Govern => Urgency::CutOff,
-            Self::Outbox | Self::Repacks | Self::Admit | Self::Forward | Self::Links => {
-                Urgency::Save
-            }
+            Self::Outbox
+            | Self::Vouch
+            | Self::Repacks
+            | Self::Admit
+            | Self::Forward
+            | Self::Links => Urgency::Save,
             Self::News | Self::Report | Self::Lend | Self::Pleas => Urgency::News,
             Self::Credentials
             | Self::Witnesses
@@ -260,6 +265,7 @@ impl Duty {
             Self::Recall => Box::pin(space.recall()),
             Self::Shelve => Box::pin(space.shelve_on_schedule()),
             Self::Bundle => Box::pin(space.bundle_while_running()),
+            Self::Vouch => Box::pin(space.vouch_while_running()),
             Self::LookBack => Box::pin(space.look_back()),
             Self::Sweeps => Box::pin(space.look_at_sweeps()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),

@@ -180,6 +180,8 @@ impl Space {
             self.tell_of_restores().await?;
             self.tell_of_places(State::untold_of_markers).await?;
             self.watch_emptied_epochs()?;
+            // One that falls due during a sweep waits for the next round, or a vandal's puts would leave no pause.
+            let late = self.stores_with_looks_due()?;
             let is_admin = self.with(State::is_acting_admin);
             let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
             let (drives, others): (Vec<_>, Vec<_>) =
@@ -239,8 +241,8 @@ impl Space {
             }
             // A look that fails stays due.
             let _ = self.look_at_sampled_epochs().await;
-            let looks = self.stores_with_looks_due()?.into_iter();
-            concurrently(STORES_AT_ONCE, looks.map(|store| self.look_for_latecomers(store))).await;
+            let looks = late.into_iter().map(|store| self.look_for_latecomers(store));
+            concurrently(STORES_AT_ONCE, looks).await;
         }
     }
 

@@ -146,6 +146,13 @@ impl Space {
         Ok(Next::Idle)
     }
 
+    /// Has queued saves count as soon as their manifests are put. A save that asks by itself may be given up.
+    #[boxed]
+    pub(super) async fn vouch_while_running(&self) -> Result<Next> {
+        self.vouch_for_queue().await.or_else(Error::unless_transient)?;
+        Ok(if self.unseen()?.is_empty() { Next::Idle } else { Next::After(RETRY_PAUSE) })
+    }
+
     /// Returns whether any copy is left that only has to wait.
     #[boxed]
     pub(crate) async fn replenish_once(&self) -> Result<bool> {

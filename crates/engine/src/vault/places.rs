@@ -236,11 +236,12 @@ impl Space {
         plain: Bytes,
         ranks: Vec<usize>,
     ) -> Result<Vec<Result<()>>> {
-        let (shared, mut rng, cover) = (layout.clone(), self.rng(), &self.leases.cover(lease));
+        let (shared, mut rng) = (layout.clone(), self.rng());
+        let pass = &self.pass_into_vault(lease, layout.name());
         let pieces = offload(&self.runtime(), move || shared.seal(&plain, &ranks, &mut rng)).await;
         self.reach.hold_lease().await?;
         let puts = pieces.into_iter().map(|(rank, bytes)| {
-            self.reach.put(cover, layout.stores[rank], layout.name(), bytes, Traffic::Move)
+            self.reach.put_piece(pass, layout.stores[rank], bytes, Traffic::Move)
         });
         let puts = concurrently(layout.stores.len(), puts).await;
         self.leases.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)

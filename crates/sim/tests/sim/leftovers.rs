@@ -434,7 +434,7 @@ fn a_put_that_lands_after_done_is_deleted_though_its_writer_never_runs_again() {
 }
 
 #[test]
-fn limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off() {
+fn a_blob_that_lands_long_after_done_is_deleted_while_its_writer_is_off() {
     simulate(0, async |world| {
         let cluster = &Cluster::create(&world, setup()).await;
         let (admin, [laptop, writer]) = team(cluster, [Writer, Writer]).await;
@@ -444,8 +444,10 @@ fn limit_a_blob_that_lands_after_the_last_look_stays_while_its_writer_is_off() {
         revoke(&admin, &laptop).await;
         cluster.world().sleep(secs(20 * 60)).await;
         late.release();
-        cluster.world().sleep(secs(2 * 3600)).await;
+        cluster.world().sleep(secs(60)).await;
         assert!(is_stored(cluster, late.caught()[0].name));
+        cluster.world().sleep(8 * secs(20 * 60)).await;
+        assert!(!is_stored(cluster, late.caught()[0].name));
     });
 }
 

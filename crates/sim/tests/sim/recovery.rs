@@ -414,6 +414,15 @@ fn a_second_recovery_that_is_known_for_one_waits_for_the_home_that_is_out() {
 
 #[test]
 fn an_admin_that_recovered_with_a_home_out_takes_no_later_recovery_for_an_earlier_one() {
+    recover_again_beside_an_unsure_admin(false);
+}
+
+#[test]
+fn a_lost_grant_that_a_later_recovery_makes_anew_is_no_sign_of_an_earlier_one() {
+    recover_again_beside_an_unsure_admin(true);
+}
+
+fn recover_again_beside_an_unsure_admin(loses_grant: bool) {
     play(setup(), async |cluster| {
         let (founder, []) = team(cluster, []).await;
         founder.go_away();
@@ -423,7 +432,17 @@ fn an_admin_that_recovered_with_a_home_out_takes_no_later_recovery_for_an_earlie
         first.crash();
         cluster.store(0).start();
         cluster.world().sleep(STALENESS).await;
+        let kit = DeviceKeys::new(cluster.kit().secret);
+        let ballot = named(mailbox(cluster, &kit, &kit));
+        let held = cluster
+            .world()
+            .rule(Action::Hold, move |it| loses_grant && it.verb == Verb::Put && ballot(it));
         let second = cluster.recover_with(used_before());
+        if loses_grant {
+            caught(cluster, &held, 1).await;
+            lose(cluster, &[kit.pair(&kit.identity()).grant(kit.id(), kit.id(), 1)]).await;
+            held.release();
+        }
         second.opened().await.unwrap();
         assert!(lists(&second, &first));
         second.crash();

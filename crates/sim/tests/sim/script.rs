@@ -19,9 +19,11 @@ use cranny_sim::{
 };
 
 /// The seeds of a script, which vary the keys and the timing around its forced order. `SCRIPT_SEEDS`
-/// raises their number, to show whether a script depends on either.
+/// raises their number, to show whether a script depends on either, or picks some, as `7..9` does.
 pub fn seeds(usually: u64) -> std::ops::Range<u64> {
-    0..std::env::var("SCRIPT_SEEDS").map_or(usually, |count| count.parse().unwrap())
+    let Ok(seeds) = std::env::var("SCRIPT_SEEDS") else { return 0..usually };
+    let (first, end) = seeds.split_once("..").unwrap_or(("0", &seeds));
+    first.parse().unwrap()..end.parse().unwrap()
 }
 
 /// Far longer than any script needs. It turns a hang into a failure.
