@@ -29,14 +29,14 @@ The stores were the harness's, on loopback, and everything ran as root. Each row
 
 Each case failed before its cure, but of the database case only the half with the mount's own log did. A script showed the other half, and passes now.
 For the restored home, `Space::superseded_like` alone would also drop a file that is put back on purpose just before a restart. A draft that changed again
-before it was saved matches nothing, and is kept: nothing shows that its bytes are anywhere else.
+before it was saved matches nothing, and is [held](bugs/restored-mount-saves-an-old-draft.md): nothing shows that its bytes are anywhere else.
 After the first four cures, three of the runs with two mounts, the full disks and the cut-off were repeated, and lost nothing.
 
 ## Loose ends
 
 - What ended that mount, in one run of twelve with a small disk and no network, is not known for sure. [One way](../tests/cases/mount-closes-with-an-earlier-command.py) is now refused:
   `cranny run` had started inside another command's process, perhaps that of `mount` itself, and the mount closed as that ended.
-- A vaulted file gives an I/O error after 10 s without a lender, and did so for 10 s more after the lender had started.
+- A vaulted file gives an I/O error after 10 s without a lender, and [did so for 10 s more](bugs/vaulted-file-in-a-mount-fails-after-its-lender-is-back.md) after the lender had started.
 - Not tried: an ordinary user, sleep, a real power cut, and renaming a file offline while its content is freed (the script never got it freed).
 
 ## The design's table

@@ -14,7 +14,7 @@ The fallback needs two short lists, in `programs.rs`. A searcher's reads count o
 A searcher that is not listed still cannot make an editor replace anything, since the editor has its own record.
 
 A read is noted at the open, since the kernel answers from its cache. A program that may also write need not read at all, so it is denied that cache
-until it has read the version.
+until it has read the version. So is any program that opens a version which is not all fetched, since [its read may fail](bugs/failed-read-in-a-mount-counts-as-seeing.md).
 
 A file that was never read counts as unseen if a colleague saved it after the space was first mounted. What was there before is the starting point, as it is
 for a folder that fetches everything. Otherwise the first `rsync` into a space would leave a conflict copy of each file that it changes.

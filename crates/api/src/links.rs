@@ -115,6 +115,8 @@ pub struct Link {
     pub path: Text,
     pub is_ending: bool,
     pub follows: bool,
+    /// Whether it outlasts the loss of a store.
+    pub is_redundant: bool,
     pub showing: Showing,
     /// In seconds from 1970. Only a link for a browser has it.
     pub expires: Option<u64>,

@@ -26,6 +26,9 @@ pub struct Devices {
     pub folder: Option<LocalPath>,
     /// Whether the user says that all belong of whom they have had a [`Notice`].
     pub checked: bool,
+    /// With these, that covers no other notice.
+    #[serde(default)]
+    pub shown: Option<Vec<Notice>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use cranny_engine::{Revision, VersionRef};
+use cranny_engine::{Entry, Revision, VersionRef};
 use cranny_format::DocPath;
 
 use crate::{
-    Folder, Question, Restored, Result, Rewrite,
+    Error, Folder, Question, Restored, Result, Rewrite,
     disk::{Local, Tree},
     folder::Shared,
     policy::{self, Parent, noise},
@@ -24,23 +24,52 @@ impl Shared {
         Ok(if self.space.entry(path)?.is_none() { last } else { None })
     }
 
-    /// How to take back a file that this device has saved, if it is still destroyed.
-    fn undoing(&self, tree: &Tree, path: DocPath, asked: &Question) -> Result<Option<Rewrite>> {
-        let (Some(entry), Local::File(stamp)) = (self.space.entry(&path)?, tree.look(&path)) else {
+    /// This device's last save at a path, and the entry that has those bytes now, whoever has moved them.
+    fn last_saved_at(&self, path: &DocPath) -> Result<Option<(VersionRef, Entry)>> {
+        if let Some(entry) = self.space.entry(path)?.filter(|it| it.author == self.device) {
+            return Ok(Some((entry.version, entry)));
+        }
+        let mut own = Vec::new();
+        for (version, _) in self.space.superseded_at(path)? {
+            own.extend(self.space.revision(version)?.filter(|it| it.author == self.device));
+        }
+        let Some(own) = own.into_iter().max_by_key(|it| it.sequence) else { return Ok(None) };
+        let hash = |it: &Revision| it.file.map(|file| file.hash);
+        let mut history = self.space.history(own.version.doc)?.into_iter();
+        let Some(Revision { version, path: Some(place), .. }) =
+            history.find(|it| it.live && hash(it) == hash(&own))
+        else {
             return Ok(None);
+        };
+        let mut entries = self.space.entries_at(&place)?.into_iter();
+        let entry = entries.find(|it| it.version == version || it.twins.contains(&version));
+        Ok(entry.map(|entry| (own.version, entry)))
+    }
+
+    /// How to take back a file that this device has saved, if it is still destroyed.
+    fn undoing(&self, tree: &Tree, passed: DocPath, asked: &Question) -> Result<Option<Rewrite>> {
+        let found = self.last_saved_at(&passed)?.filter(|_| asked.names(&passed));
+        let Some((own, entry)) = found else { return Ok(None) };
+        let (path, is_moved) = (entry.path.clone(), entry.path != passed);
+        let stamp = match tree.look(&path) {
+            Local::File(stamp) => stamp,
+            _ if is_moved && self.index.record(&path)?.is_none() => {
+                return Err(Error::Invalid(format!(
+                    "the overwritten {passed} has been moved to {path}; `cranny get` that, and undo again"
+                )));
+            }
+            _ => return Ok(None),
         };
         let saved = self.index.record(&path)?.filter(|it| it.is_shown_by(&entry));
         let is_saved = saved.and_then(|it| it.file).is_some_and(|it| it.stamp == stamp);
-        if entry.author != self.device || !is_saved || !asked.covers(&path, Some(stamp)) {
+        if !is_saved || !is_moved && !asked.covers(&path, Some(stamp)) {
             return Ok(None);
         }
         let (history, base) = (self.space.history(entry.version.doc)?, vec![entry.version]);
         let find = |id| history.iter().find(|it| it.version.id == id);
         let parent =
             |it: &&Revision| find(*it.parents.first().filter(|_| it.author == self.device)?);
-        let line = Vec::from_iter(
-            std::iter::successors(find(entry.version.id), parent).take(SAVES_MAX + 1),
-        );
+        let line = Vec::from_iter(std::iter::successors(find(own.id), parent).take(SAVES_MAX + 1));
         for old in line.iter().skip(1) {
             let Some((was_at, file)) = old.path.as_ref().zip(old.file) else { break };
             let parent = Parent { path: was_at, version: old.version, size: file.size };
@@ -49,8 +78,8 @@ impl Shared {
             }
         }
         // Noise under a new name is a new document. Its original has been brought back.
-        let is_new = history.len() == 1
-            && history[0].parents.is_empty()
+        let is_new = (history.len() == 1 || is_moved)
+            && line.first().is_some_and(|it| it.parents.is_empty())
             && noise::is_noise(&tree.head(&path, &stamp, noise::SAMPLE_BYTES));
         Ok(is_new.then_some(Rewrite { base, path, like: None }))
     }

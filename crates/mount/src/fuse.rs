@@ -406,19 +406,26 @@ impl Filesystem for Requests {
         reply: ReplyData,
     ) {
         let (volume, range) = (or_reply!(reply, self.attended()), offset..offset + u64::from(size));
-        or_reply!(reply, self.tree(|tree| tree.note_read(ino.0, Program(program))));
         let found = or_reply!(reply, volume.find(ino.0, &range));
+        let (reader, asked) = (volume.clone(), range.clone());
+        let serve = move |parts: Result<Vec<Bytes>>| {
+            let parts = parts.inspect_err(|_| reader.tree.lock().note_unserved(ino.0, offset));
+            let note = |parts| {
+                reader.tree.lock().note_served(ino.0, Program(program), &asked).map(|()| parts)
+            };
+            send(reply, parts.and_then(note));
+        };
         match &found {
-            Found::Bytes(bytes) => return reply.data(bytes),
+            Found::Bytes(bytes) => return serve(Ok(vec![bytes.clone()])),
             Found::In(stored, pages) if pages.is_empty() => {
                 match volume.reader.read_cached(stored, &range) {
                     Err(Error::NeedsBlobs(_)) => {}
-                    parts => return send(reply, parts),
+                    parts => return serve(parts),
                 }
             }
             Found::In(..) => {}
         }
-        self.later(&volume, volume.clone().read(found, range), |parts| send(reply, parts));
+        self.later(&volume, volume.clone().read(found, range), serve);
     }
 
     fn write(

@@ -18,6 +18,7 @@
 extern crate cranny_boxed;
 
 mod attachment;
+mod conflicts;
 mod error;
 mod fuse;
 mod mount;
@@ -39,3 +40,4 @@ pub use reading::Pinned;
 pub use salvage::{Salvaged, salvage};
 pub use spool::{OpenDb, SpoolDb};
 pub use statement::has_mounted;
+pub use tree::Question;

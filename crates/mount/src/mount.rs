@@ -1,6 +1,7 @@
 //! The handle to one space's mount.
 
 use std::{
+    collections::HashSet,
     path::{Path, PathBuf},
     sync::{Arc, Weak},
     time::Duration,
@@ -18,7 +19,7 @@ use crate::{
     reading::covers,
     rows::{Row, Settings},
     tasks::offload,
-    tree::{Lane, Queue, Reliance},
+    tree::{Lane, Question, Queue, Reliance},
     volume::Volume,
 };
 
@@ -309,8 +310,12 @@ impl Mount {
 
     /// Whether a change at or below a path is not saved yet. `None` is the whole space.
     pub fn has_unsaved(&self, within: &Option<DocPath>) -> Result<bool> {
-        let queued = self.volume()?.map(|volume| self.queue(&volume).paths);
-        Ok(queued.into_iter().flatten().any(|path| covers(within, &Some(path))))
+        Ok(self.unsaved()?.into_iter().any(|path| covers(within, &Some(path))))
+    }
+
+    /// The paths whose changes are not saved yet.
+    pub fn unsaved(&self) -> Result<Vec<DocPath>> {
+        Ok(self.volume()?.map(|volume| self.queue(&volume).paths).unwrap_or_default())
     }
 
     /// The files that stay on this device though their user may not mean them to.
@@ -318,20 +323,23 @@ impl Mount {
         Ok(self.volume()?.map(|volume| self.queue(&volume).skipped).unwrap_or_default())
     }
 
-    /// Has the brakes judge the changes so far, rested or not.
-    pub fn apply_brakes(&self) -> Result<()> {
-        let Some(volume) = self.volume()? else { return Ok(()) };
+    /// Has the brakes judge the changes so far, rested or not, and gives those that they hold.
+    pub fn question(&self) -> Result<Question> {
+        let Some(volume) = self.volume()? else { return Ok(Question::default()) };
         volume.ask_rules(false)?;
-        Ok(volume.tree.lock().sort_out(Some(volume.runtime.now())).map(drop)?)
+        let mut tree = volume.tree.lock();
+        tree.sort_out(Some(volume.runtime.now()))?;
+        Ok(tree.question())
     }
 
-    /// Settles the changes that the brakes hold, and counts them.
-    pub fn answer(&self, answer: Answer) -> Result<Answered> {
-        self.volume()?
-            .map_or(Ok(Answered::default()), |volume| Ok(volume.tree.lock().answer(answer)?))
+    /// Settles what is still held of a question, and counts that.
+    pub fn answer(&self, asked: &Question, answer: Answer) -> Result<Answered> {
+        self.volume()?.map_or(Ok(Answered::default()), |volume| {
+            Ok(volume.tree.lock().answer(asked, answer)?)
+        })
     }
 
-    /// Adds the mount's unsaved changes and troubles to those of its folder.
+    /// Adds the mount's unsaved changes, conflicts and troubles to those of its folder.
     pub fn add_to(&self, mut files: FolderStatus) -> FolderStatus {
         let volume = match self.volume() {
             Ok(Some(volume)) => volume,
@@ -350,6 +358,16 @@ impl Mount {
         files.skipped.extend(queue.skipped.into_iter().take(NAMED_MAX));
         files.waiting.extend(queue.waiting);
         files.warnings.extend(queue.troubles.into_iter().take(NAMED_MAX));
+        match volume.conflicts() {
+            Ok(mut conflicts) => {
+                let listed = HashSet::<_>::from_iter(files.conflicts.iter().map(|it| &it.path));
+                conflicts.retain(|it| !listed.contains(&it.path));
+                files.conflicts.extend(conflicts);
+            }
+            Err(error) => {
+                files.warnings.push(format!("the mount's conflicts cannot be listed: {error}"))
+            }
+        }
         let troubles = volume.troubles.lock();
         let saving = troubles.saving.iter().flatten().take(1);
         files.warnings.extend(saving.chain(&troubles.attaching).chain(&troubles.keeping).cloned());

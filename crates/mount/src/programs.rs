@@ -43,9 +43,13 @@ impl Program {
         let status = fs::read(format!("/proc/{thread}/status")).unwrap_or_default();
         let status = String::from_utf8_lossy(&status);
         let field = |name| status.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
-        match field("Name:").unwrap_or_default() {
+        let process = field("Tgid:").and_then(|it| it.parse().ok());
+        // A worker thread may have a name of its own.
+        let main = process.filter(|it| *it != thread);
+        let name = main.and_then(|it| fs::read_to_string(format!("/proc/{it}/comm")).ok());
+        match name.as_deref().or(field("Name:")).unwrap_or_default().trim() {
             "grep" if is_filtering(thread) => Self::ANY,
-            name => Self::named(name, field("Tgid:").and_then(|it| it.parse().ok())),
+            name => Self::named(name, process),
         }
     }
 

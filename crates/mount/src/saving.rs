@@ -17,7 +17,7 @@ use crate::{
     error::Result,
     rows::Row,
     spool::Snapshot,
-    tree::{Job, Lane, Outgoing, RECALLED_BYTES_MIN, Receipt, Sending},
+    tree::{Finding, Job, Lane, Outgoing, RECALLED_BYTES_MIN, Receipt, Sending},
     volume::Volume,
 };
 
@@ -244,6 +244,7 @@ impl Volume {
         let settled = self.offload(move |Self { space, tree, spool, .. }| {
             let (_turn, judged) = (turn, judge(space, receipts)?);
             tree.lock().accept(&judged)?;
+            tree.lock().note_written();
             spool.commit()?;
             Row::Receipts(lane).remove(space)?;
             let tree = tree.lock();
@@ -262,14 +263,18 @@ impl Volume {
             return Ok(());
         }
         self.space.recall_own_saves().await?;
-        let settled = self.offload(move |Self { space, tree, inheriting, .. }| {
+        let settled = self.offload(move |Self { space, folder, tree, inheriting, .. }| {
             let (_turn, _alone, mut receipts) = (turn, inheriting.lock(), Vec::new());
-            let inherited = tree.lock().inherited(lane);
+            let (inherited, mut outdated) = (tree.lock().inherited(lane), Vec::new());
             for draft in inherited {
-                receipts.extend(draft.find_receipt(space)?);
+                match draft.look_up(folder)? {
+                    Finding::Saved(receipt) => receipts.push(receipt),
+                    Finding::Outdated(path) => outdated.push(path),
+                    Finding::Unsaved => {}
+                }
             }
             let judged = judge(space, receipts)?;
-            tree.lock().accept_inherited(lane, &judged)
+            tree.lock().accept_inherited(lane, &judged, &outdated)
         });
         settled.await
     }

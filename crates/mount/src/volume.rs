@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 
 use crate::{
     OpenDb, Pinned, Places,
+    conflicts::Contested,
     error::{Result, errno},
     reading::{Cache, Reader, Stored, covers},
     rows::{Row, Settings},
@@ -47,6 +48,7 @@ pub struct Volume {
     pub inheriting: Mutex<()>,
     pub settings: Mutex<Settings>,
     pub troubles: Mutex<Troubles>,
+    pub contested: Mutex<Contested>,
     /// What the pins came to when they were last looked at.
     pinned: Mutex<Pinned>,
     pinning: Mutex<()>,
@@ -106,6 +108,7 @@ impl Volume {
             inheriting,
             settings,
             troubles,
+            contested: Mutex::default(),
             pinned,
             pinning,
             pins_changed,
@@ -181,8 +184,9 @@ impl Volume {
         let Some((path, stored)) = path.zip(stored).filter(|it| !tree.has_draft(it.0)) else {
             return Ok(None);
         };
-        let entry = self.space.entry(path)?.filter(|it| it.version == stored.version);
-        Ok(entry.map(|it| self.reader.stand_in(&it)).transpose()?.flatten().map(|_| stored.version))
+        let entry = self.space.entry(path)?;
+        let entry = entry.filter(|it| it.version == stored.version || !self.reader.is_failing());
+        entry.map_or(Ok(None), |entry| Ok(self.reader.stand_in(&entry)?.map(|_| entry.version)))
     }
 
     /// Gives a file a body, so that no unsaved change depends on what a compaction may free.
@@ -272,6 +276,7 @@ impl Volume {
 
     /// Commits the spool, and gives back the room that it no longer needs.
     pub fn tidy(&self) -> Result<()> {
+        self.tree.lock().note_written();
         let flushed = self.tree.lock().flush_sights();
         self.spool.commit().and(flushed)?;
         self.spool.trim()?;
@@ -347,12 +352,13 @@ impl Volume {
 
     pub async fn follow_news(self: &Arc<Self>) -> cranny_engine::Error {
         let mut events = self.space.subscribe();
+        self.contested.lock().hears_news = true;
         while let Some(event) = events.recv().await {
             let Event::Accepted { paths, .. } = event else { continue };
             let heeded = self.offload(move |volume| {
                 let (pins, _) = volume.pins_and_limit();
                 for path in paths.iter() {
-                    volume.tree.lock().date_parent(path);
+                    volume.tree.lock().heed(path);
                     if pins.iter().any(|pin| covers(pin, &Some(path.clone()))) {
                         volume.pins_changed.notify_one();
                     }

@@ -6,7 +6,7 @@ import fs from "node:fs";
 import test from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { open } from "./browser.js";
-import { admit, Computer, newsroom, until } from "./programs.js";
+import { admit, Computer, newsroom, startStore, until } from "./programs.js";
 
 test("a restore replaces no version that has come since its row was drawn", async (t) => {
   const { ana } = await newsroom(t, { "plan.txt": "old\n", "leads.txt": "one\n" });
@@ -229,4 +229,45 @@ test("freeing up a paused space is refused, and changes nothing", async (t) => {
   await ana.json("resume", ana.space);
   await ana.json("sync");
   assert.deepEqual([ana.read("leads.txt"), ana.read("later.txt")], ["one\n", "two\n"]);
+});
+
+test("updating a redundant link updates that link, and makes no other", async (t) => {
+  const [ana, stores] = [new Computer(t), [await startStore(t), await startStore(t), await startStore(t)]];
+  ana.write({ "story.txt": "The source is Ms Rao.\n" });
+  await ana.json("init", "desk", "--member", "ana");
+  await ana.json("create", ana.space, ...stores.flatMap((it) => ["--store", it.url]), "--staleness", "0s");
+  await ana.json("sync");
+  const [{ link }] = await ana.json("share", `${ana.space}/story.txt`, "--redundant");
+  ana.write({ "story.txt": "The source is unnamed.\n" });
+  await ana.json("sync");
+  const tab = await open(t, await ana.url());
+  await tab.press("Links");
+  await tab.press("Update");
+  await tab.code();
+  await ana.json("open", `${link}`, "opened");
+  assert.equal(ana.read("../opened"), "The source is unnamed.\n");
+});
+
+test("saying that they all belong covers no device that comes while that is on its way", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const ben = await admit(t, ana, "ben", "laptop", "--admin");
+  await admit(t, ben, "carl", "laptop");
+  const [tab, notices] = [
+    await open(t, await ana.url()),
+    async () => JSON.stringify((await ana.json("status"))[0].notices),
+  ];
+  await tab.press("Review…");
+  await tab.page.evaluate(() => {
+    const send = WebSocket.prototype.send;
+    WebSocket.prototype.send = function (data) {
+      if (`${data}`.includes('"checked":true')) addEventListener("go-on", () => send.call(this, data));
+      else send.call(this, data);
+    };
+  });
+  await tab.press("They all belong");
+  await admit(t, ben, "dana", "laptop");
+  await until("Ana has heard of Dana", async () => (await notices()).includes("dana"));
+  await tab.page.evaluate(() => dispatchEvent(new Event("go-on")));
+  await until("Carl belongs", async () => !(await notices()).includes("carl"));
+  assert.match(await notices(), /dana/);
 });

@@ -1,5 +1,7 @@
 //! One space at a glance.
 
+use std::collections::BTreeSet;
+
 use cranny_api::{
     Cure, Text,
     links::{Link, Showing},
@@ -145,14 +147,21 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         moving: status.moving.map(describe::moving),
         is_compacting: space.is_compacting(),
         stores: stores.collect(),
-        links: space.links().into_iter().filter_map(|it| link(it, space)).collect(),
+        links: links(space),
         page: space.page().map(Text),
         vault: describe::vault(&status.vault, &roster),
         held_garbage: held.map(|held| describe::held_garbage(&roster, &held)),
     }
 }
 
-fn link(link: LinkInfo, space: &Space) -> Option<Link> {
+fn links(space: &Space) -> Vec<Link> {
+    let placed = space.stores().into_iter().flat_map(|store| space.links_on(store.id));
+    let redundant =
+        BTreeSet::from_iter(placed.filter_map(|(it, is_elsewhere)| is_elsewhere.then_some(it.id)));
+    space.links().into_iter().filter_map(|it| link(redundant.contains(&it.id), it, space)).collect()
+}
+
+fn link(is_redundant: bool, link: LinkInfo, space: &Space) -> Option<Link> {
     let showing = match link.showing {
         cranny_engine::Showing::Present => Showing::Present,
         cranny_engine::Showing::Earlier => Showing::Earlier,
@@ -167,6 +176,7 @@ fn link(link: LinkInfo, space: &Space) -> Option<Link> {
         path: Text::of(link.path?),
         is_ending,
         follows: link.follows,
+        is_redundant,
         showing,
         expires: link.snapshot.map(|it| it.expires),
     })

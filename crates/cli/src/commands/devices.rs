@@ -14,6 +14,10 @@ pub struct Args {
 
 impl Args {
     pub fn request(self) -> Request {
-        Request::Devices(Devices { folder: self.folder.map(Into::into), checked: self.checked })
+        Request::Devices(Devices {
+            folder: self.folder.map(Into::into),
+            checked: self.checked,
+            shown: None,
+        })
     }
 }

@@ -13,6 +13,7 @@ use cranny_format::{
     document::BlobId,
     vault::{ASKED_BLOBS_MAX, Answer, Ask, CALLS_MAX, Call, Knock, Places, Receipt},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::oneshot;
@@ -61,6 +62,7 @@ struct Dealings {
     /// Receipts, by the lender that is owed them.
     receipts: BTreeMap<DeviceId, BTreeMap<BlobId, Receipt>>,
     is_asking: bool,
+    is_listening: bool,
     /// The lender that answered last.
     favourite: Option<DeviceId>,
     /// When the lenders were last found silent, unless one has answered since.
@@ -263,6 +265,37 @@ impl Space {
         }
         self.start_asking();
         answer.await.unwrap_or_else(|_| Err(self.reach.why_stopped()))
+    }
+
+    /// Goes on calling the lenders while fetches fail at once, and ends that when one answers. It is for
+    /// callers whose own callers take a failure for final.
+    pub fn listen_for_lenders(&self) {
+        let mut dealings = self.desk.borrower.0.lock();
+        let rest = dealings.silent_at.and_then(|at| (at + SILENCE).checked_sub(self.now()));
+        let Some(rest) = rest.filter(|_| !dealings.is_listening) else { return };
+        dealings.is_listening = true;
+        drop(dealings);
+        let space = self.clone();
+        self.reach.spawn(async move {
+            let lenders = space.with(|state| {
+                BTreeSet::from_iter(state.vaults.all.keys().flat_map(|id| state.lenders(*id)))
+            });
+            let (space, dealings) = (&space, &space.desk.borrower.0);
+            let calls = lenders.into_iter().filter(|it| *it != space.me).map(|lender| async move {
+                while dealings.lock().silent_at.is_some() {
+                    // An ask for nothing would take the place of one that is under way.
+                    let is_asking = dealings.lock().is_asking;
+                    if !is_asking && space.is_lending(lender).await == Ok(true) {
+                        let mut dealings = dealings.lock();
+                        (dealings.favourite, dealings.silent_at) = (Some(lender), None);
+                        return;
+                    }
+                    space.clock().sleep(LOOK_PAUSE).await;
+                }
+            });
+            space.clock().timeout(rest, FuturesUnordered::from_iter(calls).next()).await;
+            dealings.lock().is_listening = false;
+        });
     }
 
     /// Lets the lenders have the last receipts before the space closes.

@@ -18,5 +18,6 @@ mod verdict;
 
 pub use exposure::{Exposure, Fate, Suspects, Tampered};
 pub use history::history_at;
+pub use outset::Outset;
 pub use rewind::Rewind;
 pub use rewrite::{Restored, Rewrite};

@@ -28,13 +28,15 @@ impl Folder {
     /// last was. Local changes are saved first, so history keeps them.
     #[boxed]
     pub async fn restore(&self, path: &DocPath, version: Option<&str>) -> Result<Restored> {
-        self.restore_over(path, version, None).await
+        self.restore_over(&self.outset(Some(path), &[]).await?, path, version, None).await
     }
 
-    /// [`Self::restore`], which with `seen` refuses to replace a version whose id is not among those.
+    /// [`Self::restore`] for a command that was given earlier. With `seen`, it refuses to replace a version
+    /// whose id is not among those.
     #[boxed]
     pub async fn restore_over(
         &self,
+        outset: &Outset,
         path: &DocPath,
         version: Option<&str>,
         seen: Option<&[String]>,
@@ -56,7 +58,9 @@ impl Folder {
                 "nothing was restored, since {path} has changed; look at it again"
             )));
         }
-        let done = self.rewrite(vec![rewrite], Restored::default()).await?;
+        let (mut rewrites, mut done) = (vec![rewrite], Restored::default());
+        outset.spare(&self.0, &mut rewrites, &mut done)?;
+        let done = self.rewrite(rewrites, done).await?;
         if done.failed.is_empty() && !self.ignores(path)? {
             self.get(path).await.map_err(|error| match error {
                 Error::Skipped(_) | Error::Invalid(_) => {
@@ -72,10 +76,13 @@ impl Folder {
     /// Local changes are saved first, so history keeps them.
     #[boxed]
     pub async fn rewind(&self, rewind: Rewind) -> Result<Restored> {
-        let _driver = self.0.driver();
-        self.0.space.refresh().await?;
-        let (shared, scope) = (self.0.clone(), rewind.scope.clone());
-        let outset = offload(&*self.0.runtime, move || Outset::of(&shared, scope.as_ref())).await?;
+        self.rewind_from(&self.outset(rewind.scope.as_ref(), &[]).await?, rewind).await
+    }
+
+    /// [`Self::rewind`] for a command that was given earlier.
+    #[boxed]
+    pub async fn rewind_from(&self, outset: &Outset, rewind: Rewind) -> Result<Restored> {
+        let (_driver, outset) = (self.0.driver(), outset.clone());
         let undeleted = self.clear_way(rewind.scope.as_ref()).await?;
         let (shared, ignores) = (self.0.clone(), self.0.state.lock().ignores.clone());
         let plan = move || {

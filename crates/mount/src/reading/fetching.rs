@@ -22,6 +22,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// After so long a fetch is not tried again, and ends if no home store has answered meanwhile.
 const PATIENCE: Duration = Duration::from_secs(20);
 
+/// A lease that runs so long after a failure is a reason to try again.
+const FAILURE_LIFE: Duration = Duration::from_secs(3);
+
 /// So many blobs stay in memory if the disk has no room for them.
 const HOMELESS_BLOBS_MAX: usize = 12;
 
@@ -42,8 +45,8 @@ pub struct Blobs {
     pub cache: Arc<Cache>,
     fetches: Mutex<HashMap<BlobId, WeakShared<RemoteHandle<cranny_engine::Result<()>>>>>,
     homeless: Mutex<LruCache<BlobId, Bytes>>,
-    /// Whether the last download failed.
-    pub is_failing: Mutex<bool>,
+    /// When the last download failed, if it did.
+    failed_at: Mutex<Option<Duration>>,
 }
 
 impl Blobs {
@@ -54,8 +57,14 @@ impl Blobs {
             cache: cache.into(),
             fetches: Mutex::default(),
             homeless,
-            is_failing: false.into(),
+            failed_at: Mutex::default(),
         })
+    }
+
+    /// Whether the last download failed, and nothing shows that the stores are back.
+    pub fn is_failing(&self) -> bool {
+        let Some(failed_at) = *self.failed_at.lock() else { return false };
+        self.space.runtime().now() < failed_at + FAILURE_LIFE + self.space.time_without_lease()
     }
 
     pub fn has(&self, blob: BlobId) -> bool {
@@ -116,8 +125,8 @@ impl Blobs {
             fetched = fetch => fetched,
             () = silence => Err(Error::Waiting("the stores do not answer")),
         };
-        *self.is_failing.lock() = fetched.is_err();
-        let plain = fetched?;
+        *self.failed_at.lock() = fetched.is_err().then(|| runtime.now());
+        let plain = fetched.inspect_err(|_| self.space.listen_for_lenders())?;
         let (cache, copy) = (self.cache.clone(), plain.clone());
         if offload(&runtime, move || cache.put(blob, &copy)).await.is_err() {
             self.homeless.lock().insert(blob, plain);

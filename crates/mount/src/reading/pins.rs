@@ -52,10 +52,10 @@ impl Reader {
     }
 
     pub fn is_failing(&self) -> bool {
-        *self.blobs.is_failing.lock()
+        self.blobs.is_failing()
     }
 
-    fn missing_blob(&self, version: VersionRef) -> Result<Option<BlobId>> {
+    pub fn missing_blob(&self, version: VersionRef) -> Result<Option<BlobId>> {
         for chunk in self.space.chunks_of(version)? {
             if let Some(blob) = self.nearest(chunk)?.blobs().find(|blob| !self.blobs.has(*blob)) {
                 return Ok(Some(blob));

@@ -137,7 +137,7 @@ impl Spool {
         };
         spool.settle_tentative_rows()?;
         let (mut records, mut blocks) = (Vec::new(), HashMap::<u64, Blocks>::new());
-        spool.scan(|key, value| {
+        spool.scan(Vec::new(), |key, value| {
             match key {
                 Key::Draft(path) => records.push((path, decode::<Record>(value)?)),
                 Key::Block(id, index) => {
@@ -164,7 +164,7 @@ impl Spool {
 
     fn settle_tentative_rows(&self) -> Result<()> {
         let (mut batch, mut is_whole) = (Batch::new(), true);
-        self.scan(|key, value| {
+        self.scan(Vec::new(), |key, value| {
             let Key::Tentative(_) = key else { return Ok(false) };
             let (rows, written): (Batch, Vec<Address>) = decode(value)?;
             is_whole = is_whole && written.iter().all(|address| self.heap.get(*address).is_ok());
@@ -179,9 +179,12 @@ impl Spool {
         Ok(())
     }
 
-    /// Shows rows in order, for as long as `visit` wants more.
-    fn scan(&self, mut visit: impl FnMut(Key, &[u8]) -> Result<bool>) -> Result<()> {
-        let mut after = Vec::new();
+    /// Shows the rows after a key in order, for as long as `visit` wants more.
+    fn scan(
+        &self,
+        mut after: Vec<u8>,
+        mut visit: impl FnMut(Key, &[u8]) -> Result<bool>,
+    ) -> Result<()> {
         loop {
             let mut rows = self.db.scan(Bound::Excluded(&after), &[u8::MAX], PAGE_ROWS)?;
             for (key, value) in &rows {
@@ -192,6 +195,18 @@ impl Spool {
             let Some((last, _)) = rows.pop() else { return Ok(()) };
             after = last;
         }
+    }
+
+    /// The paths that programs have read or written.
+    pub fn sighted_paths(&self) -> Result<Vec<DocPath>> {
+        let mut paths = Vec::new();
+        self.scan(encode(&Key::Block(u64::MAX, u64::MAX)), |key, _| {
+            if let Key::Seen(path) | Key::Sight(path) = key {
+                paths.push(path);
+            }
+            Ok(true)
+        })?;
+        Ok(paths)
     }
 
     pub fn new_body(&self) -> Body {

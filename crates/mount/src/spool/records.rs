@@ -29,6 +29,21 @@ pub enum Key {
     OwnMode(Hash, String),
     /// What has lately [`Passed`] the brakes.
     Passed,
+    /// The [`Heritage`] of the file in a path's [`Record`], if it has any.
+    Heritage(DocPath),
+    /// Nothing: a path's [`Record`] is held, since it has come back with a backup.
+    Outdated(DocPath),
+    /// This device's last manifest, as far as the drafts have been compared with those.
+    Written,
+}
+
+/// What an unsaved file has from those whose place it took.
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heritage {
+    /// What they were when they were last saved, at whatever path.
+    pub base: Base,
+    /// The inodes of those for which a receipt may yet come.
+    pub sent: Vec<u64>,
 }
 
 /// A change that destroyed a file unasked.

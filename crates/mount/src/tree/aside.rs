@@ -57,6 +57,7 @@ impl Tree {
             let Some(ino) = self.names.remove(*old) else { continue };
             let node = self.node_mut(ino)?;
             (node.path, node.origin) = (Some(new.clone()), Base::default());
+            node.file.iter_mut().for_each(|file| file.heritage = Default::default());
             self.names.insert(new.clone(), ino).inspect(|former| self.forget(*former, 0));
             self.draft(new);
         }

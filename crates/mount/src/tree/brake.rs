@@ -1,6 +1,6 @@
 //! Holding a mass deletion or overwriting until the user says that she meant it, as a folder does.
 
-use std::{mem::take, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::{Revision, VersionRef};
 use cranny_folder::{
@@ -8,7 +8,7 @@ use cranny_folder::{
     policy::{self, Brake, OVERWRITE_WINDOW, Parent},
     repository,
 };
-use cranny_format::DocPath;
+use cranny_format::{DocPath, Hash, encode};
 
 use super::{File, Node, Tree, plain};
 use crate::{
@@ -18,6 +18,25 @@ use crate::{
         records::{Base, Harm, Key, Passed},
     },
 };
+
+/// A mount's changes of one moment. An [`Answer`] may have to wait, and settles none that came later.
+#[derive(Default)]
+pub struct Question {
+    /// Each path with its draft's id and changes.
+    held: BTreeSet<(DocPath, (u64, u64))>,
+    passed: BTreeSet<(u64, u64)>,
+}
+
+impl Question {
+    /// Has a folder's digest tell these holds from any others too.
+    pub fn add_to(&self, digest: String) -> String {
+        if self.held.is_empty() {
+            digest
+        } else {
+            Hash::of(&encode(&(digest, &self.held))).to_string()
+        }
+    }
+}
 
 impl Harm {
     fn reason(self) -> WaitReason {
@@ -67,7 +86,8 @@ impl Tree {
 
     /// The saved file whose place a path's change takes.
     fn victim(&self, path: &DocPath) -> Result<Option<VersionRef>> {
-        match self.basis(path).versions.first() {
+        let own = self.node_at(path).and_then(|node| node.descent().versions.first());
+        match own.or(self.basis(path).versions.first()) {
             Some(version) => Ok(Some(*version)),
             None => Ok(self.space.entry(path)?.map(|entry| entry.version)),
         }
@@ -142,14 +162,22 @@ impl Tree {
         self.spool.write_through(note)
     }
 
-    /// Settles the changes that are held, and counts them. Undoing also undoes those that passed just before.
-    pub fn answer(&mut self, answer: Answer) -> Result<Answered> {
-        let held = self.drafts.iter().filter(|(_, draft)| draft.is_held()).map(|it| it.0.clone());
+    pub fn question(&self) -> Question {
+        let held = self.drafts.iter().filter(|(_, draft)| draft.is_held());
+        let held = held.map(|(path, it)| (path.clone(), (it.lineage.id, it.lineage.changes)));
+        Question { held: held.collect(), passed: self.passed.iter().map(|it| it.draft).collect() }
+    }
+
+    /// Settles what is still held of a question, and counts that. Undoing also undoes what passed just before.
+    pub fn answer(&mut self, asked: &Question, answer: Answer) -> Result<Answered> {
+        let now = self.question();
+        let held = now.held.intersection(&asked.held).map(|(path, _)| path.clone());
         let (overwritten, deleted): (Vec<_>, Vec<_>) =
             held.partition(|it| self.names.contains_key(it));
         let mut count =
             Answered { deletions: deleted.len() as u64, overwrites: overwritten.len() as u64 };
-        let mut burst = take(&mut self.passed);
+        let mut burst =
+            Vec::from_iter(self.passed.extract_if(.., |it| asked.passed.contains(&it.draft)));
         burst.retain(|it| match it.harm {
             Harm::Overwrite => !overwritten.is_empty(),
             Harm::Deletion => !deleted.is_empty(),
@@ -179,13 +207,29 @@ impl Tree {
         self.store_passed().map(|()| count)
     }
 
+    /// Brings back each removed folder that waits for held deletions, and has got another file since.
+    pub(super) fn reveal_news(&mut self) -> Result<()> {
+        let held =
+            self.drafts.iter().filter(|(_, it)| it.waits_for == Some(WaitReason::DeletionBrake));
+        let above =
+            held.flat_map(|(path, _)| std::iter::successors(path.parent(), DocPath::parent));
+        for folder in BTreeSet::from_iter(above) {
+            if self.is_gone(folder.as_str())
+                && !self.is_under_file(&folder)
+                && !self.list(Some(&folder))?.is_empty()
+            {
+                self.unremove([&folder])?;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives up the unsaved removals of these paths, and of the folders above them.
     fn unremove<'a>(&mut self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<()> {
         let all = paths
             .into_iter()
             .flat_map(|it| std::iter::successors(Some(it.clone()), DocPath::parent));
-        let gone =
-            std::collections::BTreeSet::from_iter(all.filter(|it| self.is_gone(it.as_str())));
+        let gone = BTreeSet::from_iter(all.filter(|it| self.is_gone(it.as_str())));
         self.discard(gone)
     }
 

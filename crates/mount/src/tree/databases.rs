@@ -12,7 +12,7 @@ use cranny_engine::{
 };
 use cranny_folder::{
     WaitReason,
-    policy::databases::{HEAD_BYTES, indexed_by, is_log},
+    policy::databases::{HEAD_BYTES, indexed_by, is_filled, is_log},
 };
 use cranny_format::DocPath;
 
@@ -67,7 +67,14 @@ impl Tree {
         let file = self.node_at(path).and_then(|node| node.file.as_ref());
         let Some(File { body: Some(body), stored: None, .. }) = file else { return false };
         if indexed_by(path).is_none() {
-            return body.size() == 0 && self.is_companion(path);
+            // With `journal_mode=persist`, SQLite empties a log by writing zeros over its head.
+            let is_empty = || {
+                let mut head = vec![0; HEAD_BYTES.min(body.size()) as usize];
+                head.is_empty()
+                    || body.snapshot(0..1).read_at(0, &mut head).is_ok()
+                        && !is_filled(body.size(), &head)
+            };
+            return self.is_companion(path) && is_empty();
         }
         // The kernel may still have all that was written to it.
         let mut head = [0; INDEX_MARK.len()];

@@ -7,13 +7,13 @@ use cranny_folder::{SkipReason, Skipped, WaitReason, Waiting, policy::Ruling};
 use cranny_format::DocPath;
 use rand::RngExt;
 
-use super::{File, Ino, Lane, Node, Sending, Tree};
+use super::{File, Ino, Lane, Node, Sending, Tree, heirs::Bequest};
 use crate::{
     error::Result,
     reading::Stored,
     spool::{
         Found, Note,
-        records::{Content, Extras, Key, Lineage, NodeRecord, Record},
+        records::{Content, Extras, Heritage, Key, Lineage, NodeRecord, Record},
     },
 };
 
@@ -28,6 +28,11 @@ pub struct Draft {
     /// The lane that is saving it.
     pub lane: Option<Lane>,
     pub sending: Weak<Sending>,
+    /// Whether its file has been replaced during an upload since it was last saved.
+    pub was_overtaken: bool,
+    pub bequest: Option<Bequest>,
+    /// Whether an unseen version has just been removed or moved, as some saves begin.
+    pub awaits_rewrite: bool,
     /// What the ignore rules said when they were last asked.
     pub ruling: Option<Ruling>,
     /// Whether they cover it just as they did where it was saved, so that its move takes nothing out of the space.
@@ -66,10 +71,12 @@ impl Tree {
     /// Takes up what an earlier run left in the spool.
     pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
         self.passed = self.spool.get(&Key::Passed)?.unwrap_or_default();
+        self.written = self.spool.get(&Key::Written)?.unwrap_or_default();
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {
                 let extras = self.spool.get(&Key::Extras(path.clone()))?.unwrap_or_default();
-                let file = File { body, extras, ..File::default() };
+                let heritage = self.spool.get(&Key::Heritage(path.clone()))?.unwrap_or_default();
+                let file = File { body, extras, heritage, ..File::default() };
                 let file = match content {
                     Content::Folder => None,
                     Content::Stored(version, info) => {
@@ -80,7 +87,10 @@ impl Tree {
                 self.nodes.insert(id, Node::new(Some(path.clone()), origin, attributes, file));
                 self.names.insert(path.clone(), id);
             }
+            let is_outdated =
+                is_held && self.spool.get::<()>(&Key::Outdated(path.clone()))?.is_some();
             let waits_for = is_held.then_some(match self.names.contains_key(&path) {
+                true if is_outdated => WaitReason::OldCopy,
                 true => WaitReason::OverwriteBrake,
                 false => WaitReason::DeletionBrake,
             });
@@ -115,6 +125,7 @@ impl Tree {
         (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
         (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
             (now, false, false, false);
+        draft.awaits_rewrite = false;
         // Litter is told by its size too.
         draft.ruling.take_if(|ruling| *ruling != Ruling::Save);
         // An overwritten file stays held until it is found sound.
@@ -141,11 +152,15 @@ impl Tree {
         self.names.get(path).map(|ino| &self.nodes[ino])
     }
 
+    pub(super) fn file_at(&mut self, path: &DocPath) -> Option<&mut File> {
+        self.nodes.get_mut(self.names.get(path)?)?.file.as_mut()
+    }
+
     /// Adds to a note what a path holds now, or that it has no draft any more.
     pub(super) fn add_to(&mut self, path: &DocPath, note: &mut Note) -> Result<()> {
         self.names.get(path).copied().into_iter().for_each(|ino| self.rely(ino));
         let draft = self.drafts.get_mut(path);
-        let (mut record, mut extras) = (None, None);
+        let (mut record, mut file) = (None, None);
         if let Some(&id) = self.names.get(path) {
             let node = self.nodes.get_mut(&id).expect("a name has a node");
             if let Some(File { body: Some(body), stored, .. }) = &mut node.file {
@@ -165,8 +180,13 @@ impl Tree {
                 attributes: node.attributes,
                 content,
             });
-            extras = node.file.as_ref().map(|file| &file.extras).filter(|_| draft.is_some());
+            file = node.file.as_ref().filter(|_| draft.is_some());
         }
+        let (extras, heritage) = file.map(|it| (&it.extras, &it.heritage)).unzip();
+        let is_outdated =
+            draft.as_ref().is_some_and(|it| it.waits_for == Some(WaitReason::OldCopy));
+        note.set(Key::Outdated(path.clone()), is_outdated.then_some(&()));
+        note.set(Key::Heritage(path.clone()), heritage.filter(|it| **it != Heritage::default()));
         note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {
             draft.is_noted = true;

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cranny_engine::{databases::logs_of, without_conflict_mark};
-use cranny_folder::holds_rules;
+use cranny_folder::{holds_rules, is_backup};
 use cranny_format::DocPath;
 
 use super::{Draft, FOLDER_MODE, Fate, File, Ino, Node, Sending, Stat, Tree, join};
@@ -21,7 +21,7 @@ use crate::{
 const PAGE_BYTES: usize = 4096;
 
 /// A file that is made so long after another of its name was removed is no version of that.
-const REWRITE_GAP_MAX: Duration = Duration::from_secs(5);
+pub const REWRITE_GAP_MAX: Duration = Duration::from_secs(5);
 
 /// What `truncate`, `chmod` and `utimensat` set.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -63,13 +63,21 @@ impl Tree {
         let ino = self.add(&path, &self.runtime.seed(), node);
         self.date_parent(&path);
         if !is_stranger {
-            Sending::tell(&self.drafts[&path].sending, Fate::Replaced);
+            self.overtake(&path);
+            program.inspect(|program| self.inherit(&path, *program));
         }
         match program {
             Some(program) => self.note_known(ino, program, true)?,
             None => self.note_done(Note::default(), [&path]),
         }
         self.refer_to(ino)
+    }
+
+    /// Tells a path's upload that the next version of its file is there.
+    fn overtake(&mut self, path: &DocPath) {
+        let draft = self.draft(path);
+        draft.was_overtaken |= draft.lane.is_some();
+        Sending::tell(&draft.sending, Fate::Replaced);
     }
 
     fn is_long_gone(&self, path: &DocPath) -> bool {
@@ -88,16 +96,8 @@ impl Tree {
         let has_settled = |draft: &Draft| {
             !draft.stays_here() && self.runtime.now() > draft.last_at + REWRITE_GAP_MAX
         };
-        // A temporary file that took long to write has been saved in part.
-        let is_unfinished = |node: &Node| {
-            node.file.as_ref().is_some_and(|file| file.is_first_writing && file.stored.is_none())
-        };
         without_conflict_mark(old.as_str()).is_none_or(|it| it != new.as_str())
-            && match self
-                .node_at(old)
-                .filter(|it| !is_unfinished(it))
-                .and_then(|it| doc(&it.origin))
-            {
+            && match self.node_at(old).and_then(|it| doc(it.document())) {
                 None => self.is_long_gone(new) || self.drafts.get(old).is_some_and(has_settled),
                 moved => moved != replaced,
             }
@@ -288,6 +288,7 @@ impl Tree {
             sights.push((new.clone(), Some(self.sight(old)?)));
         }
         let is_file = self.node(ino)?.file.is_some();
+        let is_unseen = is_file && !sights.is_empty() && self.start_for(program, &old)?.is_some();
         self.keep_folder(from.0)?;
         let paths = || moves.iter().flat_map(|(old, new)| [old, new]);
         paths().try_for_each(|path| self.begin_change(path))?;
@@ -297,10 +298,12 @@ impl Tree {
         }
         let mut note = Note::default();
         for ((old, new), is_stranger) in moves.iter().zip(strangers) {
-            self.vacate(new, &mut note);
             if !is_stranger {
-                Sending::tell(&self.drafts[new].sending, Fate::Replaced);
+                self.overtake(new);
+                // One that is saved over is no backup.
+                self.file_at(new).into_iter().for_each(|file| file.has_heir = false);
             }
+            self.vacate(new, &mut note);
             let ino = self.unname(old).expect("it was just found");
             self.names.insert(new.clone(), ino);
             let node = self.nodes.get_mut(&ino).expect("a name has a node");
@@ -309,8 +312,13 @@ impl Tree {
                 file.extras.is_stranger = is_stranger;
                 Sending::tell(&file.sending, Fate::Moved(new.clone()));
             }
+            if !is_stranger && node.file.is_some() && node.document().hash.is_none() {
+                self.inherit(new, program);
+            }
             self.draft(new).waits_for = self.draft(old).waits_for.take();
         }
+        self.draft(&new).awaits_rewrite = is_unseen && is_backup(&old, &new);
+        self.draft(&old).awaits_rewrite = is_unseen;
         if is_file && sights.is_empty() {
             // At worst, its next save is kept beside this one.
             let _ = self.note_known(ino, program, true);

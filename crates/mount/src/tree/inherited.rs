@@ -1,17 +1,22 @@
 //! Drafts that are saved already, though no receipt says so.
 //!
 //! A home that is restored from a backup has the spool of that day, and lacks the receipts that came
-//! later. Saving such a draft again would bring back what has been deleted or moved since.
+//! later. Saving such a draft again would bring back what has been deleted or moved since. One that was
+//! changed again before it was saved matches no version, and is held, since only its user can tell.
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Revision, Space};
+use cranny_engine::Revision;
+use cranny_folder::{Folder, WaitReason};
 use cranny_format::{DocPath, Hash, document::Attributes};
 
 use super::{File, Lane, Receipt, Tree, receipts::Claim};
 use crate::{
     error::Result,
-    spool::{Snapshot, records::Lineage},
+    spool::{
+        Note, Snapshot,
+        records::{Key, Lineage},
+    },
 };
 
 /// A draft of an earlier run.
@@ -20,6 +25,17 @@ pub struct Inherited {
     lineage: Lineage,
     attributes: Attributes,
     held: Held,
+    /// This device's last manifest of which the spool knows.
+    written: u64,
+    began: u64,
+}
+
+/// What this device's later manifests say of such a draft.
+pub enum Finding {
+    Unsaved,
+    Saved(Receipt),
+    /// They have something else at this path.
+    Outdated(DocPath),
 }
 
 enum Held {
@@ -49,7 +65,14 @@ impl Tree {
                 Some(file) => Held::Spooled(file.body.as_ref()?.snapshot(0..file.size())),
             };
             let claim = self.claim(path, moved_from.get(path));
-            Some(Inherited { claim, lineage, attributes: node.attributes, held })
+            Some(Inherited {
+                claim,
+                lineage,
+                attributes: node.attributes,
+                held,
+                written: self.written,
+                began: self.began,
+            })
         };
         self.inherited
             .iter()
@@ -58,19 +81,41 @@ impl Tree {
             .collect()
     }
 
-    /// Takes the receipts that were found for those, and lets the others be saved.
-    pub fn accept_inherited(&mut self, lane: Lane, receipts: &[(Receipt, bool)]) -> Result<()> {
+    /// Takes the receipts that were found for those, holds the outdated, and lets the others be saved.
+    pub fn accept_inherited(
+        &mut self,
+        lane: Lane,
+        receipts: &[(Receipt, bool)],
+        outdated: &[DocPath],
+    ) -> Result<()> {
         self.accept(receipts)?;
+        for path in outdated.iter().filter(|it| self.names.contains_key(*it)) {
+            // One that has been worked on in this run is meant.
+            let draft = self.drafts.get_mut(path).filter(|it| it.last_at == it.first_at);
+            draft.into_iter().for_each(|it| it.waits_for = Some(WaitReason::OldCopy));
+        }
+        self.note(Note::default(), outdated)?;
         let left = self.inherited.iter().filter(|it| self.is_for_other(lane, it));
         self.inherited = left.cloned().collect();
         Ok(())
     }
+
+    /// Records that the drafts have lived through this device's manifests so far.
+    pub fn note_written(&mut self) {
+        let written = self.space.last_written();
+        if written != self.written && !self.drafts.is_empty() && self.inherited.is_empty() {
+            let mut note = Note::default();
+            note.set(Key::Written, Some(&written));
+            self.note_done(note, []);
+            self.written = written;
+        }
+    }
 }
 
 impl Inherited {
-    /// The receipt that it lacks, if this device has saved the same at its path since its last change.
-    pub fn find_receipt(self, space: &Space) -> Result<Option<Receipt>> {
-        let (path, mut later) = (self.claim.path(), Vec::new());
+    /// Looks at what this device has saved at its path since its last change.
+    pub fn look_up(self, folder: &Folder) -> Result<Finding> {
+        let (space, path, mut later) = (folder.space(), self.claim.path(), Vec::new());
         let old = space.superseded_at(path)?.into_iter().map(|(version, _)| version);
         let live = space.entries_at(path)?.into_iter();
         let live = live.flat_map(|entry| entry.twins.into_iter().chain([entry.version]));
@@ -79,22 +124,33 @@ impl Inherited {
                 it.author == space.device()
                     && it.sequence > self.lineage.after
                     && !self.lineage.shown.versions.contains(&it.version)
-                    && it.file.is_none_or(|file| {
-                        Attributes { bond: None, ..file.attributes.unmarked() } == self.attributes
-                    })
                     && it.path.as_ref() == Some(path)
                     && !it.version.is_repack()
             }));
         }
+        // A save from the space's folder in this run only makes a conflict.
+        let may_be_folders =
+            |it: &Revision| it.time >= self.began && folder.root().join(path.as_str()).exists();
+        let is_outdated = !matches!(self.held, Held::Folder)
+            && later.iter().any(|it| it.sequence > self.written && !may_be_folders(it));
+        let unmatched =
+            if is_outdated { Finding::Outdated(path.clone()) } else { Finding::Unsaved };
+        later.retain(|it| {
+            it.file.is_none_or(|file| {
+                Attributes { bond: None, ..file.attributes.unmarked() } == self.attributes
+            })
+        });
         let has_size = |size| later.iter().filter_map(|it| it.file).any(|it| it.size == size);
         let hash = match &self.held {
             Held::Folder => None,
             Held::Stored(hash) => Some(*hash),
             Held::Spooled(bytes) if has_size(bytes.size) => Some(bytes.hash(&space.content_key())?),
-            Held::Spooled(_) => return Ok(None),
+            Held::Spooled(_) => return Ok(unmatched),
         };
         later.retain(|it| it.file.map(|file| file.hash) == hash);
         let first = later.into_iter().min_by_key(|it| it.sequence);
-        Ok(first.map(|Revision { version, file, .. }| Receipt { claim: self.claim, version, file }))
+        Ok(first.map_or(unmatched, |Revision { version, file, .. }| {
+            Finding::Saved(Receipt { claim: self.claim, version, file })
+        }))
     }
 }

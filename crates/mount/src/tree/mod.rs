@@ -9,6 +9,7 @@ mod brake;
 mod databases;
 mod drafts;
 mod editing;
+mod heirs;
 mod inherited;
 mod order;
 mod planning;
@@ -30,21 +31,23 @@ use cranny_format::{
     DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX, manifest::Vector,
 };
 
-use self::{drafts::Draft, sending::Fate};
 pub use self::{
+    brake::Question,
     drafts::Queue,
     editing::Changes,
+    inherited::Finding,
     planning::{Job, Lane, Outgoing},
     receipts::Receipt,
     sending::{RECALLED_BYTES_MIN, Sending},
 };
+use self::{drafts::Draft, sending::Fate, sight::FirstRead};
 use crate::{
     error::{Error, Result, errno},
     programs::Program,
     reading::{Reader, Stored},
     spool::{
         Body, Spool,
-        records::{Base, Extras, Key, OwnModes, Passed, Sight},
+        records::{Base, Extras, Heritage, Key, OwnModes, Passed, Sight},
     },
 };
 
@@ -72,6 +75,12 @@ pub struct Tree {
     inherited: Vec<DocPath>,
     /// What programs have read or written since the spool was last told.
     sights: HashMap<DocPath, Option<Sight>>,
+    /// The paths with a sight that may have got a conflict since that was last asked.
+    stirred: BTreeSet<DocPath>,
+    /// What the spool has as [`Key::Written`].
+    written: u64,
+    /// When this run began, in seconds from 1970.
+    began: u64,
     /// How far each log went when the space was first mounted.
     outset: Vector,
     /// The files that programs have open.
@@ -106,8 +115,16 @@ pub struct File {
     pub stored: Option<Arc<Stored>>,
     pub body: Option<Body>,
     pub extras: Extras,
+    heritage: Heritage,
+    /// Whether another file has taken its place, and with that its document.
+    has_heir: bool,
+    /// Whether it alone keeps a version that was moved, unseen, out of a new file's way.
+    is_ousted: bool,
+    /// Whether a receipt may come for it.
+    is_sent: bool,
     /// The programs that know what it holds.
     readers: Vec<Program>,
+    first_read: Option<Box<FirstRead>>,
     /// Whether it was opened to read and write since it was last closed, as a shared mapping needs.
     may_be_mapped: bool,
     /// Whether it was made in this run, and not opened for writing again after a save.
@@ -184,6 +201,7 @@ impl Tree {
         let (nodes, names, drafts, inherited, sights, open, passed, planned_at) =
             Default::default();
         let (runtime, is_due, is_closed) = (space.runtime(), true, false);
+        let began = runtime.wall().as_secs();
         let mut tree = Self {
             space,
             runtime,
@@ -194,6 +212,9 @@ impl Tree {
             drafts,
             inherited,
             sights,
+            stirred: BTreeSet::new(),
+            written: 0,
+            began,
             outset,
             open,
             passed,
@@ -323,9 +344,13 @@ impl Tree {
         }
         // The kernel asks for no byte of an empty file. Whoever may write need not read at all.
         let is_empty = self.node(ino)?.file.as_ref().is_some_and(|file| file.size() == 0);
-        let has_read = reads && !empties && (!writes || is_empty || self.knows(program, ino)?);
+        let has_read = reads
+            && !empties
+            && (is_empty || self.knows(program, ino)? || !writes && self.is_at_hand(ino)?);
         if has_read {
             self.note_read(ino, program)?;
+        } else if reads && !empties {
+            self.await_read(ino, (!writes).then_some(program))?;
         }
         let node = self.node_mut(ino)?;
         (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
@@ -338,13 +363,19 @@ impl Tree {
         Ok(has_read || !reads)
     }
 
+    /// Whether a file can be read with no store.
+    fn is_at_hand(&self, ino: Ino) -> Result<bool> {
+        let stored = self.node(ino)?.stored();
+        stored.map_or(Ok(true), |it| Ok(self.reader.missing_blob(it.version)?.is_none()))
+    }
+
     pub fn release(&mut self, ino: Ino, writes: bool) {
         let Some(node) = self.nodes.get_mut(&ino) else { return };
         node.opens = node.opens.saturating_sub(1);
         node.writers = node.writers.saturating_sub(writes.into());
         if node.opens == 0 {
             node.stored().inspect(|stored| stored.rest());
-            node.file.iter_mut().for_each(|file| file.may_be_mapped = false);
+            node.file.iter_mut().for_each(|it| (it.may_be_mapped, it.first_read) = (false, None));
             self.open.remove(&ino);
         }
         // A database may have waited for that.
@@ -496,8 +527,15 @@ impl Tree {
         Attributes { modified_ns: self.runtime.wall().as_nanos() as i64, mode, bond: None }
     }
 
+    /// Notes that the catalogue has changed at a path.
+    pub fn heed(&mut self, path: &DocPath) {
+        self.date_parent(path);
+        self.stir(path);
+        self.is_due |= planning::folders_above(path).any(|folder| self.is_gone(folder));
+    }
+
     /// Gives the folder that holds a path the present time, as programs that watch it expect.
-    pub fn date_parent(&mut self, path: &DocPath) {
+    fn date_parent(&mut self, path: &DocPath) {
         let parent = path.parent().map_or(Some(ROOT), |parent| self.names.get(&parent).copied());
         let now = self.attributes_now(0).modified_ns;
         if let Some(node) =

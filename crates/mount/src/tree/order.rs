@@ -23,10 +23,9 @@ impl Tree {
         });
         let mut taken_over: HashMap<_, _> = taken_over.collect();
         let sources = HashSet::<&DocPath>::from_iter(taken_over.values().copied());
-        let moves = self.drafts.iter().filter_map(|(path, draft)| {
-            let node = self.node_at(path)?;
-            let source =
-                taken_over.remove(node.origin.versions.first()?).filter(|it| *it != path)?;
+        let moves = self.arrivals().into_iter().filter_map(|(path, version)| {
+            let (node, draft) = (self.node_at(path)?, &self.drafts[path]);
+            let source = taken_over.remove(version)?;
             // The newcomer waits for this move. A ring of them goes in one save, and so in one lane.
             let may_jam = draft.waits_for.is_some()
                 || self.is_blocked(path, None)

@@ -7,13 +7,16 @@ use std::{
 };
 
 use cranny_engine::{VersionRef, databases::bond};
-use cranny_folder::repository;
+use cranny_folder::{is_backup, repository};
 use cranny_format::{Bond, DocId, DocPath, Hash, document::Attributes};
 
-use super::{File, Ino, Node, Sending, Tree, databases::Logs, plain, receipts::Claim};
+use super::{
+    File, Ino, Node, Sending, Tree, databases::Logs, editing::REWRITE_GAP_MAX, plain,
+    receipts::Claim,
+};
 use crate::{
     error::Result,
-    spool::{Note, Snapshot},
+    spool::{Note, Snapshot, records::Base},
 };
 
 /// A change is saved once it has rested this long, so that a save by way of a temporary file is one change.
@@ -83,7 +86,7 @@ impl Lane {
     }
 }
 
-fn folders_above(path: &DocPath) -> impl Iterator<Item = &str> {
+pub fn folders_above(path: &DocPath) -> impl Iterator<Item = &str> {
     path.as_str().match_indices('/').map(|(end, _)| &path.as_str()[..end])
 }
 
@@ -106,7 +109,7 @@ impl Tree {
     pub(super) fn is_unchanged(&self, path: &DocPath) -> bool {
         let shown = &self.drafts[path].lineage.shown;
         match self.node_at(path) {
-            None => shown.versions.is_empty(),
+            None => self.drafts[path].lineage.start().versions.is_empty(),
             Some(Node { file: None, .. }) => !shown.versions.is_empty() && shown.hash.is_none(),
             Some(Node { file: Some(file), attributes, .. }) => {
                 file.extras.pages.is_empty()
@@ -124,6 +127,7 @@ impl Tree {
         hurry: Option<Duration>,
     ) -> Result<(Logs, HashMap<DocPath, DocPath>, Vec<DocPath>)> {
         self.planned_at = self.runtime.now();
+        self.reveal_news()?;
         let mut logs = self.gather_databases()?;
         self.release_versions_that_moved(hurry);
         let moved_from = self.moved_from();
@@ -254,6 +258,7 @@ impl Tree {
     }
 
     /// A version that was moved out of a new file's way is kept under its new name, and needs no sparing.
+    /// An editor's backup is not kept for long.
     fn release_versions_that_moved(&mut self, hurry: Option<Duration>) {
         if self.drafts.values().all(|draft| draft.lineage.seen.is_none()) {
             return;
@@ -261,10 +266,19 @@ impl Tree {
         let kept = self.drafts.iter().filter(|(path, draft)| {
             !draft.stays_here() && !draft.awaits_ruling() && self.has_rested(path, hurry)
         });
-        let kept: HashSet<_> =
-            kept.filter_map(|(path, _)| Some(self.node_at(path)?.stored()?.version)).collect();
-        for lineage in self.drafts.values_mut().map(|draft| &mut draft.lineage) {
-            lineage.seen.take_if(|_| lineage.shown.versions.iter().any(|it| kept.contains(it)));
+        let kept: HashMap<_, _> = kept
+            .filter_map(|(path, _)| Some((self.node_at(path)?.stored()?.version, path.clone())))
+            .collect();
+        let mut ousted = Vec::new();
+        for (path, draft) in &mut self.drafts {
+            let place = draft.lineage.shown.versions.iter().find_map(|it| kept.get(it));
+            let place = place.filter(|it| *it == path || !is_backup(path, it));
+            if draft.lineage.seen.take_if(|_| place.is_some()).is_some() {
+                ousted.extend(place.filter(|it| *it != path));
+            }
+        }
+        for path in ousted {
+            self.file_at(path).into_iter().for_each(|file| file.is_ousted = true);
         }
     }
 
@@ -298,10 +312,10 @@ impl Tree {
         let mut gone: HashMap<_, _> = gone
             .filter_map(|(path, it)| Some((it.lineage.shown.versions.first()?, path)))
             .collect();
-        let leaving =
-            self.drafts.iter().filter(|(_, draft)| !draft.stays_here() || draft.is_carried);
-        let moves = leaving.filter_map(|(path, _)| {
-            let source = gone.remove(self.outgoing(path)?.origin.versions.first()?)?;
+        let moves = self.arrivals().into_iter().filter_map(|(path, version)| {
+            let draft = &self.drafts[path];
+            self.outgoing(path).filter(|_| !draft.stays_here() || draft.is_carried)?;
+            let source = gone.remove(version)?;
             // What is in a folder there waits for this move, which must then wait for nothing.
             let may_jam = self.names.contains_key(source) && self.is_blocked(path, Some(source));
             (!may_jam).then(|| (path.clone(), source.clone()))
@@ -312,13 +326,27 @@ impl Tree {
     pub(super) fn has_rested(&self, path: &DocPath, hurry: Option<Duration>) -> bool {
         let (draft, now) = (&self.drafts[path], self.planned_at);
         let is_open = self.node_at(path).is_some_and(|node| node.writers > 0);
+        let rest = if draft.awaits_rewrite { REWRITE_GAP_MAX } else { REST };
         draft.trouble.as_ref().is_none_or(|(_, at)| now >= *at + RETRY_PAUSE)
-            && (now >= draft.last_at + if is_open { REST_WHILE_OPEN } else { REST }
+            && (now >= draft.last_at + if is_open { REST_WHILE_OPEN } else { rest }
                 || draft.is_noted
                     && self.names.contains_key(path)
                     && now >= draft.first_at + DELAY_MAX
                 || is_open && now >= draft.first_at + DELAY_WHILE_OPEN_MAX
                 || hurry.is_some_and(|asked_at| draft.first_at <= asked_at))
+    }
+
+    /// This device's deletion of a file that it had only moved to an ignored place, such as the trash.
+    fn deletion_of(&self, node: &Node) -> Option<Base> {
+        let Base { versions, hash, .. } = node.descent();
+        let (version, hash) = versions.first().zip(*hash)?;
+        let mut heads = self.space.history(version.doc).ok()?;
+        heads.retain(|it| it.live);
+        let [head] = &heads[..] else { return None };
+        (head.path.is_none()
+            && head.author == self.space.device()
+            && head.parents.contains(&version.id))
+        .then(|| Base { versions: vec![head.version], hash: Some(hash), is_conflict_copy: false })
     }
 
     /// The versions that a path's change supersedes. Those that it hides are not among them if they `have_left`.
@@ -328,9 +356,14 @@ impl Tree {
         let is_as_shown = node
             .and_then(Node::stored)
             .is_some_and(|it| lineage.shown.versions.contains(&it.version));
-        let seen = lineage.seen.as_ref().filter(|_| file.is_some() && !is_as_shown);
+        let seen = lineage.seen.as_ref().filter(|_| !is_as_shown);
         let replaced = Some(seen.unwrap_or(&lineage.shown)).filter(|_| !have_left);
-        let moved = source.map(|it| &self.drafts[it].lineage.shown);
+        let is_new = source.is_none() && lineage.shown.versions.is_empty();
+        let deletion = node.filter(|_| is_new).and_then(|node| self.deletion_of(node));
+        let is_heir = node.is_some_and(|node| node.origin.versions.is_empty());
+        let moved = source.map(|it| &self.drafts[it].lineage);
+        let moved = moved.map(|it| if is_heir { it.start() } else { &it.shown });
+        let moved = moved.filter(|it| !it.versions.is_empty()).or(deletion.as_ref());
         let is_stranger =
             file.is_some_and(|it| it.extras.is_stranger) && node.map(|it| &it.origin) != replaced;
         // The first of these goes on, and the other is deleted.
@@ -377,7 +410,7 @@ impl Tree {
         let draft = self.draft(path);
         let is_ruled =
             claim.node.is_some() && draft.lineage.shown.versions.is_empty() && !draft.is_carried;
-        let sending = Sending::new(is_ruled.then(|| path.clone()), size);
+        let sending = Sending::new(path.clone(), is_ruled, draft.was_overtaken, size);
         draft.sending = Arc::downgrade(&sending);
         if let Some(file) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)?.file.as_mut()) {
             file.sending = Arc::downgrade(&sending);

@@ -56,6 +56,7 @@ impl Node {
         let (old, path) =
             (std::mem::replace(&mut self.origin, receipt.base()), receipt.claim.path());
         let Some((file, info)) = self.file.as_mut().zip(receipt.file) else { return Ok(()) };
+        (file.is_sent, file.heritage) = Default::default();
         let mut own = Note::default();
         let is_copy = file.stored.is_some() || file.extras.copy_of.is_some();
         if old.hash != Some(info.hash) && !is_copy && vetting::may_be_settings(path) {
@@ -89,6 +90,8 @@ impl Tree {
         for (path, ..) in &claim.drafts {
             self.drafts.entry(path.clone()).and_modify(|draft| draft.lane = Some(lane));
         }
+        let file = claim.node.and_then(|ino| self.nodes.get_mut(&ino)?.file.as_mut());
+        file.into_iter().for_each(|file| file.is_sent = true);
     }
 
     /// Ends that for a lane that has no receipts left.
@@ -112,6 +115,7 @@ impl Tree {
     pub fn accept(&mut self, receipts: &[(Receipt, bool)]) -> Result<()> {
         let (mut note, mut remembered) = (Note::default(), Ok(()));
         let (mut changed, mut finished) = (HashSet::new(), HashSet::new());
+        let heirs = self.heirs();
         for (receipt @ Receipt { claim, .. }, is_whole) in receipts {
             let drafts = Vec::from_iter(claim.drafts.iter().filter_map(|(path, id, changes)| {
                 let lineage = &self.drafts.get(path).filter(|it| it.lineage.id == *id)?.lineage;
@@ -130,7 +134,8 @@ impl Tree {
                 let draft = self.draft(path);
                 draft.lineage.shown = sent.map(|_| receipt.base()).unwrap_or_default();
                 (draft.first_at, draft.lineage.seen) = (draft.last_at, None);
-                (draft.trouble, draft.needs_body) = (None, false);
+                (draft.trouble, draft.needs_body, draft.was_overtaken) = (None, false, false);
+                draft.bequest.iter_mut().for_each(|it| it.advance(sent, receipt.base()));
                 if *is_whole && is_as_sent && self.names.get(path) == sent.as_ref() {
                     finished.insert(path.clone());
                 }
@@ -138,6 +143,12 @@ impl Tree {
             if let Some(node) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)) {
                 let is_as_sent = finished.contains(claim.path());
                 remembered = remembered.and(node.accept(receipt, is_as_sent, &self.spool));
+            }
+            for path in claim.node.and_then(|ino| heirs.get(&ino)).into_iter().flatten() {
+                let Some(file) = self.file_at(path) else { continue };
+                file.heritage.advance(claim.node, receipt.base());
+                file.extras.is_stranger &= path != claim.path();
+                changed.insert(path.clone());
             }
             for (path, mut sight, before) in sights {
                 sight.advance(&before, &self.basis(path));

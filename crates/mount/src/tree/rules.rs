@@ -77,7 +77,7 @@ impl Tree {
         let ruling = rules.on(path.as_str(), node.file.as_ref().map(File::size), has_sibling);
         let of_main = self.former_main(path).map(|main| rules.on(main.as_str(), Some(0), |_| true));
         let ruling = of_main.filter(keeps).unwrap_or(ruling);
-        let origin = node.origin.versions.first().filter(|_| keeps(&ruling));
+        let origin = node.descent().versions.first().filter(|_| keeps(&ruling));
         let from = origin.map(|it| self.space.revision(*it)).transpose()?.flatten();
         let is_carried = (from.and_then(|it| it.path))
             .is_some_and(|from| cause(rules, from.as_str()) == cause(rules, path.as_str()));

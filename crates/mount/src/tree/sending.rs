@@ -10,11 +10,21 @@ pub const RECALLED_BYTES_MIN: u64 = 16 << 20;
 
 /// One change on its way.
 pub struct Sending {
-    /// Its path, if the ignore rules count for that.
-    ruled: Option<DocPath>,
+    path: DocPath,
+    /// Whether the ignore rules count for that.
+    is_ruled: bool,
+    /// Whether the upload before it was overtaken too, so that its program may go on so without end.
+    is_repeated: bool,
     /// `None` for a folder or a deletion.
     pub size: Option<u64>,
-    fate: Mutex<Option<Fate>>,
+    course: Mutex<Course>,
+}
+
+#[derive(Default)]
+struct Course {
+    moved_to: Option<DocPath>,
+    is_removed: bool,
+    is_replaced: bool,
 }
 
 pub enum Fate {
@@ -24,26 +34,42 @@ pub enum Fate {
 }
 
 impl Sending {
-    pub(super) fn new(ruled: Option<DocPath>, size: Option<u64>) -> Arc<Self> {
-        Arc::new(Self { ruled, size, fate: Mutex::default() })
+    pub(super) fn new(
+        path: DocPath,
+        is_ruled: bool,
+        is_repeated: bool,
+        size: Option<u64>,
+    ) -> Arc<Self> {
+        Arc::new(Self { path, is_ruled, is_repeated, size, course: Mutex::default() })
     }
 
     pub(super) fn tell(sending: &Weak<Self>, fate: Fate) {
-        sending.upgrade().inspect(|it| *it.fate.lock() = Some(fate));
-    }
-
-    pub fn is_withdrawn(&self) -> bool {
-        match *self.fate.lock() {
-            Some(Fate::Removed) => true,
-            Some(Fate::Replaced) => self.size >= Some(RECALLED_BYTES_MIN),
-            _ => false,
+        let Some(sending) = sending.upgrade() else { return };
+        let course = &mut *sending.course.lock();
+        match fate {
+            Fate::Moved(to) => course.moved_to = Some(to),
+            // A rename over a file removes it too.
+            Fate::Removed => course.is_removed = !course.is_replaced || course.moved_to.is_some(),
+            Fate::Replaced => course.is_replaced = true,
         }
     }
 
-    /// The paths that the rules must allow.
+    pub fn is_withdrawn(&self) -> bool {
+        let Course { is_removed, is_replaced, .. } = *self.course.lock();
+        match is_replaced {
+            true => self.size >= Some(RECALLED_BYTES_MIN) || is_removed && !self.is_repeated,
+            false => is_removed,
+        }
+    }
+
+    /// The paths that the rules must allow. An editor's backup is ignored, and takes nothing back.
     pub fn ruled_paths(&self) -> Vec<DocPath> {
-        let moved =
-            if let Some(Fate::Moved(to)) = &*self.fate.lock() { Some(to.clone()) } else { None };
-        self.ruled.iter().cloned().chain(moved).collect()
+        let course = self.course.lock();
+        let is_backup = |to: &DocPath| {
+            let ending = to.as_str().strip_prefix(self.path.as_str());
+            course.is_replaced && ending.is_some_and(|it| it.ends_with('~') && !it.contains('/'))
+        };
+        let moved = course.moved_to.clone().filter(|to| !is_backup(to));
+        self.is_ruled.then(|| self.path.clone()).into_iter().chain(moved).collect()
     }
 }

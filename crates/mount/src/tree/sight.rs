@@ -4,6 +4,8 @@
 //! So a change that destroys bytes goes on from the version that its program knows, and the space then
 //! keeps both.
 
+use std::{collections::BTreeSet, mem::take, ops::Range};
+
 use cranny_folder::repository;
 use cranny_format::{DocId, DocPath, Hash};
 
@@ -23,6 +25,14 @@ const PROGRAMS_KEPT: usize = 4;
 /// What going on from another version adds to a draft's count of changes.
 const NEW_START: u64 = 1 << 44;
 
+/// The reading of a version that is new to its programs, and may fail.
+pub struct FirstRead {
+    before: Sight,
+    /// Those that have opened it to read. The kernel may answer one from what it got for another.
+    programs: Vec<Program>,
+    failed_at: Option<u64>,
+}
+
 impl Sight {
     fn known_to(&self, program: Program, now: &Base) -> &Base {
         let own = self.programs.iter().find(|(it, _)| *it == program).map(|(_, base)| base);
@@ -37,6 +47,17 @@ impl Sight {
 }
 
 impl Lineage {
+    /// What a change goes on from, unless it keeps the version that it hides.
+    pub(super) fn start(&self) -> &Base {
+        self.seen.as_ref().unwrap_or(&self.shown)
+    }
+
+    /// Notes that it is about to go on from another version.
+    pub(super) fn restart(&mut self) -> &mut Self {
+        self.changes += NEW_START;
+        self
+    }
+
     /// Whether it has gone on from another version since it had this many changes.
     pub(super) fn has_restarted_since(&self, changes: u64) -> bool {
         self.changes / NEW_START != changes / NEW_START
@@ -52,7 +73,7 @@ impl Tree {
     pub(super) fn basis(&self, path: &DocPath) -> Base {
         let origin = self.node_at(path).map(|node| &node.origin).filter(|it| it.hash.is_some());
         let lineage = self.drafts.get(path).map(|draft| &draft.lineage);
-        let hidden = lineage.map(|it| it.seen.as_ref().unwrap_or(&it.shown));
+        let hidden = lineage.map(Lineage::start);
         origin.or(hidden).cloned().unwrap_or_default()
     }
 
@@ -65,6 +86,18 @@ impl Tree {
         }
         let last = self.spool.get(&Key::Seen(path.clone()))?;
         Ok(last.map(|last| Sight { last, programs: Vec::new() }))
+    }
+
+    pub(super) fn stir(&mut self, path: &DocPath) {
+        if !matches!(self.recorded_sight(path), Ok(None)) {
+            self.stirred.insert(path.clone());
+        }
+    }
+
+    /// The paths that have got a sight, or have one and have changed, since the last call.
+    pub fn take_stirred(&mut self) -> BTreeSet<DocPath> {
+        self.stirred.extend(self.sights.keys().cloned());
+        take(&mut self.stirred)
     }
 
     /// The hash of the version that was last read or written at a path.
@@ -100,11 +133,46 @@ impl Tree {
     }
 
     /// Notes that it has.
-    pub fn note_read(&mut self, ino: Ino, program: Program) -> Result<()> {
+    pub(super) fn note_read(&mut self, ino: Ino, program: Program) -> Result<()> {
         if self.node(ino)?.file.as_ref().is_none_or(|file| file.readers.contains(&program)) {
             return Ok(());
         }
         self.note_known(ino, program, !program.is_searcher())
+    }
+
+    /// Leaves that until bytes are handed out.
+    pub(super) fn await_read(&mut self, ino: Ino, reader: Option<Program>) -> Result<()> {
+        let Some(path) = self.path_of(ino) else { return Ok(()) };
+        let first = FirstRead { before: self.sight(&path)?, programs: Vec::new(), failed_at: None };
+        if let Some(file) = self.file_at(&path) {
+            file.first_read.get_or_insert(first.into()).programs.extend(reader);
+        }
+        Ok(())
+    }
+
+    /// Notes that a program gets a range of a file.
+    pub fn note_served(&mut self, ino: Ino, program: Program, range: &Range<u64>) -> Result<()> {
+        let mut others = Vec::new();
+        if let Some(first) = self.node_mut(ino)?.file.as_mut().and_then(|it| it.first_read.as_mut())
+        {
+            first.failed_at.take_if(|offset| range.contains(offset));
+            if first.failed_at.is_some() {
+                return Ok(());
+            }
+            others = take(&mut first.programs);
+        }
+        others.into_iter().chain([program]).try_for_each(|it| self.note_read(ino, it))
+    }
+
+    /// Notes that a read has failed. Whoever got only the parts before that has not seen the version.
+    pub fn note_unserved(&mut self, ino: Ino, offset: u64) {
+        let Some(path) = self.path_of(ino) else { return };
+        let Some(file) = self.file_at(&path).filter(|it| it.stored.is_some()) else { return };
+        let Some(first) = &mut file.first_read else { return };
+        first.failed_at = Some(offset);
+        let before = first.before.clone();
+        file.readers.clear();
+        self.sights.insert(path, Some(before));
     }
 
     pub(super) fn note_known(&mut self, ino: Ino, program: Program, to_user: bool) -> Result<()> {
@@ -127,18 +195,27 @@ impl Tree {
     }
 
     /// What a program's change of a path has to go on from, unless that is what the path holds.
-    fn start_for(&self, program: Program, path: &DocPath) -> Result<Option<Base>> {
-        let basis = self.basis(path);
+    pub(super) fn start_for(&self, program: Program, path: &DocPath) -> Result<Option<Base>> {
+        self.start_by(&self.sight(path)?, &self.basis(path), program, path)
+    }
+
+    pub(super) fn start_by(
+        &self,
+        sight: &Sight,
+        basis: &Base,
+        program: Program,
+        path: &DocPath,
+    ) -> Result<Option<Base>> {
         // Git writes over its own notes without reading them, and a log goes by its database.
         if basis.hash.is_none() || repository(path).is_some() || self.is_companion(path) {
             return Ok(None);
         }
-        let known = self.sight(path)?.known_to(program, &basis).clone();
+        let known = sight.known_to(program, basis).clone();
         if known.hash == basis.hash {
             return Ok(None);
         }
         // A document that has left the path may live on elsewhere, and this is no edit of it.
-        let is_here = doc(&known) == doc(&basis)
+        let is_here = doc(&known) == doc(basis)
             || self.space.entries_at(path)?.iter().any(|it| Some(it.version.doc) == doc(&known));
         Ok(Some(if is_here { known } else { Base::default() }))
     }
@@ -156,7 +233,7 @@ impl Tree {
         let edited = self.names.get(path).and_then(|ino| self.nodes.get_mut(ino));
         let edited = edited.filter(|node| node.origin == basis);
         let lineage = &mut self.drafts.get_mut(path).expect("its change has begun").lineage;
-        lineage.changes += NEW_START;
+        lineage.restart();
         match edited {
             Some(node) if lineage.shown != basis => {
                 node.origin = start.clone();
@@ -173,27 +250,40 @@ impl Tree {
     /// read is removed on purpose.
     pub(super) fn spare_unseen_backup(&mut self, path: &DocPath, program: Program) -> Result<()> {
         let basis = self.basis(path);
-        if self.drafts[path].lineage.shown != basis
-            && let Some(start) = self.start_for(program, path)?.filter(|it| it.hash.is_some())
-        {
+        let Some(start) = self.start_for(program, path)? else { return Ok(()) };
+        self.draft(path).awaits_rewrite = true;
+        let is_ousted = self.file_at(path).is_some_and(|file| file.is_ousted);
+        if is_ousted {
+            // It stays under its new name if that is saved already, and else under its old one.
+            let hiding = self.drafts.iter().filter(|(_, it)| it.lineage.shown == basis);
+            let hiding = Vec::from_iter(hiding.map(|(path, _)| path.clone()));
+            for other in &hiding {
+                self.draft(other).lineage.restart().seen = Some(start.clone());
+            }
+            self.draft(path).lineage.restart();
+            self.note(Note::default(), &hiding)?;
+        } else if self.drafts[path].lineage.shown != basis && start.hash.is_some() {
             self.spare_moved(&basis, &start)?;
         }
         Ok(())
     }
 
+    /// The empty path from which a version was moved.
+    pub(super) fn vacated_by(&self, moved: &Base) -> Option<DocPath> {
+        let mut vacant = self.drafts.iter().filter(|(path, _)| !self.names.contains_key(*path));
+        vacant.find(|(_, it)| it.lineage.shown == *moved).map(|(path, _)| path.clone())
+    }
+
     /// Has the path from which a version was moved give up `start` in its place.
     fn spare_moved(&mut self, moved: &Base, start: &Base) -> Result<()> {
-        let mut vacant = self.drafts.iter_mut().filter(|(path, _)| !self.names.contains_key(*path));
-        let source = vacant.find(|(_, it)| it.lineage.shown == *moved).map(|(path, draft)| {
-            draft.lineage.shown = start.clone();
-            draft.lineage.changes += NEW_START;
-            path.clone()
-        });
+        let source = self.vacated_by(moved);
+        source.iter().for_each(|path| self.draft(path).lineage.restart().shown = start.clone());
         self.note(Note::default(), &source)
     }
 
     /// Takes its node from a path. If that had been moved there, what it hid was seen or spared then.
     pub(super) fn unname(&mut self, path: &DocPath) -> Option<Ino> {
+        self.bequeath(path);
         let (before, ino) = (self.basis(path), self.names.remove(path)?);
         let last = self.basis(path);
         if last != before {
@@ -208,6 +298,8 @@ impl Tree {
             note.remove(Key::Seen(path.clone()));
             note.set(Key::Sight(path.clone()), sight.as_ref());
         }
-        self.spool.write_through(note).map(|()| self.sights.clear())
+        self.spool
+            .write_through(note)
+            .map(|()| self.stirred.extend(self.sights.drain().map(|it| it.0)))
     }
 }

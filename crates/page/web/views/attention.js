@@ -142,16 +142,20 @@ const waits = (it) => {
 
 /** @type {(folder: string, it: status.Details) => void} */
 const reviewDevices = (folder, { notices }) => {
-  const accept = async () => (await task("Noting that", { Devices: { folder, checked: true } })) && element.close();
+  let shown = notices.devices;
+  const accept = async () =>
+    (await task("Noting that", { Devices: { folder, checked: true, shown } })) && element.close();
   const revoke = () => {
     element.close();
     go("taken");
   };
   const element = dialog("Do these belong here?", [
-    // The user's word covers every notice that there is by then, so each must be in sight.
     watch(
       () => detailsOf(folder)?.notices ?? notices,
-      (it) => longList(it.devices, (notice) => row("laptop", noticeWords(notice), null)),
+      (it) => {
+        shown = it.devices;
+        return longList(shown, (notice) => row("laptop", noticeWords(notice), null));
+      },
     ),
     actions(button("Revoke one…", revoke), button("They all belong", accept, { class: "primary" })),
   ]);

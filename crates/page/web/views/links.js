@@ -99,7 +99,7 @@ const openLinks = (folder) =>
   );
 
 /** @type {(folder: string, link: api.links.Link) => HTMLElement} */
-const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, showing, expires }) => {
+const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, is_redundant, showing, expires }) => {
   const file = join(folder, path);
   /** @type {Record<api.links.Showing, string>} */
   const shows = {
@@ -121,7 +121,7 @@ const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, sho
         : shows[showing],
     showing === "Earlier" &&
       !is_ending &&
-      button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: false } })),
+      button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: is_redundant } })),
     button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } })),
   );
 };

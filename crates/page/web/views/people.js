@@ -29,7 +29,7 @@ export const people = (folder) => {
     );
   const search = searchBox("Find a person or device", draw);
   const roster = query(
-    () => ({ Devices: { folder, checked: false } }),
+    () => ({ Devices: { folder, checked: false, shown: null } }),
     (replies) => {
       devices = only(only(replies, "People"), "Roster").flatMap((it) => it.devices);
       draw();

@@ -85,7 +85,7 @@ const lossForm = () => {
   };
   const typed = input({ placeholder: "Choose below, or type its name", input: retype });
   const rosters = query(
-    () => ({ Devices: { folder: null, checked: false } }),
+    () => ({ Devices: { folder: null, checked: false, shown: null } }),
     (replies) => {
       all = candidates(only(only(replies, "People"), "Roster"));
       draw();

@@ -47,6 +47,17 @@ impl Context {
         self.session(self.whole_slot(typed)?.folder()).await
     }
 
+    /// The same, for a command that also takes the top of a mount.
+    pub async fn whole_session_or_mount(&self, typed: &Path) -> Result<Session> {
+        let path = resolve(&self.path(typed))?;
+        if !path.starts_with(self.device().slot_of(&path)?.folder())
+            && let (session, None) = self.locate_unsaved(typed).await?
+        {
+            return Ok(session);
+        }
+        self.whole_session(typed).await
+    }
+
     /// Asks before files that are not in `space` yet become everyone's there.
     pub async fn confirm_adoption(&self, folder: &Path, space: SpaceId) -> Result<()> {
         let has_files = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
@@ -146,19 +157,33 @@ impl Context {
     pub async fn locate(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
         let (session, path) = self.locate_unsaved(typed).await?;
         // Whoever names a file in a mount means what it shows there, and not an earlier version.
-        if self.is_in_mount(&session, typed)? && session.mount.has_unsaved(&path)? {
+        if self.is_in_mount(&session, typed)? {
+            self.save_mounted(&session, typed, &path).await?;
+        }
+        Ok((session, path))
+    }
+
+    /// Saves the mount's changes at or below a path, or fails. A command that publishes or replaces what
+    /// is there needs that, even if the path was typed as the folder has it.
+    pub async fn save_mounted(
+        &self,
+        session: &Session,
+        typed: &Path,
+        path: &Option<DocPath>,
+    ) -> Result<()> {
+        if session.mount.has_unsaved(path)? {
             self.retry(|| session.mount.sync()).await?;
-            if session.mount.has_unsaved(&path)? {
+            if session.mount.has_unsaved(path)? {
                 let failure =
                     Failure::unfinished(format!("{typed:?} has changes that are not saved yet"));
                 return Err(failure.hint("`cranny status` says what they wait for.").into());
             }
         }
-        Ok((session, path))
+        Ok(())
     }
 
     /// [`Self::locate`], with no wait for a mount's changes.
-    async fn locate_unsaved(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
+    pub async fn locate_unsaved(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
         let session = self.session(typed).await?;
         let path = session.doc_path(&self.path(typed))?;
         Ok((session, path))
@@ -172,6 +197,12 @@ impl Context {
     /// [`Self::locate`], for a command that cannot take a whole space.
     pub async fn locate_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
         one_file(self.locate(typed).await?)
+    }
+
+    /// [`Self::locate_file`] with [`Self::save_mounted`].
+    pub async fn locate_saved_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
+        let (session, path) = self.locate_unsaved_file(typed).await?;
+        self.save_mounted(&session, typed, &Some(path.clone())).await.map(|()| (session, path))
     }
 
     /// [`Self::locate_file`], with no wait for a mount's changes.

@@ -12,13 +12,13 @@ use crate::{
 };
 
 pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
-    let session = cx.whole_session(&args.folder).await?;
+    let session = cx.whole_session_or_mount(&args.folder).await?;
+    let in_mount = session.mount.question()?;
     cx.catch_up(&session).await?;
     let folder = &session.folder;
-    session.mount.apply_brakes()?;
     let (status, asked) = folder.question().await?;
     let status = session.mount.add_to(status);
-    let digest = asked.digest(status.holds());
+    let digest = in_mount.add_to(asked.digest(status.holds()));
     let (deletions, overwrites) = (status.held_deletions, status.held_overwrites());
     if args.shown.is_some_and(|shown| shown != (deletions, overwrites))
         || args.digest.is_some_and(|seen| seen != digest)
@@ -28,14 +28,14 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
     if args.verdict == Some(Verdict::Confirm) {
         let Answered { deletions: deleted, overwrites: overwritten } =
             cx.retry(|| folder.answer_to(&asked, Answer::Confirm)).await?;
-        let mounted = session.mount.answer(Answer::Confirm)?;
+        let mounted = session.mount.answer(&in_mount, Answer::Confirm)?;
         let (deleted, overwritten) =
             (deleted + mounted.deletions, overwritten + mounted.overwrites);
         passes::pass(cx, &session).await?;
         cx.reply(Reply::Confirmed { deleted, overwritten });
     } else if args.verdict == Some(Verdict::Undo) {
         let undone = cx.retry(|| folder.answer_to(&asked, Answer::Undo)).await?;
-        let both = [undone, session.mount.answer(Answer::Undo)?];
+        let both = [undone, session.mount.answer(&in_mount, Answer::Undo)?];
         let files = both.iter().map(|it| it.deletions + it.overwrites).sum();
         let others =
             Vec::from_iter(status.waiting.iter().filter(|it| it.reason.held_change().is_none()));

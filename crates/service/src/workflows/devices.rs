@@ -1,5 +1,5 @@
 use anyhow::Result;
-use cranny_api::people::{Devices, Listed, Reply, Roster};
+use cranny_api::people::{Devices, Listed, Notice, Reply, Roster};
 use cranny_device::Session;
 use cranny_engine::Stage;
 use futures::future::join_all;
@@ -12,7 +12,13 @@ pub async fn run(args: Devices, cx: &Context) -> Result<()> {
         let session = cx.open(slot).await?;
         // The user's word covers what they were shown, and nothing that arrives now.
         if args.checked {
-            session.dismiss(&session.notices()?)?;
+            let (mut notices, roster) = (session.notices()?, session.space.devices());
+            notices.retain(|notice| {
+                let Notice { device, cause } = describe::notice(notice, &roster);
+                let is_it = |it: &Notice| it.device.id == device.id && it.cause == cause;
+                args.shown.as_ref().is_none_or(|shown| shown.iter().any(is_it))
+            });
+            session.dismiss(&notices)?;
         }
         cx.catch_up(&session).await?;
         anyhow::Ok(session)

@@ -18,17 +18,26 @@ use crate::{
 };
 
 pub async fn run(args: Restore, cx: &Context) -> Result<()> {
-    let (session, scope) = cx.locate(&args.path).await?;
+    let (session, scope) = cx.locate_unsaved(&args.path).await?;
     let (folder, working) = (&session.folder, || progress(&session));
+    let prepare = async {
+        let mounted = session.mount.unsaved()?;
+        let outset = cx.retry(|| folder.outset(scope.as_ref(), &mounted));
+        let outset = cx.showing(working, outset).await?;
+        cx.save_mounted(&session, &args.path, &scope).await.map(|()| outset)
+    };
     let done = match (args.at, scope.clone()) {
         (Some(at), scope) => {
             let rewind =
                 Rewind { scope, moment: at.seconds(cx.now()), remove_newer: args.remove_newer };
-            cx.showing(working, cx.retry(|| folder.rewind(rewind.clone()))).await?
+            let outset = prepare.await?;
+            cx.showing(working, cx.retry(|| folder.rewind_from(&outset, rewind.clone()))).await?
         }
         (None, Some(path)) => {
             let (version, over) = (args.version.as_deref(), args.over.as_deref());
-            cx.showing(working, cx.retry(|| folder.restore_over(&path, version, over))).await?
+            let outset = prepare.await?;
+            cx.showing(working, cx.retry(|| folder.restore_over(&outset, &path, version, over)))
+                .await?
         }
         (None, None) => {
             return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());

@@ -12,7 +12,7 @@ use cranny_format::{DocPath, Format, Hash};
 use crate::{context::Context, describe, failure::Failure};
 
 pub async fn run(args: Share, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate_file(&args.file).await?;
+    let (session, path) = cx.locate_saved_file(&args.file).await?;
     if cx.path(&args.file).is_dir() {
         let failure = Failure::error(format!("{path} is a folder, and a link shows one file"));
         return Err(failure
@@ -131,9 +131,11 @@ pub async fn known_at(
     cx: &Context,
 ) -> Result<Known> {
     let (hash, was_fetched) = match cx.is_in_mount(session, typed)? {
-        true => (session.mount.seen_hash(path)?, false),
+        true => (None, false),
         false => (session.folder.hash_on_disk(path).await?, session.folder.holds(path)?),
     };
+    // The page names every file as the folder has it.
+    let hash = if hash.is_none() && !was_fetched { session.mount.seen_hash(path)? } else { hash };
     let listed = session.space.entry(path)?.and_then(|it| it.file).filter(|_| !was_fetched);
     Ok(Known { has_bytes: hash.is_some(), hash: hash.or(listed.map(|file| file.hash)) })
 }

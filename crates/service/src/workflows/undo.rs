@@ -18,6 +18,10 @@ pub async fn run(args: Undo, cx: &Context) -> Result<()> {
         let suspects = suspects(&args.lost, &device, Some(args.since), cx);
         let (name, folder) = (describe::name(&device), LocalPath::from(session.root()));
         let undone = async {
+            // Work in the mount may build on a change, which then stays.
+            if session.mount.has_unsaved(&None)? {
+                cx.retry(|| session.mount.sync()).await?;
+            }
             // Counting reads the whole catalogue, so it is done only for a question. None is
             // needed where nobody can answer: the history keeps what is taken back.
             if cx.will_ask() {

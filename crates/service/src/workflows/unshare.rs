@@ -58,7 +58,7 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     cx.retry(|| space.read_saved()).await?;
     if docs.is_empty() && session.mount.has_unsaved(&Some(path.clone()))? {
         // In a mount it may be a shared file under a new name, which this saves.
-        cx.locate(&args.file).await?;
+        cx.locate_saved_file(&args.file).await?;
     }
     for path in paths {
         if docs.is_empty() && session.folder.has_unsaved_file(path)? {

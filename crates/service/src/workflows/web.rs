@@ -31,10 +31,11 @@ pub async fn run(args: ShareOnWeb, cx: &Context) -> Result<()> {
             Failure::new(Kind::Usage, "a link for a browser lasts from a second to 90 days");
         return Err(failure.hint("Give --expires a time such as 21d.").into());
     }
-    let (session, path) = cx.locate(&args.path).await?;
+    let (session, path) = cx.locate_unsaved(&args.path).await?;
     let path = path.ok_or_else(|| {
         Failure::error("a link cannot show a whole space").hint("Name a file or a folder in it.")
     })?;
+    cx.save_mounted(&session, &args.path, &Some(path.clone())).await?;
     let is_folder = cx.path(&args.path).is_dir() || has_entries_below(&session, &path)?;
     let selection = match is_folder {
         true => saved_folder(&session, &args.path, &path, cx).await?,

@@ -44,8 +44,8 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
 }
 
 pub async fn settle(Settle { file, copy, keeps_copy }: Settle, cx: &Context) -> Result<()> {
-    let (session, path) = cx.locate_file(&file.path).await?;
-    let (other, copy_path) = cx.locate_file(&copy.path).await?;
+    let (session, path) = cx.locate_saved_file(&file.path).await?;
+    let (other, copy_path) = cx.locate_saved_file(&copy.path).await?;
     if other.slot != session.slot || copy_path == path {
         bail!("a conflict has two files of one space");
     }
