@@ -3,6 +3,7 @@
 Right: the old drafts are held, through a restart too, until `deletions` says what becomes of them.
 """
 
+import sqlite3
 import time
 
 import rig
@@ -23,8 +24,12 @@ def check() -> str:
             ben.do("pause")
             for name in "edited", "new":
                 (place / name).write_bytes(b"\0Ms Rao")
+            database = sqlite3.connect(place / "notes.db")
+            database.executescript("pragma journal_mode=wal; create table notes(text); insert into notes values ('Ms Rao')")
             time.sleep(2)
             backup = ben.backup("backup")
+            database.executescript("update notes set text = 'a source'")
+            database.close()
             for name in "edited", "new":
                 (place / name).write_bytes(b"\0a source")
             ben.do("resume")
@@ -37,10 +42,12 @@ def check() -> str:
                     ben.attempt("resume")
                     status = ben.attempt("sync")[0]
                     ana.do("sync")
-                    expect(status and shown(ana.folder) == redacted, f"`sync` exits {status}, and Ana has {shown(ana.folder)}")
+                    expect(status and shown(ana.folder) == redacted, f"`sync` exits {status}, and Ana has {list(shown(ana.folder))}")
                 ben.do("deletions", ben.folder, answer)
                 now = agree(ben, place, ana)
-                expect(now == redacted if answer == "--undo" else len(now) == 4, f"{answer} leaves {now}")
+                expect(
+                    now == redacted if answer == "--undo" else list(now.values()).count(b"\0Ms Rao") == 2, f"{answer} leaves {list(now)}"
+                )
 
             # A draft that only outlives a save from the device's own folder is no old one.
             ben.do("pause")

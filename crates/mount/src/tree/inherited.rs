@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::Revision;
+use cranny_engine::{Revision, databases::logs_of};
 use cranny_folder::{Folder, WaitReason};
 use cranny_format::{DocPath, Hash, document::Attributes};
 
@@ -89,12 +89,17 @@ impl Tree {
         outdated: &[DocPath],
     ) -> Result<()> {
         self.accept(receipts)?;
-        for path in outdated.iter().filter(|it| self.names.contains_key(*it)) {
+        for path in outdated {
+            // A log that outlasted its database would corrupt the newer one.
+            let logs = logs_of(path).filter(|log| self.is_companion(log) && !self.is_leftover(log));
+            let mut parts = Vec::from_iter(logs.chain([path.clone()]));
+            parts.retain(|it| self.drafts.contains_key(it) && self.names.contains_key(it));
             // One that has been worked on in this run is meant.
-            let draft = self.drafts.get_mut(path).filter(|it| it.last_at == it.first_at);
-            draft.into_iter().for_each(|it| it.waits_for = Some(WaitReason::OldCopy));
+            if parts.iter().all(|it| self.drafts[it].last_at == self.drafts[it].first_at) {
+                parts.iter().for_each(|it| self.draft(it).waits_for = Some(WaitReason::OldCopy));
+                self.note(Note::default(), &parts)?;
+            }
         }
-        self.note(Note::default(), outdated)?;
         let left = self.inherited.iter().filter(|it| self.is_for_other(lane, it));
         self.inherited = left.cloned().collect();
         Ok(())
