@@ -251,7 +251,6 @@ These remain. The numbers are those of the five things that [such stores make im
 | A thief overwrites its call to one lender before the other has read the knock. | That one raises its counts only every five minutes. | A stated limit of waivers. Raising at every call was tried. It disturbed running copies, and a thief can put the old knock back. |
 | An admin demotes one that is off, its letters and grants to that one are erased, and the old epoch is emptied. | The demoted admin misses the other side's saves. | A loud stop: [it asks for the kit](bugs/demoted-admin-misses-a-moved-pickup.md). |
 | A stolen writer forks its chain, and signs other bytes under one of its random ids. | The file can show either content, and `restore` refuses the id. | [Nothing tells them apart](forged-data.md#proofs). |
-| Two running copies announce pickups at one position, 0.6 s apart (`clones` 81006 with lenders). | `cut off` misses the one that was overwritten. | 5. `seats.rs` pins it. |
 | An image overwrites a saved edit, and its author stays off for a day. | The edit's content is freed, and only its folder can save it again. | 5. [Each crash leaves such a reservation](bugs/undone-edit-and-dropped-pin.md). `copies.rs` pins it. |
 | A vandal erases a reader's enrolment, the only admin is lost, and the kit recovers without that reader. A late closing then lists it (`thief --drives` 511 at `b1e1856c`). | It knows no admin that remains, finds its keys out of use, and must join again. | A loud stop. 4 |
 | A vandal erases a sponsor's word for a joiner, and the admin that let the joiner in is revoked (`thief --dense` 5210426 at `2b897069`; read from the narration). | The joiner is revoked too, and must join again. The checker has no excuse for that. | A loud stop. 1. It looks just like a stolen admin's accomplice. |

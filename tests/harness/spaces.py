@@ -3,7 +3,7 @@
 import rig
 from folders import stop
 from rig import Line, Word, present
-from world import Device, World, thread
+from world import Device, State, World, thread
 
 
 def machine(world: World, label: str, name: str, member: str) -> Device:
@@ -47,3 +47,12 @@ def pair(old: Device, new: Device, *options: Word) -> None:
     new.do("pair", present(codes[0]), "--into", new.root)
     host.join(60)
     rig.expect(results and results[0][0] == 0, f"`pair` fails: {results}")
+
+
+def erase_news(world: World, reader: Device, before: list[dict[str, State]]) -> None:
+    """Deletes what is new among the names that a device's `sync` asks for, as any member's thief can."""
+    began = len(world.requests)
+    reader.do("sync")
+    named = {request.name for request in list(world.requests)[began:] if request.who == reader.name}
+    for store, old in zip(world.stores, before, strict=True):
+        store.heal({name: state for name, state in store.disk().items() if name not in named or name in old})

@@ -38,6 +38,7 @@ use crate::{
     state::{
         State, Update,
         authority::{Authority, Branch, Notes},
+        bounds::NOTABLE_CHANGE,
         calendar::Reading,
         epochs::Epochs,
         local::Local,
@@ -302,7 +303,7 @@ impl Space {
             standing_changed: false,
             rare: Vec::new(),
         };
-        let saved = state.chains.surely_saved();
+        let (saved, bound) = (state.chains.surely_saved(), state.standing.staleness);
         let progress = Progress::of(self, &state);
         let result = change(&mut state, &mut update);
         if result.is_ok() && update.standing_changed {
@@ -343,6 +344,9 @@ impl Space {
         if update.standing_changed {
             // If this fails, the duty that keeps the pickup tries again and reports it.
             let _ = self.reach.restate_anchor();
+        }
+        if state.standing.staleness + NOTABLE_CHANGE < bound {
+            self.reach.bound_falls.change(|count| *count += 1);
         }
         if update.standing_changed || is_followed {
             self.reach.announce_change();

@@ -184,6 +184,12 @@ pub enum Table {
     Upgrade = 0x49,
     /// Upload: the device that holds it only by a claim made since format 1, although its id names another or none.
     WeakClaim = 0x4a,
+    /// Device, digest of a ticket: that ticket, which only a waymark tells of.
+    Unannounced = 0x4c,
+    /// "guideposts": the founder's next. "tallied": the admins that have this device's tally. "told kit": the
+    /// one that the kit has. "kit's tallies": what the kit that let it in was told. "bound", a lost admin:
+    /// nothing, once its bounds have been weighed.
+    Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
     Superseded = 0x5e,

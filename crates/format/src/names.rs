@@ -12,7 +12,7 @@ use crate::{
     document::{BlobId, UploadId},
     envelope::Place,
     epoch::EpochId,
-    keys::{DeviceKeys, PairSecret, Secret},
+    keys::{DeviceKeys, MemberKey, PairSecret, Secret},
     pickup::Ticket,
 };
 
@@ -82,6 +82,11 @@ impl EpochKey {
         Place::derive(&self.0, "marker", &())
     }
 
+    /// Seals the ticket in a waymark. Nothing is stored there.
+    pub fn waymarked_ticket(&self) -> Place {
+        Place::derive(&self.0, "waymarked ticket", &())
+    }
+
     /// The key that names the blobs of one upload: a large document, or a pack of small ones.
     pub fn name_key(&self, upload: UploadId) -> NameKey {
         NameKey(self.0.derive("upload name key", &upload))
@@ -126,6 +131,11 @@ impl PairSecret {
         self.0.name("demotion", &(from, to))
     }
 
+    /// The way from a pickup of one of the two, for the other.
+    pub fn way(&self, from: &Ticket) -> Way {
+        Way::of(&self.0, from)
+    }
+
     /// Where a writer tells an admin how far it has saved.
     pub fn tally(&self, from: DeviceId, to: DeviceId) -> Place {
         Place::derive(&self.0, "tally", &(from, to))
@@ -146,6 +156,21 @@ impl DeviceKeys {
     /// Seals a file in which a mover keeps a blob on its own disk. Nothing is stored there.
     pub fn deposit(&self, file: Name) -> Place {
         Place::derive(self.root(), "deposit", &file)
+    }
+
+    /// Where each copy of this device bids for a turn to move from a pickup.
+    pub fn bid(&self, from: &Ticket, turn: u32) -> Place {
+        Place::derive(self.root(), "bid", &(&from.seed, turn))
+    }
+
+    /// Present once that turn takes no more bids.
+    pub fn taken_turn(&self, from: &Ticket, turn: u32) -> Place {
+        Place::derive(self.root(), "taken turn", &(&from.seed, turn))
+    }
+
+    /// For the recovery kit, the start of the founder's chain of guideposts.
+    pub fn first_guidepost(&self) -> Guidepost {
+        Guidepost(self.root().derive("first guidepost", &()))
     }
 
     /// A count that an admin raises on each store, and that shows one which has gone back.
@@ -169,7 +194,43 @@ impl DeviceKeys {
     }
 }
 
+impl MemberKey {
+    /// The way from a pickup of one of this member's devices, for the others.
+    pub fn way(&self, from: &Ticket) -> Way {
+        Way::of(&self.0, from)
+    }
+}
+
+/// Names the waymarks from one pickup to later ones, for one kind of reader.
+pub struct Way(Secret);
+
+impl Way {
+    fn of(reader: &Secret, from: &Ticket) -> Self {
+        Self(reader.derive("way", &from.seed))
+    }
+
+    /// The waymark of whichever copy of the device took this turn.
+    pub fn mark(&self, turn: u32) -> Place {
+        Place::derive(&self.0, "waymark", &turn)
+    }
+
+    /// That of this turn or any later one, so that a reader goes past a turn that nobody took.
+    pub fn stile(&self, turn: u32) -> Place {
+        Place::derive(&self.0, "stile", &turn)
+    }
+}
+
 impl Ticket {
+    /// Tells this pickup from others, and names nothing.
+    pub fn digest(&self) -> Hash {
+        Hash::from_digest(&self.seed.digest("ticket digest", &()))
+    }
+
+    /// The way from this pickup, for all that have its ticket.
+    pub fn way(&self) -> Way {
+        Way::of(&self.seed, self)
+    }
+
     /// The pickup share on the home store at `index` in this ticket.
     pub fn share_name(&self, index: usize) -> Name {
         self.seed.name("share", &index)
@@ -229,6 +290,22 @@ impl Counterfoil {
     /// The next link, from which this one cannot be found.
     pub fn next(&self) -> Self {
         Self(self.0.derive("next counterfoil", &()))
+    }
+}
+
+/// One link of the chain of names under which the founder tells the recovery kit of later admins.
+#[derive(Serialize, Deserialize)]
+pub struct Guidepost(Secret);
+
+impl Guidepost {
+    /// Where this one lies.
+    pub fn place(&self) -> Place {
+        Place::derive(&self.0, "guidepost", &())
+    }
+
+    /// The next link, from which this one cannot be found.
+    pub fn next(&self) -> Self {
+        Self(self.0.derive("next guidepost", &()))
     }
 }
 

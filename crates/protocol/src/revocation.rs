@@ -9,7 +9,7 @@
 //!
 //! Only [`Evidence::judge`] makes a [`Done`].
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
@@ -96,6 +96,8 @@ pub struct Target {
     pub rests_on_a_lost_word: bool,
     /// Whether an epoch that it held is called empty, though no admin has asked for every name.
     pub awaits_a_full_look: bool,
+    /// Whether the judging admin asked for this, and has only another's word for that look.
+    pub awaits_own_look: bool,
     /// Whether it could know a link that has not ended.
     pub knows_a_link: bool,
     /// What it may still be able to fetch of any vault.
@@ -196,6 +198,8 @@ pub struct Done(());
 pub enum Blocker {
     /// The deletion of the pickups.
     CutOff,
+    /// The same, where a target has raised the staleness bound from the first time to the second.
+    RaisedBound(Duration, Duration),
     /// An admin's word that they are deleted.
     AdminsWord,
     /// The request's entry in a log.
@@ -216,6 +220,8 @@ pub enum Blocker {
     LostHelper,
     /// A look at every name of those epochs, which an earlier release's move has left out.
     FullLook,
+    /// The same look by the admin that asked, where another has finished the move.
+    OwnLook,
     /// The sweep of the store at this URL.
     Restored(String),
     /// The mending of the store at this URL, or an admin's word that it was wiped.
@@ -305,6 +311,7 @@ impl Evidence {
             (self.any(|it| !it.keys.are_useless()), Blocker::Move),
             (self.any(|it| it.rests_on_a_lost_word), Blocker::LostHelper),
             (self.any(|it| it.awaits_a_full_look), Blocker::FullLook),
+            (self.any(|it| it.awaits_own_look), Blocker::OwnLook),
             (self.any(|it| it.vault == Exposure::Whole), Blocker::Vault),
             (self.any(|it| it.vault == Exposure::Loans), Blocker::Lender),
             (self.any(|it| it.knows_a_link), Blocker::Links),
@@ -371,6 +378,7 @@ impl fmt::Display for Blocker {
             Self::Move => "old data to be moved under the new keys",
             Self::LostHelper => "an admin's device to check that old data was moved, because a device that said so is lost too",
             Self::FullLook => "an admin to update Cranny and run `cranny sync` while the stores have room, because an earlier release checked only a sample of the old data",
+            Self::OwnLook => "this device to check that old data was moved, since another admin's device finished that",
             Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
@@ -381,6 +389,10 @@ impl fmt::Display for Blocker {
                 let mut named = Vec::from_iter(all.iter().take(NAMED_MAX).map(Witness::to_string));
                 named.extend((all.len() > NAMED_MAX).then(|| format!("{} more", all.len() - NAMED_MAX)));
                 return f.write_str(&named.join(", and for "));
+            }
+            Self::RaisedBound(before, now) => {
+                let (before, now) = (before.as_millis().div_ceil(1000), now.as_secs());
+                return write!(f, "old answers of the stores to run out, because that device raised their bound from {before} s to {now} s; if its thief did, run `cranny store check FOLDER --staleness {before}s` on an admin's device");
             }
             Self::Restored(store) => {
                 return write!(f, "{store} to answer and be swept, because it has gone back to a backup; if it is gone for good, run `cranny store destroyed`");
@@ -425,6 +437,7 @@ mod tests {
             hides_a_pickup: false,
             rests_on_a_lost_word: false,
             awaits_a_full_look: false,
+            awaits_own_look: false,
             knows_a_link: false,
             vault: Exposure::Nothing,
         };

@@ -122,6 +122,7 @@ impl Space {
         let kit = Kit { secret: kit_keys.root().clone(), signpost };
         let this = Self::assemble(reach, space, keys, db, true)?;
         this.edit_places(|places| places.vouched.extend(stores))?;
+        this.begin_guideposts(&kit_keys)?;
         this.publish_first_epoch().await?;
         this.clock().sleep_until(visible).await;
         this.reach.set_anchor(anchor)?;

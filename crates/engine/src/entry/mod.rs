@@ -5,6 +5,7 @@ mod counterfoils;
 mod create;
 mod departure;
 mod gate;
+mod guideposts;
 mod join;
 mod leave;
 mod logins;
@@ -18,6 +19,7 @@ mod sponsor;
 mod testimony;
 mod tracks;
 mod unread;
+mod waymarks;
 
 pub use departure::Departure;
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};

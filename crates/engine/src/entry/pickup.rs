@@ -272,8 +272,8 @@ impl Space {
         Ok(false)
     }
 
-    /// Announces a new pickup on every home before it puts any share, so that a backup with a share has
-    /// its record too. It then waits S, looks for a notice and for the old pickup, and only then writes
+    /// Announces and waymarks a new pickup on every home before it puts any share, so that a backup with a
+    /// share has both. It then waits S, looks for a notice and for the old pickup, and only then writes
     /// the new one to disk. The revoker puts its notice, deletes, waits S and looks again, so one of them
     /// sees the other.
     #[boxed]
@@ -299,8 +299,10 @@ impl Space {
         let owner = self.with(|state| state.local.member_key.clone());
         let ticket =
             SealedTicket::in_epoch(&anchor.ticket, self.me, &top, &owner, &mut self.rng())?;
-        self.publish(vec![Fact::Pickup { ticket, lease }]).await?;
-        self.show_own_log_everywhere().await?;
+        self.publish(vec![Fact::Pickup { ticket: ticket.clone(), lease }]).await?;
+        let turn = self.take_turn_to_move(&old.ticket, &anchor.ticket);
+        let ((), turn) = tokio::try_join!(biased; self.show_own_log_everywhere(), turn)?;
+        self.leave_waymarks((&old.ticket, turn), (&anchor.ticket, &ticket), &top).await?;
         self.reach.heed_notice(&old).await?;
         put_shares(&self.reach, &anchor, self.keys.root()).await.map_err(|(error, _)| error)?;
         self.lay_trails(&old.ticket).await?;

@@ -17,6 +17,7 @@ use cranny_format::{
 
 use super::{
     create::{enrolment, request},
+    guideposts::read_guideposts,
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
@@ -228,7 +229,7 @@ impl Space {
             let epoch = self.top().id();
             let looked = async {
                 self.leases.recheck_epoch().await?;
-                self.look_for_rivals(epoch).await?;
+                tokio::try_join!(biased; self.look_for_rivals(epoch), self.keep_kits_tallies())?;
                 self.let_in(entrant).await
             };
             let is_home = |url: &String| self.home_stores().iter().any(|home| home.url == *url);
@@ -320,7 +321,8 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     if !found.commits.is_empty() {
         return Ok((Reached::Chains(found.commits), found.warden));
     }
-    let former = upgrade::walk(reach, &keys, (space, keys.identity()), [first].into()).await?;
+    let former =
+        upgrade::walk(reach, &keys, (space, keys.identity()), [first.clone()].into()).await?;
     let found = walk_from(former.onward).await?;
     if upgrade::is_disputed(&found.commits, &former.epochs) {
         return Err(Error::Invalid(
@@ -331,6 +333,14 @@ async fn follow_grants(reach: &Reach, kit: &Kit) -> Result<(Reached, Option<Secr
     match (found.commits.is_empty(), former.epochs.is_empty()) {
         (false, _) => Ok((Reached::Chains(found.commits), found.warden)),
         (true, false) => Ok((Reached::Former(former.epochs), former.warden)),
-        (true, true) => Err(Error::no_trace()),
+        (true, true) => {
+            let admins = read_guideposts(reach, &keys, &first.homes).await?.into_iter();
+            let lead = |issuer| Lead { issuer, number: 1, homes: first.homes.clone() };
+            let found = walk_from(admins.map(lead).collect()).await?;
+            match found.commits.is_empty() {
+                true => Err(Error::no_trace()),
+                false => Ok((Reached::Chains(found.commits), found.warden)),
+            }
+        }
     }
 }

@@ -4,7 +4,8 @@
 //! has a name that only the mover and that sleeper know. It is a card's trail with no ticket, since its
 //! reader may have been demoted.
 
-use cranny_format::{DeviceId, card::Trail, manifest::Fact, pickup::Ticket};
+use bytes::Bytes;
+use cranny_format::{DeviceId, Name, card::Trail, keys::Identity, manifest::Fact, pickup::Ticket};
 
 use crate::{
     Result, Space, Traffic,
@@ -16,36 +17,52 @@ const TRACKS_AT_ONCE: usize = 16;
 
 impl Space {
     /// Leaves a track from this pickup to each that was announced after it.
-    ///
-    /// A home that the space has left may be full or off for good, and must not keep the device there.
     #[boxed]
     pub(super) async fn leave_tracks(&self, from: &Ticket, to: &Ticket) -> Result<()> {
         let (_, tickets) = self.tickets(self.me)?;
         let first = tickets.iter().position(|it| it.seed == from.seed).map_or(0, |at| at + 1);
-        let readers = self.with(|state| {
+        let places = self.confidants().into_iter().flat_map(|reader| {
+            let pair = self.reach.pair(&self.keys, &reader);
+            (first..tickets.len()).map(move |number| pair.trail(from, number as u32))
+        });
+        let tracks = places.map(|it| (it.name, it.seal(&None::<Trail>, &mut self.rng()))).collect();
+        self.put_between(from, to, tracks).await
+    }
+
+    /// The other devices that are in, and can open this one's tickets or once could.
+    pub(super) fn confidants(&self) -> Vec<Identity> {
+        self.with(|state| {
             let others = state.active().filter(|id| *id != self.me);
             let confidants = others.filter(|id| state.is_confidant(*id, self.me));
             Vec::from_iter(confidants.filter_map(|id| state.identity(id)))
-        });
-        let places = Vec::from_iter(readers.iter().flat_map(|reader| {
-            let pair = self.reach.pair(&self.keys, reader);
-            (first..tickets.len()).map(move |number| pair.trail(from, number as u32))
-        }));
+        })
+    }
+
+    /// Puts objects on every home of the pickup that this device moves to, and tries those that it leaves.
+    ///
+    /// A home that the space has left may be full or off for good, and must not keep the device there.
+    #[boxed]
+    pub(super) async fn put_between(
+        &self,
+        from: &Ticket,
+        to: &Ticket,
+        objects: Vec<(Name, Bytes)>,
+    ) -> Result<()> {
         let puts = |homes: Vec<_>| {
-            let places = if homes.is_empty() { &[] } else { &places[..] };
-            Vec::from_iter(places.iter().map(|place| {
-                let (homes, track) = (homes.clone(), place.seal(&None::<Trail>, &mut self.rng()));
+            let objects = if homes.is_empty() { &[] } else { &objects[..] };
+            Vec::from_iter(objects.iter().map(|(name, bytes)| {
+                let (homes, bytes) = (homes.clone(), bytes.clone());
                 async move {
                     let cover = Cover::READ_LEASE;
-                    self.reach.put_until(&cover, &homes, place.name, track, homes.len()).await
+                    self.reach.put_until(&cover, &homes, *name, bytes, homes.len()).await
                 }
             }))
         };
-        let (kept, left) =
-            self.reach.existing(&from.homes).into_iter().partition(|it| to.homes.contains(it));
+        let mut left = self.reach.existing(&from.homes);
+        left.retain(|it| !to.homes.contains(it));
         let (kept, _) = tokio::join!(
             biased;
-            try_concurrently(TRACKS_AT_ONCE, puts(kept)),
+            try_concurrently(TRACKS_AT_ONCE, puts(to.homes.clone())),
             self.clock().timeout(from.lease, concurrently(TRACKS_AT_ONCE, puts(left))),
         );
         kept.map(drop)

@@ -90,7 +90,7 @@ impl Space {
         let (ends, visible) = (self.latest_ends(), self.now() + self.staleness());
         // An outage shows at once, and not only after the wait.
         self.reach.hold_lease().await?;
-        self.clock().sleep_until(visible).await;
+        let visible = self.sleep_until_visible(visible).await;
         self.yield_to_cut_offs().await;
         let (caught_up, mended) =
             tokio::join!(biased; self.catch_up_from(visible), self.mend_logs(ends));
@@ -105,8 +105,7 @@ impl Space {
         if !self.news.shares_sweeps() && !self.reach.are_homes_short() {
             return Ok(false);
         }
-        let visible = self.now() + self.staleness();
-        self.clock().sleep_until(visible).await;
+        let visible = self.sleep_until_visible(self.now() + self.staleness()).await;
         Urgency::CutOff.over(self.catch_up_from(visible)).await.map(|()| true)
     }
 
@@ -116,8 +115,17 @@ impl Space {
     pub async fn read_news(&self) -> Result<()> {
         let from = self.now() + wait_for_promise(self.staleness());
         self.reach.hold_lease().await?;
-        self.clock().sleep_until(from).await;
-        self.catch_up_from(from).await
+        self.catch_up_from(self.sleep_until_visible(from).await).await
+    }
+
+    /// Waits for a moment that rests on the staleness bound, and returns it. It comes sooner if that falls.
+    async fn sleep_until_visible(&self, mut moment: Duration) -> Duration {
+        loop {
+            moment = moment.min(self.now() + self.staleness());
+            if self.reach.until_bound_falls(self.clock().sleep_until(moment)).await.is_some() {
+                return moment;
+            }
+        }
     }
 
     /// Reads the news for at most `patience`, unless it has read them all within the last `fresh`, and

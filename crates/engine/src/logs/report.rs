@@ -141,6 +141,9 @@ impl Space {
             self.with(|state| state.former_homes(epoch)).into_iter().chain([&epoch.stratum.homes]);
         let homes = homes.chain(elsewhere);
         let homes = &BTreeSet::from_iter(homes.filter(|it| !self.reach.existing(it).is_empty()));
+        // A thief can lead a sleeper over several sets of homes. These may be full, or partly off for good.
+        let slept_on =
+            &self.reach.anchor().map(|it| it.ticket.homes).filter(|it| !homes.contains(it));
         let offer = &self.with(|state| state.offer(epoch));
         let recovered = &self.with(State::recovered_admins);
         let report = |admin: Identity| async move {
@@ -155,6 +158,10 @@ impl Space {
                 &Report { epoch: if is_in { epoch.id() } else { Default::default() }, offer },
                 &mut rng,
             );
+            if let Some(homes) = slept_on {
+                let put = self.reach.put_quorum(cover, homes, place.name, sealed.clone());
+                self.clock().timeout(self.reach.lease_length() / 2, put).await;
+            }
             for homes in homes {
                 // One that was sent after the next epoch's would replace it.
                 self.reach.put_quorum(cover, homes, place.name, sealed.clone()).await?;

@@ -77,6 +77,8 @@ pub(crate) struct Shared {
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
     pub changed: Signal<u64>,
+    /// How often the staleness bound has fallen by much.
+    pub bound_falls: Signal<u64>,
     /// The bytes of acknowledged puts whose last copies are still on their way.
     pub trailing: Signal<usize>,
     /// Stores that failed and then answered, and so may have come back with another disk.
@@ -125,6 +127,7 @@ impl Reach {
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
             changed: Signal::new(0),
+            bound_falls: Signal::new(0),
             trailing: Signal::new(0),
             returned: Mutex::default(),
             pairs: Mutex::default(),
@@ -402,6 +405,16 @@ impl Reach {
     pub fn rare(&self, path: &'static str) {
         crate::trace::rare(self.device.get().copied(), path);
         self.emit(Event::Rare(path));
+    }
+
+    /// Gives work up if the staleness bound falls by much, since it may be waiting out the old one.
+    pub async fn until_bound_falls<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let falls = self.bound_falls.get();
+        tokio::select! {
+            biased;
+            outcome = work => Some(outcome),
+            _ = self.bound_falls.wait_for(|now| *now != falls) => None,
+        }
     }
 
     pub fn wake_duties(&self) {

@@ -100,7 +100,9 @@ impl Space {
             if everywhere {
                 self.give_way_to_new_keys().await;
             }
-            let trouble = urgency.over(self.destroy_pickups(device, everywhere)).await.err();
+            let pass = Box::pin(urgency.over(self.destroy_pickups(device, everywhere)));
+            let Some(outcome) = self.reach.until_bound_falls(pass).await else { continue };
+            let trouble = outcome.err();
             let before = self.revoker.cutting.lock().insert(device, trouble.clone());
             let before = before.flatten();
             trace::trouble(self.me, Duty::CutOff, before.as_ref(), trouble.as_ref());
@@ -129,6 +131,8 @@ impl Space {
             false => self.standing_tickets(device, &opened),
         };
         tickets.extend(self.tickets_behind_a_gap(device)?);
+        let unannounced = self.unannounced_tickets(device)?;
+        tickets.extend(unannounced.iter().filter(|it| !opened.contains(it)).cloned());
         let is_short = |ticket: &Ticket| self.reach.existing(&ticket.homes) != ticket.homes;
         if tickets.iter().any(is_short) && self.with(|state| state.ever_was(device, Role::Admin)) {
             self.ask_destroyed_stores().await?;
@@ -155,7 +159,9 @@ impl Space {
         let look_for_announcements = async || -> Result<bool> {
             // A track is left after its announcement shows, so it is looked for first.
             let track = self.has_moved_on(device, if everywhere { &[] } else { &tickets }, count);
-            let ((), has_moved_on) = tokio::try_join!(biased; self.leases.look_afresh(), track)?;
+            let leads = self.read_waymarks(device, &tickets, everywhere);
+            let ((), has_moved_on, leads) =
+                tokio::try_join!(biased; self.leases.look_afresh(), track, leads)?;
             self.look_for_closings().await?;
             // The announcement may survive only in a closing by an admin that is revoked too.
             let logs = |state: &State| {
@@ -172,7 +178,7 @@ impl Space {
                 self.reach.rare("a cut-off asked every store about a gap");
                 self.scan(self.with(logs), Need::All).await?;
             }
-            Ok(has_moved_on)
+            Ok(self.note_waymarks(device, leads)? || has_moved_on)
         };
         // The first pass has waited out the leases.
         let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
@@ -211,10 +217,14 @@ impl Space {
         {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
+        let has_found_more = self.unannounced_tickets(device)?.len() > unannounced.len();
         self.update(|state, update| {
             // The twin's side of this device's log may name a pickup that it has not read of.
             if state.local.cloned {
                 return Err(Error::Cloned);
+            }
+            if has_found_more {
+                return Ok(());
             }
             if opened.len() < count || has_moved_on || is_reopened {
                 state.doubts.edit(update, |doubts| doubts.uncut.insert(device));

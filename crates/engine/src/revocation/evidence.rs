@@ -52,6 +52,7 @@ impl State {
             hides_a_pickup: self.doubts.uncut.contains(id),
             rests_on_a_lost_word: self.rests_on_a_lost_word(*id),
             awaits_a_full_look: self.awaits_a_full_look(*id),
+            awaits_own_look: self.awaits_own_look(*id),
             knows_a_link: self.knows_a_link(*id),
             vault: self.exposure_here(*id),
         };
@@ -99,7 +100,10 @@ impl Space {
             .or_else(|| LATER_STEPS.iter().find_map(|it| duties.remove(it)).filter(|_| is_cut_off))
             .filter(|_| !is_cut_off || evidence.work_left().is_some());
         let awaited = |blocker: &Blocker| Awaited {
-            blocker: blocker.clone(),
+            blocker: match (blocker, state.bound_raised_by(&devices)) {
+                (Blocker::CutOff, Some((before, now))) => Blocker::RaisedBound(before, now),
+                _ => blocker.clone(),
+            },
             trouble: trouble.clone().filter(|_| !matches!(blocker, Blocker::Credential(_))),
         };
         Revocation {

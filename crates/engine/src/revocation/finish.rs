@@ -45,6 +45,7 @@ impl Space {
             self.empty_hidden_epochs().await?;
         }
         self.check_lost_helpers().await?;
+        self.look_after_other_admins().await?;
         let at_hand = self.job_at_hand().filter(|_| self.with(State::is_acting_admin));
         let Some((job, progress)) = at_hand else { return Ok(Next::Idle) };
         self.settle().await?;
@@ -253,7 +254,7 @@ impl Space {
         let homes = job.from.iter().flat_map(|epoch| self.stratum(*epoch).homes.clone());
         let (homes, mut shares) = (self.reach.existing(&Vec::from_iter(homes)), BTreeSet::new());
         for device in leavers {
-            for ticket in self.tickets(device)?.1 {
+            for ticket in self.known_tickets(device)? {
                 let places = ticket.homes.iter().enumerate().filter(|(_, it)| homes.contains(it));
                 shares.extend(places.map(|(index, home)| (*home, ticket.share_name(index))));
             }

@@ -44,6 +44,49 @@ impl State {
         self.sampled_epochs().iter().any(|it| !self.epochs.strata[it].excluded.contains(&device))
     }
 
+    /// Whether this admin asked to revoke a device, and the last epoch that it held is empty only by the
+    /// word of another, which may be stolen too.
+    pub(super) fn awaits_own_look(&self, device: DeviceId) -> bool {
+        self.local.intents.contains_key(&device)
+            && self.is_last_epoch_among(device, &self.unseen_here())
+    }
+
+    /// The epochs that this admin is to look at for that.
+    fn emptied_by_others(&self) -> BTreeSet<EpochId> {
+        let unseen = self.unseen_here();
+        let is_due = self.local.intents.keys().any(|id| self.is_last_epoch_among(*id, &unseen));
+        if is_due { unseen } else { BTreeSet::new() }
+    }
+
+    /// Whether there are any, and all are closed. Otherwise their logs may hold unread writes.
+    pub fn can_look_after_other_admins(&self) -> bool {
+        let epochs = self.emptied_by_others();
+        !epochs.is_empty() && epochs.is_subset(&self.standing.closed)
+    }
+
+    fn is_last_epoch_among(&self, device: DeviceId, epochs: &BTreeSet<EpochId>) -> bool {
+        let last = || self.authority.roster().epochs_held_by(device).max();
+        !epochs.is_empty() && last().is_some_and(|it| epochs.contains(&it))
+    }
+
+    /// The epochs whose full look only other admins have told of, if this one has revoked any device.
+    fn unseen_here(&self) -> BTreeSet<EpochId> {
+        if self.local.intents.is_empty() || !self.is_acting_admin() {
+            return BTreeSet::new();
+        }
+        let mut unseen = self.seen_empty(|by| by != self.me);
+        unseen.retain(|it| self.standing.emptied.contains(it));
+        unseen.retain(|it| self.epochs.strata.contains_key(it));
+        if unseen.is_empty() { unseen } else { &unseen - &self.seen_empty(|by| by == self.me) }
+    }
+
+    /// The epochs of which some admins have told a full look.
+    fn seen_empty(&self, counts: impl Fn(DeviceId) -> bool) -> BTreeSet<EpochId> {
+        let words = self.remarks.all::<SeenEmpty>().filter(|it| counts(it.author));
+        let newest = BTreeSet::from_iter(words.flat_map(|it| it.value.0));
+        &self.epochs.ancestors_of_any(newest.iter().copied()) | &newest
+    }
+
     /// When the latest was made, by its admin's wall clock.
     pub(super) fn latest_full_look(&self) -> Option<u64> {
         self.remarks.all::<SeenEmpty>().map(|it| it.time).max()
@@ -51,9 +94,7 @@ impl State {
 
     /// The emptied epochs of which no admin has told a full look. Before format 3, none can.
     fn sampled_epochs(&self) -> BTreeSet<EpochId> {
-        let newest = BTreeSet::from_iter(self.remarks.all::<SeenEmpty>().flat_map(|it| it.value.0));
-        let seen = &self.epochs.ancestors_of_any(newest.iter().copied()) | &newest;
-        let mut rest = &self.standing.emptied - &seen;
+        let mut rest = &self.standing.emptied - &self.seen_empty(|_| true);
         rest.retain(|it| self.format() >= Format::Three && self.epochs.strata.contains_key(it));
         rest
     }
@@ -77,6 +118,31 @@ impl Space {
         if epochs.is_empty() || !self.with(is_ready) || !self.is_caught_up() {
             return Ok(());
         }
+        self.look_and_tell(epochs, &[]).await
+    }
+
+    /// Has an admin that asked for a revocation repeat the full look of the one that finished it.
+    #[boxed]
+    pub(super) async fn look_after_other_admins(&self) -> Result<()> {
+        let epochs = self.with(State::emptied_by_others);
+        if epochs.is_empty() || !self.is_caught_up() {
+            return Ok(());
+        }
+        if !self.with(State::can_look_after_other_admins) {
+            // The next change of keys brings a closing.
+            let top = Some(self.top().id());
+            if self.with(|it| it.standing.is_settled() && it.local.rotate_from != top) {
+                self.edit_local(|local| local.rotate_from = top)?;
+            }
+            return Ok(());
+        }
+        let job = self.job_at_hand().filter(|(job, _)| job.moves);
+        let leaving = job.map(|(job, _)| job.from).unwrap_or_default();
+        self.look_and_tell(&epochs | &self.with(State::sampled_epochs), &leaving).await
+    }
+
+    #[boxed]
+    async fn look_and_tell(&self, epochs: BTreeSet<EpochId>, leaving: &[EpochId]) -> Result<()> {
         let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
         self.reach.try_put_of(&top.stratum.homes, WORD_BYTES).boxed().await?;
@@ -86,8 +152,9 @@ impl Space {
             removed.into_iter().map(async |it| Some((it, self.need_if_it_answers(it).await?)));
         let answering = concurrently(STORES_AT_ONCE, asks).await;
         stores.extend(answering.iter().flatten().map(|(store, _)| *store));
-        self.look_at_every_name(&epochs, &stores, &[]).await?;
-        match self.with(|state| state.tell_of_full_look(&epochs)) {
+        self.look_at_every_name(&epochs, &stores, leaving).await?;
+        let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
+        match self.with(|state| state.tell_of_full_look(&epochs)).filter(|_| is_all) {
             Some(word) => self.publish(vec![word]).await,
             None => Ok(()),
         }

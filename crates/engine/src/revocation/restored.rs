@@ -47,7 +47,7 @@ impl Space {
     }
 
     async fn withdraw_cut_if_undone(&self, device: DeviceId, store: StoreId) -> Result<()> {
-        for ticket in self.tickets(device)?.1 {
+        for ticket in self.known_tickets(device)? {
             let Some(index) = ticket.homes.iter().position(|home| *home == store) else {
                 continue;
             };

@@ -9,7 +9,7 @@ use cranny_format::{DeviceId, Name, StoreId, epoch::StoreState, pickup::Ticket};
 
 use crate::{
     Error, Power, Result, Space, Traffic,
-    reach::Needed,
+    reach::{Need, Needed},
     state::{
         State,
         doubts::all_pieces,
@@ -185,6 +185,7 @@ impl Space {
     }
 
     async fn vacate_store(&self, store: StoreId) -> Result<()> {
+        self.hear_of_retirements_from(store).await?;
         let Some(pickups) = self.pickups_on(store)? else { return Ok(()) };
         if !self.answers(store).await {
             return Ok(());
@@ -212,6 +213,18 @@ impl Space {
         self.sweep_batches(&self.with(|state| state.standing.emptied.clone()), &[store]).await?;
         self.note_of_store(Note(store, Word::Vacated))?;
         self.save_notes().await
+    }
+
+    /// Has a running admin read the logs of the devices that seem to need a store. A retirement rings no bell.
+    #[boxed]
+    async fn hear_of_retirements_from(&self, store: StoreId) -> Result<()> {
+        let mut users =
+            self.with(|state| Vec::from_iter(state.active().filter(|id| *id != self.me)));
+        users.retain(|id| {
+            let is_on_store = |all: Vec<Ticket>| all.iter().any(|it| it.homes.contains(&store));
+            self.is_resident() && self.unretired_tickets(*id).is_ok_and(is_on_store)
+        });
+        self.scan(self.with(|state| state.logs_of(users)), Need::Quorum).await
     }
 
     /// Every pickup with a share on a store. There is no answer while a device that is in has not retired

@@ -94,9 +94,20 @@ impl State {
         let is_revoked = |id: &DeviceId| self.standing.revoked.contains(id);
         let lost_since = self.local.intents.get(&by).and_then(|intent| intent.since);
         let is_spent = |id: &InviteId| {
+            // The thief may have used a code that is in honest hands too.
+            let is_misused = |joiner: &DeviceId| {
+                let mut made = self.remarks.about::<UnusedInvite>(&by);
+                made.any(|it| it.value.id == *id && lost_since.is_some_and(|since| it.time < since))
+                    && self
+                        .standing
+                        .revocations
+                        .get(&by)
+                        .is_some_and(|spared| !spared.contains(joiner))
+            };
             let mut words = self.remarks.about::<Spent>(id).filter(|said| said.author == by);
             words.any(|said| match &said.value.1 {
-                Some(joiner) => has_entered(joiner) || is_revoked(joiner),
+                Some(joiner) if is_revoked(joiner) => !is_misused(joiner),
+                Some(joiner) => has_entered(joiner),
                 None => lost_since.is_none_or(|since| said.time < since),
             })
         };

@@ -5,6 +5,7 @@
 
 pub(crate) mod archive;
 pub(crate) mod authority;
+pub mod bounds;
 pub(crate) mod bundles;
 pub(crate) mod calendar;
 pub(crate) mod catalogue;
@@ -185,6 +186,9 @@ impl State {
             self.reconsider(update);
         }
         self.restore_eased_stores(update);
+        if self.restore_lowered_bound(update) {
+            self.reconsider(update);
+        }
         self.epochs.forget_records(&mut update.tx, &self.standing);
         self.vaults.reconsider(&self.epochs);
         if self.review_deeds(update) {

@@ -237,7 +237,8 @@ impl Duty {
                 space.part_from_removed_admins().await?;
                 space.tell_demoted_admins().await?;
                 space.greet_new_admins().await?;
-                space.ask_members_ahead().await.map(|()| Next::Idle)
+                space.ask_members_ahead().await?;
+                space.put_guidepost().await.map(|()| Next::Idle)
             }),
             Self::Forgotten => Box::pin(space.mend_forgotten_epochs()),
             Self::Audit => Box::pin(space.audit_own_log()),
@@ -354,6 +355,7 @@ impl Space {
         }
         self.tell_demoted_admins().await.or_else(Error::unless_transient)?;
         self.greet_new_admins().await.or_else(Error::unless_transient)?;
+        self.put_guidepost().await.or_else(Error::unless_transient)?;
         if archives {
             self.bundle_once().await.or_else(Error::unless_transient)?;
         }
@@ -451,6 +453,7 @@ impl Space {
             !state.cuts_owed().is_empty()
                 || !state.marks_to_state().is_empty()
                 || state.local.intents.values().any(|intent| !intent.stated)
+                || state.can_look_after_other_admins()
         };
         Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
@@ -478,7 +481,8 @@ impl Space {
                     self.give_way_to_new_keys().await;
                 }
                 let changes = self.reach.changed.get();
-                let result = duty.urgency().over(duty.step(&self)).await;
+                let step = duty.urgency().over(duty.step(&self));
+                let Some(result) = self.reach.until_bound_falls(step).await else { continue };
                 self.note_trouble(duty, result.as_ref().err());
                 let changed = self.reach.changed.wait_for(|now| *now != changes);
                 match result {

@@ -124,6 +124,11 @@ impl Harm {
         self.enrolments.get(&device).copied()
     }
 
+    /// Whether one of a device's manifests is hidden, and nobody has published it again.
+    pub(super) fn hides_for_good_a_manifest_of(&self, device: DeviceId) -> bool {
+        self.hidden().any(|(it, hidden)| it.author == device && hidden.until == NEVER)
+    }
+
     /// What hid a manifest with such a claim the longest.
     pub(super) fn claim(&self, fits: impl Fn(DeviceId, &Claim) -> bool) -> Option<Hidden> {
         let hidden = self.hidden().filter(|(it, _)| it.claims.iter().any(|c| fits(it.author, c)));
@@ -143,7 +148,9 @@ impl Harm {
         let (later, earlier): (Vec<_>, Vec<_>) = firsts.partition(|(entry, _)| is_later(entry));
         let announcement = earlier.iter().rfind(|(entry, it)| announces(entry, it));
         let (_, record) = announcement.or_else(|| later.iter().find(|(_, it)| enrols(it)))?;
-        self.manifests.get(&record.hash).copied()
+        // Waymarks lead to a moved pickup, if the first one is known.
+        let is_unmarked = announcement.is_none() || self.enrolment(device).is_some();
+        self.manifests.get(&record.hash).copied().filter(|_| is_unmarked)
     }
 
     /// What hid the manifest of a version.

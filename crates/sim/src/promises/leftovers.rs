@@ -159,14 +159,7 @@ impl Leftover<'_> {
     /// A device that is cut off runs again if its shares come back, and writes where nobody reads.
     fn is_by_a_device_let_back_in(&self, history: &History) -> Option<Excuse> {
         let device = *history.devices.get(&self.put.request.from)?;
-        let Some(case) = history.cases.get(&device).filter(|case| case.cut_off_at.is_some()) else {
-            // It went with its sponsor, and no user asked about it.
-            let hidden =
-                history.harm(self.world).claim(|by, it| by == device && *it == Claim::Pickup);
-            let is_out = history.listed_revoked.contains(&device);
-            return hidden.filter(|it| is_out && it.until > self.put.at).map(|it| it.excuse);
-        };
-        case.cut_off_at.filter(|at| *at < self.put.request.sent_at)?;
+        history.cases.get(&device)?.cut_off_at.filter(|at| *at < self.put.request.sent_at)?;
         may_have_pickup_back(self.world, history, device)
     }
 

@@ -26,7 +26,6 @@ use crate::{
         history::History,
         thief::{crack_at_once, eavesdrop},
     },
-    records::Claim,
 };
 
 /// Checks each stage the first time that any device reports it, and `done` for each that asked.
@@ -224,7 +223,6 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
 }
 
 /// A restored store can bring a deleted share back, and a thief who has the shares can put them back.
-/// A thief or a twin can also erase the announcement of a moved pickup.
 pub(super) fn may_have_pickup_back(
     world: &World,
     history: &History,
@@ -242,17 +240,8 @@ pub(super) fn may_have_pickup_back(
         });
         let mut puts = writes.iter().map(|mark| mark.request).filter(|it| it.verb == Verb::Put);
         let is_put_back = puts.any(|put| history.is_thief(put.from));
-        (is_restored.then_some(BackupBroughtBack))
-            .or(is_put_back.then_some(ThiefTouched))
-            .or_else(|| may_hide_a_pickup(world, history, device))
+        (is_restored.then_some(BackupBroughtBack)).or(is_put_back.then_some(ThiefTouched))
     })
-}
-
-/// What hid the announcement of one of a device's pickups from those who destroy them.
-fn may_hide_a_pickup(world: &World, history: &History, device: DeviceId) -> Option<Excuse> {
-    let since = history.cases.get(&device).and_then(|case| case.asked_at).unwrap_or(world.now());
-    let hidden = history.harm(world).claim(|author, it| author == device && *it == Claim::Pickup);
-    hidden.filter(|it| it.until > since).map(|it| it.excuse)
 }
 
 /// Whether the stores served enough shares of a pickup for a read lease that lasts past `until`.

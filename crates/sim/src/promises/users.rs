@@ -1,6 +1,8 @@
 //! What the manual tells users to do once every fault has ended, and what they wait for.
 
-use cranny_engine::{Error, Obstacle, Outstanding, Recovery, Space, Stage, Warning, WitnessId};
+use cranny_engine::{
+    Error, Matter, Obstacle, Outstanding, Recovery, Space, Stage, Warning, WitnessId,
+};
 use cranny_format::{
     DeviceId,
     enrolment::Role,
@@ -129,7 +131,12 @@ impl Cluster {
         let nodes = self.nodes();
         for witness in space.absent_witnesses(lost) {
             let WitnessId::Device(id) = witness.id else { continue };
-            if !nodes.iter().any(|node| node.device() == Some(id) && !node.state().away) {
+            // A lost device publishes nothing again, even if it runs.
+            let is_erased = witness.matter == Matter::OwnSaves
+                && self.history().harm(self.world()).hides_for_good_a_manifest_of(id);
+            if is_erased
+                || !nodes.iter().any(|node| node.device() == Some(id) && !node.state().away)
+            {
                 self.history().count("a revocation did without a device that is gone");
                 space.do_without(lost, witness.id)?;
             }

@@ -121,9 +121,8 @@ fn a_revocation_that_spreads_to_a_second_entry_which_its_user_saw_is_found() {
     });
 }
 
-/// A move's announcement comes before its shares, and an enrolment after.
 #[test]
-fn a_pickup_whose_announcement_a_thief_erased_is_excused_and_counted() {
+fn a_pickup_whose_announcement_a_thief_erased_needs_no_excuse() {
     play(Setup { threat: Some(Threat::Thief), ..setup() }, async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
         admin.crash();
@@ -135,7 +134,7 @@ fn a_pickup_whose_announcement_a_thief_erased_is_excused_and_counted() {
         admin.start();
         admin.opened().await.unwrap();
         revoke(&admin, &laptop).await;
-        assert!(cluster.excuses_used().contains_key(&Excuse::ErasedRecord));
+        assert!(!cluster.excuses_used().contains_key(&Excuse::ErasedRecord));
     });
 }
 

@@ -234,11 +234,16 @@ fn a_cut_off_finds_a_moved_pickup_in_any_backups_that_have_its_shares() {
 fn shares_that_land_after_a_cut_off_never_reach_the_disk() {
     play(setup(), async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
-        let (log, seed) = (named(log_of(&laptop)), anchor(&laptop).ticket.seed);
-        let end = log_end(cluster, &laptop);
+        let (seed, waymark) = (anchor(&laptop).ticket.seed, anchor(&laptop).ticket.way().mark(0));
+        let is_marked = || (0..3).all(|home| cluster.store(home).peek(waymark.name).is_some());
+        let (end, notice) = (log_end(cluster, &laptop), anchor(&laptop).ticket.notice().name);
         cluster.store(0).poke(shares(&laptop)[0], None);
         until(cluster, "an announcement", || log_end(cluster, &laptop) > end).await;
-        let puts = on(cluster, Action::Hold, (&laptop, Verb::Put), move |it| !log(it));
+        let look = on(cluster, Action::Hold, (&laptop, Verb::Get), named([notice]));
+        caught(cluster, &look, 1).await;
+        assert!(is_marked());
+        let puts = on(cluster, Action::Hold, (&laptop, Verb::Put), |_| true);
+        look.release();
         caught(cluster, &puts, 3).await;
         laptop.machine().pause();
         let notice = named([anchor(&laptop).ticket.notice().name]);

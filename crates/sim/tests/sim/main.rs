@@ -19,6 +19,7 @@ mod drives;
 mod each_object;
 mod entries;
 mod envelope;
+mod erasures;
 mod feuds;
 mod forgeries;
 mod forks;

@@ -147,6 +147,11 @@ pub fn do_without(by: &Node, target: &Node, lender: &Node) {
 /// Revokes a device, sees `done` wait for one other alone, and does without that one.
 pub async fn revoke_without(by: &Node, target: &Node, absent: &Node) {
     by.revoke(target).await.unwrap();
+    finish_without(by, target, absent).await;
+}
+
+/// The same for a revocation that has begun.
+pub async fn finish_without(by: &Node, target: &Node, absent: &Node) {
     let named = || match by.space().revocation(target.id())?.waiting_for?.blocker {
         Blocker::Witnesses(all) => Some(Vec::from_iter(all.iter().map(|it| it.id))),
         _ => None,

@@ -294,7 +294,7 @@ fn a_resumed_image_puts_nothing_in_the_reservation_that_it_had_before() {
 
 /// Both announce a new pickup at one position of the log, and neither runs again.
 #[test]
-fn limit_a_cut_off_misses_the_pickup_of_an_image_whose_twin_overwrote_its_announcement() {
+fn a_cut_off_finds_the_pickup_of_an_image_whose_twin_overwrote_its_announcement() {
     play(setup(), async |cluster| {
         let (admin, [one]) = team(cluster, [Writer]).await;
         admin.crash();
@@ -323,7 +323,7 @@ fn limit_a_cut_off_misses_the_pickup_of_an_image_whose_twin_overwrote_its_announ
         for image in images {
             opened += u32::from(haul(cluster, Loot::new(anchor(image))).await.pickup_opened);
         }
-        assert_eq!(opened, 1);
+        assert_eq!(opened, 0);
     });
 }
 

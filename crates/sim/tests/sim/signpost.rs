@@ -12,7 +12,7 @@ use cranny_sim::{Cluster, Setup, simulate};
 use crate::script::secs;
 
 #[test]
-fn a_signpost_leads_the_kit_past_grants_that_a_stolen_founder_deleted() {
+fn limit_with_no_guidepost_only_a_signpost_leads_the_kit_past_a_stolen_founders_grants() {
     simulate(1, async |world| {
         let cluster = Cluster::create(&world, Setup::default()).await;
         let founder = cluster.node(0);
@@ -26,7 +26,9 @@ fn a_signpost_leads_the_kit_past_grants_that_a_stolen_founder_deleted() {
 
         let (kit_keys, issuer) = (DeviceKeys::new(kit.secret.clone()), kit.signpost.issuer);
         let pair = kit_keys.pair(&issuer);
-        for name in (1..4).map(|number| pair.grant(issuer.id(), kit_keys.id(), number)) {
+        // A space that an earlier release founded has no guideposts.
+        let grants = (1..4).map(|number| pair.grant(issuer.id(), kit_keys.id(), number));
+        for name in grants.chain([kit_keys.first_guidepost().place().name]) {
             world.stores().iter().for_each(|store| store.poke(name, None));
         }
         world.sleep(secs(5)).await;

@@ -70,8 +70,11 @@ async fn sleep_through_an_erased_rotation(cluster: &Cluster) -> [Node; 2] {
     cluster.world().sleep(2 * STALENESS).await;
     sleeper.start();
     sleeper.opened().await.unwrap();
-    do_without(&sleeper, &laptop, &laptop);
-    revoke(&sleeper, &laptop).await;
+    sleeper.revoke(&laptop).await.unwrap();
+    // Whether anything shows the end of the laptop's log depends on the timing.
+    if !cluster.world().until(secs(600), || sleeper.stage(&laptop) == Some(Stage::Done)).await {
+        finish_without(&sleeper, &laptop, &laptop).await;
+    }
     [sleeper, writer]
 }
 

@@ -123,7 +123,7 @@ async fn recover_behind_an_erased_entry(cluster: &Cluster, erases_pages: bool) -
     heir.opened().await.unwrap();
     heir.revoke_all(&[founder, stolen.clone(), reader], Some(0)).await.unwrap();
     if erases_pages {
-        do_without(&heir, &stolen, &stolen);
+        finish_without(&heir, &stolen, &stolen).await;
     }
     heir.reach(&stolen, Stage::Done).await;
     assert!(took(cluster, "an epoch was known only from a report"));

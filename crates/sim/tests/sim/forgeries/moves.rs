@@ -4,9 +4,11 @@ use cranny_engine::Stage;
 use cranny_format::{
     bundle::{BUNDLE_SHIFT, Bundle},
     document::UploadId,
+    encode,
     enrolment::Role,
     epoch::{Epoch, StoreState},
     manifest::{Fact, JOB_PIECES},
+    remark::{Keep, Kind, RawRemark},
 };
 use cranny_sim::{Action, Cluster, Node, Verb};
 
@@ -217,6 +219,45 @@ fn done_is_withdrawn_once_a_device_that_called_the_move_finished_is_revoked_too(
             admin.reach(&stolen, Stage::CutOff).await;
             admin.reach(&first, Stage::Done).await;
             assert!(!is_stored(cluster, blob));
+        });
+    }
+}
+
+#[test]
+fn the_revoker_looks_for_itself_when_a_second_stolen_admin_calls_the_move_finished() {
+    for is_closed in [true, false] {
+        theft(async |cluster| {
+            let (admin, [stolen, first]) = team(cluster, [Role::Admin, Role::Writer]).await;
+            let puts = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+            admin.write("plan", "a source").await.unwrap();
+            let (blob, before) = (puts.caught()[0].name, epoch(&admin));
+            puts.release();
+            let held = match is_closed {
+                true => on(cluster, Action::Hold, (&admin, Verb::Delete), named([blob])),
+                false => on(cluster, Action::Hold, (&admin, Verb::Put), is_content),
+            };
+            on(cluster, Action::Hold, (&stolen, Verb::Delete), named([blob]));
+            admin.space().revoke(&[first.id()], Some(0)).unwrap();
+            until(cluster, "a rotation", || epoch(&stolen) != before).await;
+            let mut forger = Forger::steal(cluster, &stolen).await;
+            caught(cluster, &held, 1).await;
+            admin.crash();
+            let copy = cluster.store(0).peek(blob);
+            held.release();
+            let (below, kind) =
+                (forger.chain.epoch.id(), Kind::new(210, Role::Admin, Keep::Latest));
+            let look =
+                RawRemark { kind, subject: Vec::new().into(), body: encode(&vec![below]).into() };
+            let lies = vec![Fact::Remark(look), Fact::Cleared { below, moves: true }];
+            forger.append(lies, Vec::new()).await;
+            erase_markers(&forger);
+            cluster.store(0).poke(blob, Some(copy.unwrap()));
+            cluster.world().sleep(STALENESS).await;
+            admin.start();
+            admin.opened().await.unwrap();
+            admin.reach(&first, Stage::Done).await;
+            assert!(!is_stored(cluster, blob));
+            assert_eq!(admin.read("plan").await.unwrap(), b"a source");
         });
     }
 }

@@ -154,3 +154,26 @@ fn papers_with_a_revoked_devices_tag_and_no_sponsor_are_no_entry_to_revoke() {
         admin.write("after", "a new source").await.unwrap();
     });
 }
+
+#[test]
+fn limit_done_does_not_wait_for_an_invite_that_its_thief_calls_long_cancelled() {
+    use cranny_format::{
+        encode,
+        remark::{Keep, Kind, RawRemark},
+    };
+    theft(async |cluster| {
+        let (admin, [stolen]) = team(cluster, [Role::Admin]).await;
+        let terms =
+            cranny_engine::InviteTerms { role: Role::Writer, mine: false, valid_for: secs(3600) };
+        stolen
+            .call(async |space| space.announce_invite(&space.invite(terms)?).await)
+            .await
+            .unwrap();
+        let id = stolen.space().unused_invites().unwrap()[0].id;
+        let (kind, body) = (Kind::new(22, Role::ReadOnly, Keep::Signed), encode(&(id, None::<()>)));
+        let spent = RawRemark { kind, subject: encode(&id).into(), body: body.into() };
+        Forger::steal(cluster, &stolen).await.append(vec![Fact::Remark(spent)], Vec::new()).await;
+        admin.revoke_all(std::slice::from_ref(&stolen), Some(1)).await.unwrap();
+        admin.reach(&stolen, cranny_engine::Stage::Done).await;
+    });
+}

@@ -1,0 +1,16 @@
+# A thief spends an invite itself, and `done` does not wait for it
+
+**Found by.** A model, reading the recorded limits.
+
+**How it showed.** The thief let a device of its own in with a code that a colleague also held. That device went with it, and `done` came, though the thief could still answer the colleague.
+
+**Cause.** An invite counted as spent once its joiner was revoked.
+
+**Fix.** An invite from before `--since` stays open if its joiner goes with the lost device.
+
+**Cost.** `done` waits for its expiry, or for `--without`.
+
+**Tests.** `done_waits_for_an_invite_that_the_thief_has_used_itself`.
+
+**Left.** A thief can sign a cancellation with an old date (`limit_done_does_not_wait_for_an_invite_that_its_thief_calls_long_cancelled`). Devices that are no admins
+leave no counterfoils. Both could be fixed, by dating remarks at their first sight and by a chain for each device. Neither was tried.
