@@ -32,6 +32,8 @@ const STEPS: [u64; 6] = [1, 2, 4, 8, 16, 32];
 /// How often a device looks with no cause.
 const PAUSE: Duration = Duration::from_secs(3600);
 const LOGS_AT_ONCE: usize = 64;
+/// Logs are archived at about this length, and a thief must not keep a closer reading.
+const BEHIND_MAX: u64 = 2000;
 
 /// A device's word that a log lacks an entry before a manifest that was signed for it.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -114,7 +116,33 @@ impl Space {
         // An admin that is appointed later has no tallies of these.
         let mut tallied = self.with(|state| Vec::from_iter(epochs & &state.standing.open));
         tallied.retain(|_| !self.with(State::owes_move));
-        self.tell_of_gaps(logs, &tallied, Need::All).await
+        self.tell_of_gaps(logs, &tallied, Need::All).await?;
+        for gap in self.with(State::open_gaps) {
+            if epochs.contains(&gap.epoch)
+                && self.with(|it| it.standing.revoked.contains(&gap.device))
+            {
+                self.read_behind(gap).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes in the entries behind a gap, which then wait for it to be filled or passed. After the closing
+    /// that would give a thief another word.
+    async fn read_behind(&self, gap: Gap) -> Result<()> {
+        let (mut position, mut found) = (gap.position, gap.position);
+        while position - found < STEPS[STEPS.len() - 1] && position - gap.position < BEHIND_MAX {
+            let Some(next) = position.checked_add(1) else { break };
+            position = next;
+            let entries = self.signed_for(gap.subject(), position, Need::All).await?;
+            if !entries.is_empty() {
+                found = position;
+                self.update(|state, update| {
+                    entries.iter().try_for_each(|entry| state.accept_missed(update, entry))
+                })?;
+            }
+        }
+        Ok(())
     }
 
     async fn tell_of_gaps(&self, logs: Vec<Log>, tallied: &[EpochId], need: Need) -> Result<()> {
@@ -157,21 +185,27 @@ impl Space {
     }
 
     /// The highest sequence that is found beyond where this device has read a log, or else 0.
-    async fn sequence_beyond(&self, (epoch, device): Log, need: Need) -> Result<(Log, u64)> {
-        let (author, end) = self.with(|it| (it.identity(device), it.chains.cursor(epoch, device)));
-        let (stratum, author) = (&self.stratum(epoch), &author);
-        let looks = STEPS.map(|step| async move {
-            let Site { place, stores } = Placement::of(stratum).entry(device, end + step);
-            let open = |bytes| {
-                let entry = place.open::<LogEntry>(bytes).ok()?;
-                let manifest = Verified::new(entry, self.space, author.as_ref()?)?.manifest;
-                ((manifest.epoch, manifest.position) == (epoch, end + step))
-                    .then_some(manifest.sequence)
-            };
-            Ok(self.reach.find(stores, place.name, need, Traffic::Control, open).await?.values)
-        });
-        let found = try_concurrently(STEPS.len(), looks).await?;
-        Ok(((epoch, device), found.into_iter().flatten().max().unwrap_or(0)))
+    async fn sequence_beyond(&self, log: Log, need: Need) -> Result<(Log, u64)> {
+        let end = self.with(|state| state.chains.cursor(log.0, log.1));
+        let looks = STEPS.map(|step| self.signed_for(log, end + step, need));
+        let found = try_concurrently(STEPS.len(), looks).await?.into_iter().flatten();
+        Ok((log, found.map(|it| it.manifest.sequence).max().unwrap_or(0)))
+    }
+
+    async fn signed_for(
+        &self,
+        (epoch, device): Log,
+        position: u64,
+        need: Need,
+    ) -> Result<Vec<Verified>> {
+        let (stratum, author) = (self.stratum(epoch), self.with(|state| state.identity(device)));
+        let Site { place, stores } = Placement::of(&stratum).entry(device, position);
+        let open = |bytes| {
+            let entry =
+                Verified::new(place.open::<LogEntry>(bytes).ok()?, self.space, author.as_ref()?)?;
+            ((entry.manifest.epoch, entry.manifest.position) == (epoch, position)).then_some(entry)
+        };
+        Ok(self.reach.find(stores, place.name, need, Traffic::Control, open).await?.values)
     }
 
     /// Puts back what other devices have found missing from the newest epoch's logs, if this one has it.

@@ -75,7 +75,10 @@ impl Space {
                 return Err(Error::Forbidden("only an admin can finish a revocation without that"));
             }
             state.mark(update, &Vec::from_iter(state.revoked_with(lost).into_iter().map(mark)));
-            Ok(())
+            match witness {
+                WitnessId::Device(id) if state.is_gone(id) => state.pass_gaps(update, id),
+                _ => Ok(()),
+            }
         })
     }
 

@@ -131,13 +131,13 @@ fn limit_an_owners_revocation_needs_the_kit_if_the_lost_admin_has_since_let_in_e
 
 /// No device that had read further is left, so `done` waits for its user's word.
 #[test]
-fn limit_the_kit_lacks_the_saves_behind_an_erased_entry() {
+fn the_kit_has_the_saves_behind_an_erased_entry_once_its_user_does_without_that() {
     play(setup(), async |cluster| {
         let (stolen, []) = team(cluster, []).await;
         stolen.write("early", "").await.unwrap();
         let next = log_of(&stolen)[log_end(cluster, &stolen)];
         stolen.write("erased", "").await.unwrap();
-        stolen.write("behind", "").await.unwrap();
+        stolen.write("behind", "a source").await.unwrap();
         stolen.mark_stolen();
         stolen.go_away();
         stolen.tamper(next, None).await;
@@ -150,7 +150,45 @@ fn limit_the_kit_lacks_the_saves_behind_an_erased_entry() {
         assert_eq!(space.revocation(stolen.id()).unwrap().stage, cranny_engine::Stage::CutOff);
         space.do_without(stolen.id(), witness).unwrap();
         revoke(&heir, &stolen).await;
-        let shown = ["early", "erased", "behind"].map(|path| heir.entry(path).is_some());
-        assert_eq!((shown, heir.space().status().warnings), ([true, false, false], vec![]));
+        cluster.world().sleep(secs(120)).await;
+        for node in [&cluster.join(&heir, Writer).await, &heir] {
+            node.sync().await.unwrap();
+            assert_eq!(["early", "erased"].map(|path| node.entry(path).is_some()), [true, false]);
+            assert_eq!(node.read("behind").await.unwrap(), b"a source");
+        }
+        assert_eq!(heir.space().status().warnings, []);
+    });
+}
+
+/// It would otherwise show the version before, whose content a compaction may have deleted.
+#[test]
+fn the_kit_knows_of_an_edit_in_a_later_epoch_than_an_erased_entry() {
+    play(setup(), async |cluster| {
+        let (stolen, [writer]) = team(cluster, [Writer]).await;
+        stolen.write("plan", "a draft").await.unwrap();
+        let erased = log_of(&stolen)[log_end(cluster, &stolen)];
+        stolen.write("erased", "").await.unwrap();
+        // While a home is out, no closing archives the log.
+        let out = Action::Fail(Unreachable);
+        let outage = cluster.world().rule(out, |request| request.store == 2);
+        let before = epoch(&stolen);
+        stolen.revoke(&writer).await.unwrap();
+        until(cluster, "a rotation", || epoch(&stolen) != before).await;
+        stolen.write("plan", "a source").await.unwrap();
+        stolen.mark_stolen();
+        stolen.go_away();
+        outage.release();
+        stolen.tamper(erased, None).await;
+        cluster.world().sleep(STALENESS).await;
+        let heir = cluster.recover();
+        heir.opened().await.unwrap();
+        heir.revoke(&stolen).await.unwrap();
+        cluster.world().sleep(secs(600)).await;
+        heir.space()
+            .do_without(stolen.id(), cranny_engine::WitnessId::Device(stolen.id()))
+            .unwrap();
+        revoke(&heir, &stolen).await;
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(heir.read("plan").await.unwrap(), b"a source");
     });
 }

@@ -10,7 +10,7 @@ use cranny_format::{
     manifest::{Fact, Manifest, Vector},
 };
 
-use super::{ManifestRow, Verified};
+use super::{ManifestId, ManifestRow, Verified};
 use crate::{
     Result,
     logs::Seat,
@@ -144,17 +144,23 @@ impl State {
                 if !self.is_due(id.0, id.1, Trust::Carried(None)) {
                     continue;
                 }
-                self.chains.waiting.remove(&id);
-                update.tx.remove(Table::Waiting.key(id));
-                if let Some(row) = update.tx.get::<ManifestRow>(&Table::Manifest.key(id))? {
-                    self.link(update, &row, &row.signed.unverified()?, Trust::Carried(None))?;
-                }
+                self.release(update, id)?;
                 released = true;
             }
             if !released {
                 return Ok(());
             }
         }
+    }
+
+    /// Applies a waiting manifest, whether or not its turn has come.
+    pub(super) fn release(&mut self, update: &mut Update, id: ManifestId) -> Result<()> {
+        self.chains.waiting.remove(&id);
+        update.tx.remove(Table::Waiting.key(id));
+        if let Some(row) = update.tx.get::<ManifestRow>(&Table::Manifest.key(id))? {
+            self.link(update, &row, &row.signed.unverified()?, Trust::Carried(None))?;
+        }
+        Ok(())
     }
 
     /// Records a manifest, and applies it if its turn has come.

@@ -2,6 +2,7 @@
 
 mod accept;
 mod backdating;
+mod gaps;
 mod second_thoughts;
 mod verified;
 
