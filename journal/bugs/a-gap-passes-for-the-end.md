@@ -12,4 +12,4 @@ If no such device is left, the saves behind the gap stay unread. Applying them w
 
 **Cost.** Six positions of each writer's log at a start, hourly and before a closing, which takes a round trip more. A thief who makes a gap in its own log makes the user type `--without`.
 
-**Tests.** `gap-in-a-log-hides-later-saves-unnoticed`, `gap-in-a-quiet-log-goes-unnoticed`, `kit-misses-saves-behind-an-erased-entry`, `later-admin-misses-an-erased-save`. `limit_the_kit_lacks_the_saves_behind_an_erased_entry` pins what is left.
+**Tests.** `gap-in-a-log-hides-later-saves-unnoticed`, `gap-in-a-quiet-log-goes-unnoticed`, `kit-misses-saves-behind-an-erased-entry`, `later-admin-misses-an-erased-save`. The saves behind a gap have [since been brought in](saves-behind-a-gap-are-never-read.md).

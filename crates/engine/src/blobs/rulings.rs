@@ -14,6 +14,7 @@ use cranny_format::{
     bundle::{BUNDLE_SHIFT, Bundle, Slot},
     document::{BlobId, Chunk, UploadId},
     epoch::EpochId,
+    layout::Layout,
 };
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
@@ -116,6 +117,20 @@ fn needs(db: &Arc<dyn Db>, cutoff: u64) -> Result<BTreeSet<BlobId>> {
     Ok(needed)
 }
 
+impl State {
+    /// Wherever this lender could read a blob. Anyone can say that it has left the vault.
+    fn every_place(&self, row: &UploadRow, blob: BlobId) -> Vec<Arc<Layout>> {
+        let (strata, mut places) = (&self.epochs.strata, Vec::new());
+        for vault in self.live_kept_vaults() {
+            let shelves = self.shelves(vault.id, row, blob).into_iter();
+            places.extend(shelves.map(|epoch| vault.layout(&strata[&epoch], blob)));
+        }
+        let common = self.holders(row).into_iter().rev().filter(|_| row.vaulted().is_none());
+        places.extend(common.map(|epoch| Arc::new(Layout::new(&strata[&epoch], blob))));
+        places
+    }
+}
+
 impl Space {
     /// Whether this lender has yet to uphold the word by which a blob is not kept.
     pub(super) fn awaits_ruling(&self, row: &UploadRow, index: u32) -> Result<bool> {
@@ -186,7 +201,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn may_be_stored(&self, blob: BlobId) -> Result<bool> {
         let row = self.upload_row(blob.upload)?;
-        for layout in self.with(|state| state.refuges(&row, blob, &BTreeSet::new())) {
+        for layout in self.with(|state| state.every_place(&row, blob)) {
             let stores = self.reach.existing(&layout.stores).into_iter();
             let looks =
                 Vec::from_iter(stores.map(|it| self.reach.holds(it, layout.name(), Traffic::Move)));
@@ -218,7 +233,7 @@ impl Space {
         }
         let reads = by_holder.into_iter().map(|(holder, members)| async move {
             let row = self.upload_row(holder.upload)?;
-            let mut places = self.with(|state| state.refuges(&row, holder, &BTreeSet::new()));
+            let mut places = self.with(|state| state.every_place(&row, holder));
             places.retain(|_| row.hash(holder.index).is_some() && row.is_kept(holder.index));
             let plain = self.read_any(places, &row, holder).await?;
             let rule = |(word, id, slot)| {

@@ -138,7 +138,8 @@ impl Space {
             if !entries.is_empty() {
                 found = position;
                 self.update(|state, update| {
-                    entries.iter().try_for_each(|entry| state.accept_missed(update, entry))
+                    let mut plain = entries.iter().filter(|entry| !has_closing(entry));
+                    plain.try_for_each(|entry| state.accept_missed(update, entry))
                 })?;
             }
         }
@@ -230,4 +231,10 @@ impl Space {
         }
         Ok(())
     }
+}
+
+/// A closing is heeded only when its manifest is first taken in, and that must not be behind a gap.
+fn has_closing(Verified { entry, manifest }: &Verified) -> bool {
+    let mut carried = entry.carried.iter().filter_map(|it| it.unverified().ok());
+    manifest.closing.is_some() || carried.any(|it| it.closing.is_some())
 }

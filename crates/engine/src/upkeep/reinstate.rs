@@ -40,9 +40,11 @@ impl Space {
         let (mut wanted, _) = self.spared_blobs()?;
         for (version, _, row) in aside.into_iter().rev() {
             let blobs = BTreeSet::from_iter(self.blobs_of(&row)?);
-            let mut is_whole = self.unsound(blobs.iter().copied())?.is_empty();
+            let mut is_whole = true;
             for blob in &blobs {
-                is_whole = is_whole && self.may_be_stored(*blob).await?;
+                is_whole = is_whole
+                    && self.upload_row(blob.upload)?.is_kept(blob.index)
+                    && self.may_be_stored(*blob).await?;
             }
             if is_whole {
                 let now = self.version_row(version)?;

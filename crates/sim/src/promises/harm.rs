@@ -301,8 +301,13 @@ impl Harm {
         let (mut manifests, mut enrolments) = (BTreeMap::new(), BTreeMap::new());
         for (author, chain) in chains {
             let mut gap: Option<Hidden> = enrolments.get(&author).copied();
-            for rivals in chain.values() {
-                let has_rival = rivals.len() > 1 || self.impersonated.contains(&author);
+            // A fork in a chain that has no two sides is a gap which a user has done without.
+            let forks = closings.iter().filter_map(|it| it.archive.forked.get(&author));
+            let passed = forks.max().filter(|_| chain.values().all(|rivals| rivals.len() == 1));
+            for (sequence, rivals) in &chain {
+                let has_rival = rivals.len() > 1
+                    || self.impersonated.contains(&author)
+                    || Some(sequence) < passed;
                 let own = |it: &Statement| hidden(it, &holders[&it.hash], &closings, has_rival);
                 for statement in rivals.values() {
                     let Some(hidden) = longer(gap, own(statement)) else { continue };

@@ -127,6 +127,8 @@ pub(crate) struct Archive {
     /// It stands in for the logs of this epoch's ancestors.
     pub below: EpochId,
     pub heads: Vector,
+    /// Up to there it may lack manifests.
+    pub forked: Vector,
     pub blobs: Vec<BlobId>,
 }
 
@@ -322,7 +324,12 @@ impl Statement {
                 blobs.extend((0..count).map(|index| upload.id.blob(index)));
             }
             let heads = closing.heads.iter().map(|(device, head)| (*device, head.sequence));
-            Archive { below: closing.below, heads: heads.collect(), blobs }
+            Archive {
+                below: closing.below,
+                heads: heads.collect(),
+                forked: closing.forked.clone(),
+                blobs,
+            }
         });
         Some(Self { hash: signed.hash(), author, sequence, epoch, claims, archive })
     }

@@ -192,3 +192,29 @@ fn the_kit_knows_of_an_edit_in_a_later_epoch_than_an_erased_entry() {
         assert_eq!(heir.read("plan").await.unwrap(), b"a source");
     });
 }
+
+#[test]
+fn an_erased_entry_that_a_sleeper_has_read_still_arrives_after_the_gap_was_passed() {
+    play(setup(), async |cluster| {
+        let (admin, [stolen, sleeper]) = team(cluster, [Writer, Writer]).await;
+        admin.crash();
+        stolen.write("early", "").await.unwrap();
+        let next = log_of(&stolen)[log_end(cluster, &stolen)];
+        stolen.write("erased", "").await.unwrap();
+        sees(cluster, &sleeper, "erased").await;
+        sleeper.crash();
+        stolen.write("behind", "a source").await.unwrap();
+        stolen.mark_stolen();
+        stolen.go_away();
+        stolen.tamper(next, None).await;
+        cluster.world().sleep(STALENESS).await;
+        admin.start();
+        admin.opened().await.unwrap();
+        revoke_without(&admin, &stolen, &stolen).await;
+        cluster.world().sleep(secs(120)).await;
+        sleeper.start();
+        sees(cluster, &admin, "erased").await;
+        sees(cluster, &sleeper, "behind").await;
+        assert_eq!(sleeper.read("behind").await.unwrap(), b"a source");
+    });
+}

@@ -66,9 +66,16 @@ fn false_bundle(lender: &Node, member: UploadId) -> Fact {
 fn a_vaulted_file_that_a_thief_calls_freed_or_bundled_stays_and_all_can_read_it_again() {
     with_history(setup(), async |cluster| {
         let (lender, [stolen, reader]) = library(cluster, [Admin, ReadOnly]).await;
-        let [upload, member, _] = OLD.map(|path| locate(&lender, path).1);
-        let freed = Fact::Freed { upload, blobs: vec![0], epoch: epoch(&lender) };
-        lie(cluster, &lender, &stolen, vec![freed, false_bundle(&lender, member)]).await;
+        let ([plain, member, upload], epoch) =
+            (OLD.map(|path| locate(&lender, path).1), epoch(&lender));
+        let freed = |upload| Fact::Freed { upload, blobs: vec![0], epoch };
+        let lies = vec![
+            freed(plain),
+            false_bundle(&lender, member),
+            Fact::Copied { upload, epoch },
+            freed(upload),
+        ];
+        lie(cluster, &lender, &stolen, lies).await;
         for node in [&lender, &reader, &cluster.join(&lender, Writer).await] {
             node.sync().await.unwrap();
             reads_all(node).await;
