@@ -1,11 +1,11 @@
 """Ana's only device is stolen, and its thief erases one entry in the middle of its log. She recovers with the kit, and does without that entry.
 
-Right: the saves behind it arrive. CONTROL=1 erases nothing.
+Right: `--without` ends the wait, as the hint says, and the saves behind the gap arrive. CONTROL=1 erases nothing.
 """
 
 from copies import try_kit
 from folders import found, join, put, settle, tree
-from rig import CONTROL, bar, expect
+from rig import CONTROL, bar, expect, wait_until
 from world import World
 
 
@@ -32,7 +32,14 @@ def check() -> str:
         try_kit(world, "spare", 60)
         spare = world.devices["spare"]
         spare.do("revoke", "reader", "--since", "now", "--until", "cut-off")
-        spare.do("revoke", "ana", "--since", "now", "--without", "ana", timeout=180)
+
+        def is_done_or_names_the_way() -> bool:
+            status, _, said = spare.attempt("revoke", "ana", "--since", "now", timeout=15)
+            return status == 0 or "--without" in said
+
+        wait_until(is_done_or_names_the_way, 180, "`revoke` does not name the gap")
+        status, _, said = spare.attempt("revoke", "ana", "--since", "now", "--without", "ana", timeout=60)
+        expect(status == 0, f"`revoke --without` exits {status}: {said}")
 
         def has_all() -> bool:
             spare.attempt("sync", timeout=30)

@@ -21,9 +21,14 @@ impl Session {
         invites.retain(|it| devices.contains(&it.by) && self.space.revocation(it.by).is_some());
         let invites =
             invites.iter().map(|it| it.id).chain(name.parse().ok().filter(|_| devices.is_empty()));
-        let staying = devices.iter().filter(|it| self.space.revocation(**it).is_none());
+        // It stands for its erased saves too, but only once the user can have been told of those.
+        let absent = Vec::from_iter(lost.iter().flat_map(|it| self.space.absent_witnesses(*it)));
+        let awaited = devices.iter().filter(|it| {
+            self.space.revocation(**it).is_none()
+                || absent.iter().any(|one| one.id == WitnessId::Device(**it))
+        });
         let named = Vec::from_iter(
-            staying.map(|it| WitnessId::Device(*it)).chain(invites.map(WitnessId::Invite)),
+            awaited.map(|it| WitnessId::Device(*it)).chain(invites.map(WitnessId::Invite)),
         );
         for witness in &named {
             lost.iter().try_for_each(|lost| self.space.do_without(*lost, *witness))?;
