@@ -59,6 +59,16 @@ It is still a member, and reads the same files anyway.
 **A released program whose grants are lost calls writes saved.** It learns of new keys only from names that it asks for. Whoever erases or restores those shows it the stores as
 they were before the upgrade, and no later code runs in it. Its writes arrive once it is upgraded.
 
+## Checks
+
+The excuse `SignedInRole` no longer lets a thief's drop explain a missing file or a view that moves back, but only a shorter history or its unreadable content. A second version under an id excuses a
+deletion only while the history shows that, or still has the file. Its other uses each name the upload, device or epoch that the thief signed for. A false free is still excused in a vault, where other devices cannot read until the revocation.
+
+| drawn runs | failed |
+|---|---|
+| `thief` 9109150000..300 and `both` 9109160000..300, at 7c3703f5 | Four wait for a lost device's erased saves, which the simulated user never did without. One [spins](bugs/a-sponsor-spins-beside-a-revocation.md). None has wrong bytes. |
+| the same `thief` seeds, near d063a4e5 | Three wait in that way. In 9109150241 the engine undoes a saved edit whose content was destroyed, and the checker calls that edit's parent live. By the narration the edit had lapsed, which the checker allows only for unsaved ones. It is not mended. |
+
 ## Left open
 
 - An archive's versions carry only the closer's signature. So a stolen admin can put an edit in a colleague's name, which `undo` then leaves. This is by reading. Keeping each
