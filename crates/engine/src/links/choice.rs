@@ -84,7 +84,7 @@ impl Space {
     }
 
     /// The version that deleted a link's file. The other side of a conflict does not keep the link open.
-    fn deletion_of(&self, kept: &Kept) -> Result<Option<VersionRef>> {
+    pub(super) fn deletion_of(&self, kept: &Kept) -> Result<Option<VersionRef>> {
         let history = self.history(kept.doc)?;
         let (files, ends): (Vec<_>, Vec<_>) =
             history.iter().filter(|one| one.live).partition(|one| one.file.is_some());

@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::{Kept, open::parse_head};
 use crate::{
-    Error, LinkStage, Result, Space, Traffic, VersionRef,
+    Error, LinkStage, Obstacle, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
     content::{self, Buffer, Wanted},
     reach::{Cover, Need},
@@ -23,6 +23,8 @@ use crate::{
 
 /// The most chunks that are read at once. They come to at most 32 MiB.
 const CHUNKS_AT_ONCE: usize = 16;
+
+const OVERTAKEN: Error = Error::Waiting("another device was updating the link at the same time");
 
 impl Space {
     /// Brings an open link up to date, unless another keeper has.
@@ -64,10 +66,14 @@ impl Space {
         if kept.followed().is_none() && self.is_disputed(version)? {
             return self.give_link_up(kept.id);
         }
-        self.put_edition(&ticket, version).await
+        let put = self.put_edition(&ticket, version).await;
+        if put == Err(Obstacle::NoLender.error()) {
+            self.withdraw_edition(kept, &ticket, version).await?;
+        }
+        put
     }
 
-    /// Has a link show a version: puts its parts, deletes all others, and then puts the head that lists them.
+    /// Has a link show a version: puts its parts, then the head that lists them, and deletes all others.
     #[boxed]
     pub(super) async fn put_edition(&self, ticket: &Ticket, version: VersionRef) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
@@ -99,6 +105,10 @@ impl Space {
             && self.pin_of(id).is_some_and(|it| it.follows)
             && self.has_sole_edition(id)?;
         let sole = latest.filter(|head| is_routine && Some(head.number) == known);
+        let file = match self.version_row(version)?.path().cloned().zip(content.as_ref()) {
+            Some((path, content)) => self.local_file(path, content.size()).await,
+            None => None,
+        };
         self.edit_link(id, |row| row.unswept = true)?;
 
         self.clear_removed_stores(ticket).await?;
@@ -106,7 +116,8 @@ impl Space {
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
         let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
         while let Some(batch) = batches.next() {
-            pending.extend(self.read_chunks(batch).await?);
+            let offset = (hashes.len() * LINK_PART_BYTES + pending.len()) as u64;
+            pending.extend(self.read_for_link(file.clone(), offset, batch).await?);
             let is_last = batches.peek().is_none();
             while pending.len() >= LINK_PART_BYTES || is_last && !pending.is_empty() {
                 let part = pending.split_to(pending.len().min(LINK_PART_BYTES));
@@ -114,15 +125,44 @@ impl Space {
                 hashes.push(Hash::of(&part));
                 self.put_for_link(id, ticket, place.name, place.seal_bytes(&part, &mut self.rng()))
                     .await?;
+                if !is_first {
+                    self.require_not_overtaken(ticket, number, version).await?;
+                }
             }
         }
-        // Before the head, since a keeper that has seen that may begin the next edition.
-        let is_sole = is_first
-            || self.delete_other_parts(ticket, number, hashes.len(), sole.as_ref()).await?;
+        let count = hashes.len();
         let edition =
             Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
-        self.put_head(ticket, &edition).await?;
-        if is_sole { self.note_sole_edition(id, number) } else { Ok(()) }
+        self.put_head(ticket, &edition, !is_first).await?;
+        if !is_first {
+            let is_sole = self.delete_other_parts(ticket, number, count, sole.as_ref()).await?;
+            // The keeper of the edition before may still have been deleting this set of parts.
+            if sole.is_none() && self.lacks_a_part(ticket, &edition).await {
+                return Err(OVERTAKEN);
+            }
+            self.edit_link(id, |row| row.unswept = false)?;
+            if !is_sole {
+                return Ok(());
+            }
+        }
+        self.note_sole_edition(id, version.id, number).await
+    }
+
+    /// Fails if another keeper has finished a different edition since this one was begun.
+    async fn require_not_overtaken(
+        &self,
+        ticket: &Ticket,
+        number: u64,
+        version: VersionRef,
+    ) -> Result<()> {
+        let later = self.read_head(ticket).await?.filter(|head| head.number >= number);
+        // A thief can leave no higher number.
+        if number == u64::MAX
+            || later.is_none_or(|head| (head.number, head.version) == (number, version.id))
+        {
+            return Ok(());
+        }
+        Err(OVERTAKEN)
     }
 
     /// Puts a link again that should not show a document, and may. Returns whether no store can now serve
@@ -146,9 +186,14 @@ impl Space {
         self.has_sole_edition(id)
     }
 
-    /// Finishes an edition whose parts are stored.
+    /// Shows an edition whose parts are stored. It stays `unswept` while others' are still to be deleted.
     #[boxed]
-    pub(super) async fn put_head(&self, ticket: &Ticket, edition: &Edition) -> Result<()> {
+    pub(super) async fn put_head(
+        &self,
+        ticket: &Ticket,
+        edition: &Edition,
+        unswept: bool,
+    ) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
         let head = key.head().seal(&edition.sign(ticket), &mut self.rng());
         self.put_for_link(id, ticket, key.head().name, head).await?;
@@ -157,7 +202,7 @@ impl Space {
         // Whoever ends the link waits S after its notice, so if none shows now, it deletes these too.
         self.check_link_open(id, ticket).await?;
         self.edit_link(id, |row| {
-            (row.shown, row.unswept) = (Some((edition.version, edition.number)), false)
+            (row.shown, row.unswept) = (Some((edition.version, edition.number)), unswept)
         })
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    StoreId, encode,
+    StoreId, VersionId, encode,
     limits::SMALL_RECORD_BYTES_MAX,
     link::{Edition, LinkId},
     pickup::Ticket,
@@ -39,7 +39,7 @@ impl Space {
     ) -> Result<bool> {
         let mut stores = Vec::from_iter(self.link_stores(ticket).iter().map(|store| store.id));
         let copies = stores.len();
-        // A deletion waits out an outage, and the other stores must not wait for their head meanwhile.
+        // A deletion waits out an outage, and no other link must wait meanwhile.
         stores.retain(|store| {
             copies == 1
                 || self.reach.trouble(*store).is_none_or(|it| it.kind == StoreErrorKind::Full)
@@ -69,7 +69,14 @@ impl Space {
     }
 
     /// Notes that no store has anything of a link but this edition.
-    pub(super) fn note_sole_edition(&self, id: LinkId, number: u64) -> Result<()> {
+    #[boxed]
+    pub(super) async fn note_sole_edition(
+        &self,
+        id: LinkId,
+        version: VersionId,
+        number: u64,
+    ) -> Result<()> {
+        self.tell_if_blank(id, version).await?;
         let row = (Table::SoleEdition.key(id).0, Some(encode(&number)));
         Ok(self.db.write([row].into_iter().collect(), false)?)
     }
@@ -107,7 +114,8 @@ impl Space {
             }
             let pause = match found {
                 Some(Ok(false)) => {
-                    return self.note_sole_edition(kept.id, kept.row.shown.unwrap_or_default().1);
+                    let (version, number) = kept.row.shown.unwrap_or_default();
+                    return self.note_sole_edition(kept.id, version, number).await;
                 }
                 Some(Ok(true)) => {
                     self.edit_link(kept.id, |row| row.unswept = true)?;
@@ -127,7 +135,35 @@ impl Space {
         let stores = self.link_stores(&ticket);
         let Some(latest) = self.read_head(&ticket).await? else { return Ok(!stores.is_empty()) };
         let looks = stores.iter().map(|store| self.holds_more_than(&ticket, &latest, store.id));
-        Ok(try_concurrently(ticket.homes.len(), looks).await?.contains(&true))
+        // This device's deletions may have taken parts of another keeper's edition.
+        Ok(try_concurrently(ticket.homes.len(), looks).await?.contains(&true)
+            || self.lacks_a_part_now(&ticket, &latest).await)
+    }
+
+    /// Whether a part of an edition is on none of the stores that answer, even after S.
+    #[boxed]
+    pub(super) async fn lacks_a_part(&self, ticket: &Ticket, edition: &Edition) -> bool {
+        if !self.lacks_a_part_now(ticket, edition).await {
+            return false;
+        }
+        self.clock().sleep(self.staleness()).await;
+        self.lacks_a_part_now(ticket, edition).await
+    }
+
+    async fn lacks_a_part_now(&self, ticket: &Ticket, edition: &Edition) -> bool {
+        let (key, mut stores) = (&ticket.link_key(), self.link_stores(ticket));
+        stores.retain(|store| self.reach.trouble(store.id).is_none());
+        let stores = &stores;
+        let looks = (0..edition.parts.as_ref().map_or(0, Vec::len)).map(|index| async move {
+            let name = key.part(edition.number, index).name;
+            for store in stores {
+                if self.reach.holds(store.id, name, Traffic::Content).await != Ok(false) {
+                    return false;
+                }
+            }
+            !stores.is_empty()
+        });
+        concurrently(DELETIONS_AT_ONCE, Vec::from_iter(looks)).await.contains(&true)
     }
 
     /// Parts are put from the first and deleted from the last, so the first of a run stands for all.

@@ -17,6 +17,7 @@ mod share;
 mod shown;
 mod snapshot;
 mod snapshot_reader;
+mod source;
 mod stale;
 mod unpinned;
 

@@ -18,7 +18,7 @@ use crate::{
     promise::wait_for_promise,
 };
 
-/// How often one edition is tried. Its parts are deleted a moment before the next head is put.
+/// How often one edition is tried. Its parts can be deleted before the next head shows.
 const ATTEMPTS: usize = 6;
 /// How many editions are tried, if each is replaced while it is read.
 const EDITIONS: usize = 16;
@@ -99,7 +99,8 @@ impl<'a> Reader<'a> {
 
     async fn read_edition(&self, edition: Edition, holder: usize, sink: &dyn Sink) -> Result<u64> {
         let gone = || {
-            Error::Invalid("the linked document has been deleted, or has outgrown its link".into())
+            let why = "the linked document has been deleted, has outgrown its link, or has a new version that is not ready";
+            Error::Invalid(why.into())
         };
         let mut size = 0;
         for (index, hash) in edition.parts.ok_or_else(gone)?.into_iter().enumerate() {

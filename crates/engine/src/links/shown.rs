@@ -4,10 +4,13 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{
-    DocId, DocPath,
+    DocId, DocPath, VersionId,
+    enrolment::Role,
     link::LinkId,
+    remark::{Keep, Kind, Remark},
     snapshot::{Inventory, Mark},
 };
+use serde::{Deserialize, Serialize};
 
 use super::Kept;
 use crate::{Grounds, LinkStage, Result, Revision, Space, VersionRef};
@@ -15,6 +18,22 @@ use crate::{Grounds, LinkStage, Result, Revision, Space, VersionRef};
 /// A file that is replaced and renamed in one step is saved as a deletion and a new document. Its
 /// upload may part the two by this many seconds.
 const RENAME_SECONDS: u64 = 3600;
+
+/// A keeper's word that a link shows this deletion, and that no store has any part of it.
+#[derive(Serialize, Deserialize)]
+struct Blank {
+    link: LinkId,
+    deletion: VersionId,
+}
+
+impl Remark for Blank {
+    const KIND: Kind = Kind::new(270, Role::Writer, Keep::Latest);
+    type Subject = LinkId;
+
+    fn subject(&self) -> LinkId {
+        self.link
+    }
+}
 
 /// What became of a version.
 #[derive(Default)]
@@ -60,11 +79,37 @@ impl Space {
             }
         } else if self.heirs_of_shared(kept)?.files.iter().any(|one| one.version.doc == doc) {
             return Ok(Some(Grounds::AsShared));
-        } else if may_have_become(&self.history(kept.doc)?, history) {
+        } else if may_have_become(&self.history(kept.doc)?, history) && !self.is_said_blank(kept)? {
             return Ok(Some(Grounds::UntilRenewed));
         }
         marks.extend(self.mark_to_show(kept)?);
         Ok(contents(history).any(|it| marks.contains(&it)).then_some(Grounds::AsCopy))
+    }
+
+    /// Tells the devices that cannot look that a link has nothing left, if its sole edition is a deletion.
+    #[boxed]
+    pub(super) async fn tell_if_blank(&self, link: LinkId, shown: VersionId) -> Result<()> {
+        let kept = self.with(|state| {
+            let may_tell = state.takes_remarks() && state.require_writer().is_ok();
+            Kept::of(state, state.links.all.get(&link).filter(|_| may_tell)?)
+        });
+        let Some(kept) = kept.filter(|it| it.followed().is_none()) else { return Ok(()) };
+        if self.deletion_of(&kept)?.is_none_or(|it| it.id != shown) || self.is_said_blank(&kept)? {
+            return Ok(());
+        }
+        self.clock().sleep(self.staleness()).await;
+        self.remark(&Blank { link, deletion: shown }).await
+    }
+
+    fn is_said_blank(&self, kept: &Kept) -> Result<bool> {
+        let Some(deletion) = self.deletion_of(kept)? else { return Ok(false) };
+        Ok(self.with(|state| {
+            state.remarks.about::<Blank>(&kept.id).any(|it| {
+                it.value.deletion == deletion.id
+                    && state.is_confidant(it.author, kept.sharer)
+                    && !state.standing.revoked.contains(&it.author)
+            })
+        }))
     }
 
     /// Whether what a link should show is a version of this document, or has the bytes of one.

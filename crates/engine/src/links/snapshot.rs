@@ -92,7 +92,7 @@ impl Space {
         parts.put(key.pass().name, key.pass().seal(&pass, &mut self.rng())).await?;
         let edition =
             Edition { number: EDITION, version: VersionId::default(), parts: Some(hashes) };
-        self.put_head(ticket, &edition).await
+        self.put_head(ticket, &edition, false).await
     }
 
     pub(super) fn life_left(&self, snapshot: &Snapshot) -> Duration {
