@@ -361,6 +361,11 @@ impl Alarm {
     pub fn place_for(&self, device: DeviceId) -> Place {
         Place::derive(&self.0, "alarm", &device)
     }
+
+    /// Present in a place that was found empty at a store's URL, until an admin takes that for the store.
+    pub fn caveat(&self, store: StoreId) -> Place {
+        Place::derive(&self.0, "caveat", &store)
+    }
 }
 
 impl PairSecret {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     Name, StoreId,
-    card::{Card, Flaw, Sheet, Trail},
+    card::{Alarm, Card, Flaw, Sheet, Trail},
     keys::PairSecret,
     limits::SMALL_RECORD_BYTES_MAX,
     pickup::{Notice, Ticket, write_quorum},
@@ -29,8 +29,8 @@ use crate::{
 /// The most pickups that are followed. A thief could lay any number of trails.
 const PICKUPS_MAX: usize = 1024;
 
-const ELSEWHERE: &str = "it shows nothing of the device, as if its disk were not mounted; if it was wiped, \
-    an admin has to finish this";
+const ELSEWHERE: &str = "it shows nothing of the device, or was found empty before, as if its disk were not \
+    mounted; if it was wiped, an admin has to finish this";
 
 /// Why a card cannot say that its device is cut off from a space.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,6 +73,8 @@ pub(super) struct Cut<'a> {
     reach: Reach,
     pair: PairSecret,
     pickups: Vec<Pickup>,
+    /// Names the caveat in a place that has been refilled, and may not be the store.
+    alarm: Option<Alarm>,
     /// The notices' names of the pickups that were found, in this attempt or an earlier one, and the
     /// shares' names for the stores on which they were.
     seen: &'a Mutex<BTreeSet<Name>>,
@@ -102,7 +104,8 @@ impl<'a> Cut<'a> {
             may_be_present: *ticket == sheet.present,
         });
         let latest = (sheet.is_latest.then(|| sheet.present.clone()), sheet.announced);
-        Self { reach, pair, pickups: pickups.collect(), seen, latest, doubt: None }
+        let alarm = sheet.audience.as_ref().map(|it| it.alarm.clone());
+        Self { reach, pair, pickups: pickups.collect(), alarm, seen, latest, doubt: None }
     }
 
     /// Destroys every pickup that it can, and succeeds only if the device is then cut off, but for its sheet's flaw.
@@ -116,8 +119,7 @@ impl<'a> Cut<'a> {
                 looks = self.look().await;
             }
             // A pickup whose store is out must not save the others.
-            let removals =
-                self.pickups.iter().zip(looks).map(|(it, look)| self.remove(&it.ticket, look));
+            let removals = self.pickups.iter().zip(looks).map(|(it, look)| self.remove(it, look));
             let removals = join_all(Vec::from_iter(removals)).await;
             let deleted = Result::<Vec<_>>::from_iter(removals)?.concat();
             let (reach, stores) = (self.reach.clone(), deleted.iter().map(|it| it.0).collect());
@@ -125,7 +127,6 @@ impl<'a> Cut<'a> {
                 futures::join!(self.wait_out(deleted), can_undelete(&reach, stores));
             if is_all? {
                 self.verdict(has_left)?;
-                self.require_right_places()?;
                 return if undeletes? { Err(Doubt::Flaw(Flaw::Undelete)) } else { Ok(()) };
             }
         }
@@ -156,33 +157,64 @@ impl<'a> Cut<'a> {
         Ok(())
     }
 
-    async fn remove(&self, ticket: &Ticket, look: Result<()>) -> Result<Vec<(StoreId, Name)>> {
+    async fn remove(&self, pickup: &Pickup, look: Result<()>) -> Result<Vec<(StoreId, Name)>> {
         look?;
-        let (homes, place) = (self.reach.existing(&ticket.homes), ticket.notice());
-        let needed = write_quorum(ticket.homes.len()).min(homes.len());
-        let shown = match self.was_seen(ticket) {
+        let (ticket, homes) = (&pickup.ticket, self.reach.existing(&pickup.ticket.homes));
+        let (needed, was_seen) =
+            (write_quorum(ticket.homes.len()).min(homes.len()), self.was_seen(ticket));
+        let shown = match was_seen {
             true => self.homes_that_show(ticket, &homes, needed).await,
             false => Vec::new(),
         };
-        let homes = if shown.len() >= needed { shown.clone() } else { homes };
-        let notice = async {
-            // Anywhere else it would make the next attempt take that place for the store.
-            if !shown.is_empty() {
-                // A full store refuses it, and the cut-off holds without.
-                let sealed = place.seal(&Notice, &mut self.reach.runtime().rng());
-                let _ = self
-                    .reach
-                    .put_until(
-                        &Cover::READ_LEASE,
-                        &shown,
-                        place.name,
-                        sealed,
-                        needed.min(shown.len()),
-                    )
-                    .await;
-            }
+        if shown.len() >= needed {
+            return self.erase(ticket, &shown, &shown, needed).await;
+        }
+        if !(pickup.may_be_present && was_seen) {
+            return self.erase(ticket, &shown, &homes, needed).await;
+        }
+        let rest = Vec::from_iter(homes.into_iter().filter(|it| !shown.contains(it)));
+        let elsewhere = StoreError { kind: StoreErrorKind::Unreachable, message: ELSEWHERE.into() };
+        let (url, cause) =
+            (self.reach.url(rest[0]), self.reach.trouble(rest[0]).unwrap_or(elsewhere));
+        // A share that went unseen would leave nothing to know its store by. One beside a caveat shows nothing.
+        let mut homes = shown.clone();
+        for home in rest.into_iter().filter(|it| self.reach.trouble(*it).is_none()) {
+            homes.extend((self.has_caveat(home).await == Ok(true)).then_some(home));
+        }
+        self.erase(ticket, &shown, &homes, homes.len()).await?;
+        Err(Error::Unavailable { url, cause })
+    }
+
+    /// Deletes a pickup's shares from `homes`, and leaves its notice on the `shown` ones. Anywhere else
+    /// that would make the next attempt take the place for the store.
+    async fn erase(
+        &self,
+        ticket: &Ticket,
+        shown: &[StoreId],
+        homes: &[StoreId],
+        needed: usize,
+    ) -> Result<Vec<(StoreId, Name)>> {
+        let (place, cover) = (ticket.notice(), Cover::READ_LEASE);
+        let sealed = place.seal(&Notice, &mut self.reach.runtime().rng());
+        let lacks_room = async || {
+            let put = || {
+                self.reach.put_until(
+                    &cover,
+                    shown,
+                    place.name,
+                    sealed.clone(),
+                    needed.min(shown.len()),
+                )
+            };
+            !shown.is_empty() && put().await.is_err_and(|error| error.is_full())
         };
-        futures::join!(notice, self.reach.erase_shares(ticket, &homes, needed)).1
+        let (was_full, deleted) =
+            futures::join!(lacks_room(), self.reach.erase_shares(ticket, homes, needed));
+        if was_full {
+            // The shares have made a little room. The cut-off holds without a notice.
+            lacks_room().await;
+        }
+        deleted
     }
 
     /// Those of a pickup's homes that show something of the device. It waits little once `needed` have.
@@ -197,8 +229,11 @@ impl<'a> Cut<'a> {
             for (share, notice) in self.names_on(home).filter(|_| !self.has_shown(home)) {
                 let get =
                     |name| self.reach.get(home, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-                let (found, told) = futures::join!(get(share), get(notice));
-                if [found, told].into_iter().flatten().flatten().any(|bytes| !bytes.is_empty()) {
+                let (found, told, has_caveat) =
+                    futures::join!(get(share), get(notice), self.has_caveat(home));
+                if has_caveat == Ok(false)
+                    && [found, told].into_iter().flatten().flatten().any(|bytes| !bytes.is_empty())
+                {
                     self.seen.lock().insert(share);
                 }
             }
@@ -207,6 +242,12 @@ impl<'a> Cut<'a> {
         while self.shown_homes(ticket).len() < needed && looks.next().await.is_some() {}
         self.reach.runtime().timeout(STRAGGLER_TIME, looks.count()).await;
         self.shown_homes(ticket)
+    }
+
+    async fn has_caveat(&self, home: StoreId) -> Result<bool> {
+        let Some(place) = self.alarm.as_ref().map(|it| it.caveat(home)) else { return Ok(false) };
+        let found = self.reach.get(home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+        Ok(found.await?.is_some_and(|bytes| place.open::<()>(bytes).is_ok()))
     }
 
     /// The names of each pickup's share and notice on a store.
@@ -224,24 +265,6 @@ impl<'a> Cut<'a> {
 
     fn shown_homes(&self, ticket: &Ticket) -> Vec<StoreId> {
         self.reach.existing(&ticket.homes).into_iter().filter(|it| self.has_shown(*it)).collect()
-    }
-
-    /// Fails if a pickup's removal rests on a store that has shown nothing of the device.
-    fn require_right_places(&self) -> Result<()> {
-        let present =
-            self.pickups.iter().filter(|it| it.may_be_present && self.was_seen(&it.ticket));
-        for Pickup { ticket, .. } in present {
-            let (mut blank, shown) = (self.reach.existing(&ticket.homes), self.shown_homes(ticket));
-            if shown.len() >= write_quorum(ticket.homes.len()).min(blank.len()) {
-                continue;
-            }
-            blank.retain(|home| !shown.contains(home));
-            let elsewhere =
-                StoreError { kind: StoreErrorKind::Unreachable, message: ELSEWHERE.into() };
-            let cause = self.reach.trouble(blank[0]).unwrap_or(elsewhere);
-            return Err(Error::Unavailable { url: self.reach.url(blank[0]), cause });
-        }
-        Ok(())
     }
 
     /// Waits until no lease rests on these shares. Says `false` if another pickup has turned up.

@@ -1,13 +1,13 @@
 //! Destroying this device's own pickups: all of them before a journey, or all but a new one.
 
 use cranny_format::{
-    DeviceId,
+    DeviceId, StoreId,
     enrolment::{Profile, Role},
     keys::DeviceKeys,
     pickup::{Anchor, Ticket, write_quorum},
 };
 use cranny_protocol::witness::InviteId;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 
 use super::{
     join::is_still_usable,
@@ -31,6 +31,8 @@ pub enum Hindrance {
     /// Too few of the stores that keep its pickups answer. One that is half destroyed no longer opens,
     /// so the device could never learn that the rest is gone for good.
     StoreOut,
+    /// One of those was found empty, so its disk may be away, and keep a share.
+    StoreBlank,
     /// It is a lender, whose key to the vault would go with its database.
     Lender,
 }
@@ -80,6 +82,7 @@ impl Space {
         tickets.dedup_by(|a, b| a.homes == b.homes);
         let looks = tickets.iter().map(|ticket| self.reach_homes_of(ticket));
         match try_concurrently(tickets.len(), looks).await {
+            Err(error) if error.is_blank_place() => return Ok(Some(Hindrance::StoreBlank)),
             Err(Error::Unavailable { .. }) => return Ok(Some(Hindrance::StoreOut)),
             reached => reached?,
         };
@@ -147,10 +150,13 @@ impl Space {
         Ok(entries)
     }
 
-    /// Fails unless enough of the stores that keep a pickup answer to destroy it.
+    /// Fails unless enough of the stores that keep a pickup answer to destroy it, and are the right places.
     async fn reach_homes_of(&self, ticket: &Ticket) -> Result<()> {
         let (homes, name) = (self.reach.existing(&ticket.homes), ticket.notice().name);
-        let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Control));
+        let looks = homes.iter().map(|&home| async move {
+            self.reach.holds(home, name, Traffic::Control).await?;
+            self.require_own_contents(home).await
+        });
         let mut looks = FuturesUnordered::from_iter(looks);
         let mut missing = write_quorum(ticket.homes.len()).min(homes.len());
         while missing > 0 {
@@ -241,7 +247,8 @@ impl Space {
             }
         }
         let reach = Reach::new(env.clone(), &last.homes, None);
-        let deleted = reach.delete_shares(&last.ticket).await;
+        // The places were looked at while the space could still be opened.
+        let deleted = reach.delete_shares(&last.ticket, &|_| Box::pin(async { Ok(()) })).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
@@ -318,11 +325,16 @@ impl Space {
             let forward =
                 self.reach.delete_all(&ticket.homes, ticket.forward_name(), Traffic::Control);
             // One that stays leads only to a pickup that is destroyed too.
-            let (deleted, _) = tokio::join!(biased; self.reach.delete_shares(ticket), forward);
+            let (deleted, _) = tokio::join!(biased; self.delete_shares(ticket), forward);
             // A retired one is gone already, unless a backup has brought it back, which admins sweep.
             if unretired.contains(ticket) { deleted } else { Ok(()) }
         });
         concurrently(tickets.len().max(1), deletions).await.into_iter().collect()
+    }
+
+    /// Destroys a pickup of this device's, other than the one that gives it its lease.
+    pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
+        self.reach.delete_shares(ticket, &|home| Box::pin(self.require_own_contents(home))).await
     }
 
     /// Whether no disk can open the space as a device that is still in the roster, as after a journey.
@@ -364,13 +376,18 @@ impl Reach {
     /// A repair takes the first share that goes for a lost one. It puts another, waits S and looks for
     /// the rest. This waits S after the last deletion and reads all back, so one of them sees the other.
     #[boxed]
-    pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
+    async fn delete_shares<'a>(
+        &'a self,
+        ticket: &'a Ticket,
+        require_right_place: &'a (dyn Fn(StoreId) -> BoxFuture<'a, Result<()>> + Sync),
+    ) -> Result<()> {
         let existing = self.existing(&ticket.homes);
         let staleness = existing.iter().filter_map(|home| Some(self.spec(*home)?.staleness)).max();
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
         let deletions = Vec::from_iter(shares.map(|(index, home)| async move {
             let name = ticket.share_name(index);
-            self.delete(*home, name, Traffic::Control).await.map(|()| (*home, name))
+            let (is_right, deleted) = tokio::join!(biased; require_right_place(*home), self.delete(*home, name, Traffic::Control));
+            deleted.and(is_right).map(|()| (*home, name))
         }));
         let enough = |mut outcomes: Vec<Result<()>>| {
             outcomes.sort_by_key(Result::is_err);
@@ -381,10 +398,10 @@ impl Reach {
         self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
         let looks = Vec::from_iter(deleted.into_iter().map(|deleted| async move {
             let (home, name) = deleted?;
-            match self.holds(home, name, Traffic::Control).await {
-                Ok(false) => Ok(()),
-                _ => self.delete(home, name, Traffic::Control).await,
+            if self.holds(home, name, Traffic::Control).await != Ok(false) {
+                self.delete(home, name, Traffic::Control).await?;
             }
+            require_right_place(home).await
         }));
         enough(concurrently(ticket.homes.len(), looks).await)
     }

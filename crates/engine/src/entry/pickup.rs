@@ -291,6 +291,14 @@ impl Space {
         }
         // So can a home's refusal of the last announcement.
         self.spread_own_log().await?;
+        for (index, home) in old.ticket.homes.iter().enumerate() {
+            let share = old.ticket.share_name(index);
+            if top.stratum.homes.contains(home)
+                && !self.reach.holds(*home, share, Traffic::Control).await?
+            {
+                self.warn_cards_if_blank(*home).await?;
+            }
+        }
         let homes: Vec<_> =
             top.stratum.homes.iter().filter_map(|home| self.reach.spec(*home)).collect();
         let lease = suitable_lease(&self.reach, &homes, top.settings.lease).await?;

@@ -145,7 +145,9 @@ impl Space {
     /// Whether enough of a pickup's stores seem to be up to destroy it.
     pub(super) fn is_in_reach(&self, ticket: &Ticket) -> bool {
         let homes = self.reach.existing(&ticket.homes);
-        let up = homes.iter().filter(|home| self.reach.trouble(**home).is_none());
+        let up = homes
+            .iter()
+            .filter(|home| self.reach.trouble(**home).is_none() && !self.was_found_blank(**home));
         up.count() >= write_quorum(ticket.homes.len()).min(homes.len())
     }
 
@@ -159,7 +161,7 @@ impl Space {
         }
         let _needed = self.need_stores_of_late_joiner(self.me, &self.tickets(self.me)?.1);
         for ticket in outgrown {
-            match self.reach.delete_shares(&ticket).await {
+            match self.delete_shares(&ticket).await {
                 Ok(()) => destroyed.push(ticket),
                 // A former home may be off for good, which is no trouble of this device's.
                 Err(Error::Unavailable { .. }) if !self.is_in_reach(&ticket) => {

@@ -25,6 +25,8 @@ const REQUESTS_AT_ONCE: usize = 32;
 const ATTEMPTS: usize = 5;
 /// How long a saved manifest may take to reach every running device.
 const NEWS_TIME: Duration = Duration::from_secs(30);
+/// How long a link is left alone, and holds up no other work, if its store may be another place.
+const BLANK_PLACE_PAUSE: Duration = Duration::from_secs(8);
 
 impl Space {
     /// Takes the first step for the user's requests to unshare, which no other duty's trouble holds up.
@@ -85,7 +87,17 @@ impl Space {
             if let Some(ticket) = self.link_ticket(kept) {
                 let was_removed = kept.is_reported || self.awaits_cancellation(kept)?;
                 if !was_removed || kept.row.unswept || self.is_still_there(&ticket).await? {
-                    self.remove_link(&ticket).await?;
+                    match self.remove_from_right_places(kept, &ticket).await {
+                        Err(error) if error.is_blank_place() => {
+                            let step =
+                                format!("a store to show that it is the right place: {error}");
+                            let due = self.now() + BLANK_PLACE_PAUSE;
+                            self.keeper.held_up.lock().insert(kept.id, (due, step));
+                            return Ok(None);
+                        }
+                        removed => removed?,
+                    }
+                    self.keeper.held_up.lock().remove(&kept.id);
                 }
                 if !self.is_end_final(kept, &ticket).await? {
                     return Ok(None);
@@ -192,6 +204,21 @@ impl Space {
         let looks =
             copies.into_iter().map(|(store, name)| self.reach.holds(store, name, Traffic::Move));
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
+    }
+
+    async fn remove_from_right_places(&self, kept: &Kept, ticket: &Ticket) -> Result<()> {
+        let look = async || {
+            let stores = self.reach.existing(&ticket.homes);
+            let looks = Vec::from_iter(stores.iter().map(|it| self.require_own_contents(*it)));
+            try_concurrently(REQUESTS_AT_ONCE, looks).await.map(drop)
+        };
+        if self.keeper.held_up.lock().contains_key(&kept.id) {
+            // It has been deleted from whatever place answers.
+            look().await?;
+        }
+        let (before, removed) = tokio::join!(biased; look(), self.remove_link(ticket));
+        removed.and(before)?;
+        look().await
     }
 
     async fn remove_link(&self, ticket: &Ticket) -> Result<()> {

@@ -4,7 +4,11 @@
 //! also later. A wrong home shows at once. A store for content only holds no log or pickup, and may hold
 //! the only copies, so it has to show the space again and again.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cranny_format::{StoreId, layout::Layout};
 use parking_lot::Mutex;
@@ -26,9 +30,13 @@ const OTHER_DRIVE: &str = "it shows this device nothing of the space, as if that
     account or had another disk there; mend that, and start Cranny again. If the store was wiped, run \
     `cranny store restored FOLDER URL` on an admin's device";
 
-/// For each store, the turn at checking it, and the latest outcome.
+/// What this run has found of its stores' places.
 #[derive(Default)]
-pub(crate) struct PlaceChecks(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Outcome>>>>);
+pub(crate) struct PlaceChecks {
+    /// For each store, the turn at checking it, and the latest outcome.
+    outcomes: Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Outcome>>>>,
+    pub(super) found_blank: Mutex<BTreeSet<StoreId>>,
+}
 
 #[derive(Default)]
 struct Outcome {
@@ -38,7 +46,7 @@ struct Outcome {
 
 impl PlaceChecks {
     fn of(&self, store: StoreId) -> Arc<tokio::sync::Mutex<Outcome>> {
-        self.0.lock().entry(store).or_default().clone()
+        self.outcomes.lock().entry(store).or_default().clone()
     }
 }
 

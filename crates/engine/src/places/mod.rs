@@ -4,6 +4,7 @@
 //! other objects wherever its URL leads. A sign is put only after [a look](Space::look_at_place), so a place
 //! that had none is [suspected](crate::state::places) before a refill makes it look like the store.
 
+mod claims;
 mod guard;
 mod sameness;
 
@@ -26,7 +27,10 @@ use crate::{
     Error, Result, Space, Traffic,
     logs::Draft,
     reach::Cover,
-    state::{State, places::Places},
+    state::{
+        State,
+        places::{Places, tag_bytes, tag_name},
+    },
 };
 
 /// How many epochs' markers are asked for. A store misses those of the time that it was out.
@@ -42,6 +46,18 @@ pub(crate) enum Sight {
     Blank,
     /// The store's own contents, where this device had found a blank place.
     Back,
+}
+
+/// A [`Sight`], and what it rests on.
+struct Glimpse {
+    sight: Sight,
+    /// Whether the place has the tag of this device, and of any admin.
+    has_own_tag: bool,
+    has_tag: bool,
+}
+
+impl Glimpse {
+    const SPACE: Self = Self { sight: Sight::Space, has_own_tag: false, has_tag: false };
 }
 
 impl State {
@@ -61,37 +77,59 @@ impl Space {
     /// Finds out whether a store's URL leads to the space, and suspects the store if it may not.
     #[boxed]
     pub(crate) async fn look_at_place(&self, store: StoreId) -> Result<Sight> {
-        // The read lease rests on a sole home's share.
-        let homes =
-            self.reach.anchor().map_or(self.top().stratum.homes.clone(), |it| it.ticket.homes);
-        if homes == [store] || !self.with(|it| it.is_live_store(store)) {
-            return Ok(Sight::Space);
+        let Glimpse { sight, has_own_tag, .. } = self.judge_place(store).await?;
+        if sight == Sight::Blank && !(has_own_tag && self.suspects_itself(store)) {
+            self.suspect_blank(store).await?;
+        } else if sight == Sight::Space && self.with(|state| state.has_spent_tag(store)) {
+            // Another admin may have accepted the place just before this one left its caveat there.
+            self.remove_caveat(store).await?;
+            self.update(|state, update| {
+                if state.has_spent_tag(store) {
+                    state.places.edit(update, |places| places.forget_tag(store));
+                }
+                Ok(())
+            })?;
+        }
+        Ok(sight)
+    }
+
+    /// The same look, which suspects nothing and leaves nothing in the place.
+    #[boxed]
+    async fn judge_place(&self, store: StoreId) -> Result<Glimpse> {
+        if self.is_sole_home(store) || !self.with(|it| it.is_live_store(store)) {
+            return Ok(Glimpse::SPACE);
         }
         if self.is_own_drive(store) {
-            return self.require_right_place(store).await.map(|()| Sight::Space);
+            return self.require_right_place(store).await.map(|()| Glimpse::SPACE);
         }
         if self.with(|it| it.awaits_first_marker(store) && !it.restores.has_count_on(store)) {
             self.vouch_for(store)?;
             self.accept_place(store)?;
         }
-        let is_suspect = || self.with(|it| !it.own_suspicions_of(store, Fault::Blank).is_empty());
-        let expected = if is_suspect() { Sight::Blank } else { Sight::Space };
-        let (mut sight, mut is_tagged) = self.glimpse(store).await?;
-        if sight == Sight::Blank
-            && !is_tagged
-            && !is_suspect()
+        let expected = if self.suspects_itself(store) { Sight::Blank } else { Sight::Space };
+        let first = self.glimpse(store).await?;
+        if first.sight == Sight::Blank
+            && !first.has_tag
+            && !self.suspects_itself(store)
             && self.are_markers_erased(store).await
         {
-            return self.vouch_for(store).map(|()| Sight::Space);
+            return self.vouch_for(store).map(|()| Glimpse::SPACE);
         }
-        if sight != expected {
-            self.pause_between_looks(&[store]).await;
-            (sight, is_tagged) = self.glimpse(store).await?;
+        if first.sight == expected {
+            return Ok(first);
         }
-        if sight == Sight::Blank && !(is_tagged && is_suspect()) {
-            self.suspect_blank(store).await?;
-        }
-        Ok(sight)
+        self.pause_between_looks(&[store]).await;
+        self.glimpse(store).await
+    }
+
+    /// The read lease rests on a sole home's share.
+    fn is_sole_home(&self, store: StoreId) -> bool {
+        self.reach.anchor().map_or(self.top().stratum.homes.clone(), |it| it.ticket.homes)
+            == [store]
+    }
+
+    fn suspects_itself(&self, store: StoreId) -> bool {
+        self.with(|it| !it.own_suspicions_of(store, Fault::Blank).is_empty())
     }
 
     /// Puts the newest epoch's marker on a store.
@@ -119,6 +157,7 @@ impl Space {
             .await?;
         if is_vouched {
             self.trust_until_marker_shows(store).await;
+            self.remove_caveat(store).await?;
         }
         self.edit_places(|places| _ = places.vouched.remove(&store))
     }
@@ -167,9 +206,11 @@ impl Space {
 
     /// Takes the place that a store's URL leads to for the store.
     pub(crate) fn accept_place(&self, store: StoreId) -> Result<()> {
-        let over = self.with(|state| state.suspicions_of(store, Fault::Blank));
+        let (over, stand_ins) = self
+            .with(|state| (state.suspicions_of(store, Fault::Blank), state.stand_ins_of(store)));
         self.edit_places(|places| {
             places.settle(&over);
+            places.accept(&stand_ins);
             places.returned.remove(&store);
         })
     }
@@ -186,29 +227,36 @@ impl Space {
         })
     }
 
-    /// One look, whose answers may be stale. It also says whether the place has this device's tag.
-    async fn glimpse(&self, store: StoreId) -> Result<(Sight, bool)> {
-        let (is_suspect, tag, is_vouched) = self.with(|state| {
-            let Places { tags, returned, vouched, .. } = &state.places;
-            let is_suspect = !state.own_suspicions_of(store, Fault::Blank).is_empty();
-            let tag = tags.get(&store).filter(|_| is_suspect || returned.contains(&store));
-            (is_suspect, tag.copied(), vouched.contains(&store))
+    /// One look, whose answers may be stale.
+    async fn glimpse(&self, store: StoreId) -> Result<Glimpse> {
+        let is_suspect = self.suspects_itself(store);
+        let (own, told, is_vouched) = self.with(|state| {
+            let Places { tags, vouched, .. } = &state.places;
+            (tags.get(&store).copied(), state.stand_ins_of(store), vouched.contains(&store))
         });
         if is_vouched {
             if self.serves_intact::<()>(store, &self.top().stratum.key.marker()).await? {
+                if self.with(State::is_acting_admin) {
+                    self.remove_caveat(store).await?;
+                }
                 self.edit_places(|places| _ = places.vouched.remove(&store))?;
             }
-            return Ok((Sight::Space, false));
+            return Ok(Glimpse::SPACE);
         }
-        // The tag is put before any sign, so it is asked for last.
+        // A tag is put before any sign, so it is asked for last.
         let has_sign = self.serves_a_sign(store).await?;
-        if let Some(tag) = tag
-            && self.reach.holds(store, tag, Traffic::Control).await?
-        {
-            return Ok((Sight::Blank, true));
+        let own = own.map(|secret| tag_name(&tag_bytes(secret)));
+        let mut names = Vec::from_iter(own.filter(|_| is_suspect));
+        names.extend(told.iter().map(|it| it.tag));
+        for name in names {
+            let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+            if self.reach.promptly(store, get).await?.is_some_and(|it| tag_name(&it) == name) {
+                let has_own_tag = own == Some(name);
+                return Ok(Glimpse { sight: Sight::Blank, has_own_tag, has_tag: true });
+            }
         }
         let shown = if is_suspect { Sight::Back } else { Sight::Space };
-        Ok((if has_sign { shown } else { Sight::Blank }, false))
+        Ok(Glimpse { sight: if has_sign { shown } else { Sight::Blank }, ..Glimpse::SPACE })
     }
 
     async fn serves_a_sign(&self, store: StoreId) -> Result<bool> {
@@ -259,16 +307,22 @@ impl Space {
             if state.places.vouched.contains(&store) {
                 return Ok(None);
             }
+            if state.has_spent_tag(store) {
+                state.places.edit(update, |places| places.forget_tag(store));
+            }
             state.suspect(update, store, Fault::Blank, nonce);
             state.places.edit(update, |places| {
                 places.tags.entry(store).or_insert(fresh);
-                places.returned.remove(&store);
             });
             Ok(Some(state.places.tags[&store])
                 .filter(|_| !state.is_kit() && state.is_acting_admin()))
         })?;
-        let Some(tag) = tag else { return Ok(()) };
-        match self.reach.put(&Cover::READ_LEASE, store, tag, TRIAL, Traffic::Control).await {
+        let Some(tag) = tag.map(tag_bytes) else { return Ok(()) };
+        let puts = async {
+            self.put_caveat(store).await?;
+            self.reach.put(&Cover::READ_LEASE, store, tag_name(&tag), tag, Traffic::Control).await
+        };
+        match puts.await {
             // A full store takes no sign either, and must not hold up a cut-off.
             Err(error) if !error.is_full() => Err(error),
             _ => self.tell_of_places(State::untold_suspicions).await,

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use cranny_format::{
     DeviceId, Format, Hash, Name, StoreId, encode,
     enrolment::Role,
@@ -25,7 +26,7 @@ use crate::{
 pub(crate) struct Places {
     /// Stores that have reason to show nothing yet: they are new, or declared wiped, or being emptied.
     pub vouched: BTreeSet<StoreId>,
-    /// The name of the object by which this device knows each store's blank place again.
+    /// The secret of the tag by which this device knows each store's blank place again.
     pub tags: BTreeMap<StoreId, Name>,
     /// The stores whose own contents came back, so that the tagged place is known to be another.
     pub returned: BTreeSet<StoreId>,
@@ -51,7 +52,33 @@ pub(crate) struct Suspicion {
     nonce: u64,
 }
 
-/// An admin's word that a [`Suspicion`] is over.
+/// An admin's word that the place with this tag is not the store, since the store's own contents came back.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct StandIn {
+    store: StoreId,
+    pub tag: Name,
+}
+
+impl Remark for StandIn {
+    const KIND: Kind = Kind::new(271, Role::Admin, Keep::Latest);
+    type Subject = Hash;
+
+    fn subject(&self) -> Hash {
+        Hash::of(&encode(self))
+    }
+}
+
+/// What is stored of a tag.
+pub(crate) fn tag_bytes(secret: Name) -> Bytes {
+    encode(&(1_u8, secret)).into()
+}
+
+/// Every member is told this, and no thief can make the tag from it.
+pub(crate) fn tag_name(bytes: &[u8]) -> Name {
+    Name(Hash::of(bytes).0)
+}
+
+/// An admin's word that a [`Suspicion`] is over, or that a [`StandIn`] may be the store from now on.
 #[derive(Serialize, Deserialize)]
 struct Settled(Hash);
 
@@ -108,6 +135,20 @@ impl Places {
         self.settled.extend(over.iter().map(Suspicion::subject));
         self.suspicions.retain(|it| !over.contains(it));
     }
+
+    pub fn accept(&mut self, places: &[StandIn]) {
+        self.settled.extend(places.iter().map(StandIn::subject));
+    }
+
+    pub fn forget_tag(&mut self, store: StoreId) {
+        self.tags.remove(&store);
+        self.returned.remove(&store);
+    }
+
+    fn stand_ins(&self) -> impl Iterator<Item = StandIn> {
+        let tags = self.tags.iter().filter(|(store, _)| self.returned.contains(store));
+        tags.map(|(&store, secret)| StandIn { store, tag: tag_name(&tag_bytes(*secret)) })
+    }
 }
 
 impl State {
@@ -126,6 +167,25 @@ impl State {
     pub fn own_suspicions_of(&self, store: StoreId, fault: Fault) -> Vec<Suspicion> {
         let own = self.places.suspicions.iter().filter(|it| (it.store, it.fault) == (store, fault));
         own.filter(|it| self.is_open(it, &[])).cloned().collect()
+    }
+
+    /// The places that any admin knows to have stood in for a store, and that none has accepted since.
+    pub fn stand_ins_of(&self, store: StoreId) -> Vec<StandIn> {
+        let revoked = Vec::from_iter(self.standing.revoked.iter().copied());
+        let own = self.places.stand_ins().filter(|it| !self.is_told(&it.subject()));
+        let all = own.chain(self.remarks.all::<StandIn>().map(|it| it.value));
+        all.filter(|it| it.store == store && !self.is_settled(&it.subject(), &revoked)).collect()
+    }
+
+    /// Whether this device's tag lies in a place that has been accepted as the store.
+    pub fn has_spent_tag(&self, store: StoreId) -> bool {
+        self.places.tags.get(&store).is_some_and(|secret| {
+            let name = tag_name(&tag_bytes(*secret));
+            self.is_acting_admin()
+                && self.suspicions_of(store, Fault::Blank).is_empty()
+                && self.standing.top.stratum.stores.contains(&store)
+                && self.stand_ins_of(store).iter().all(|it| it.tag != name)
+        })
     }
 
     /// Suspects a store of keeping every epoch that is not known to be gone from it.
@@ -178,7 +238,13 @@ impl State {
                 && self.remarks.about::<Settled>(id).all(|it| it.author != self.me)
         };
         let settled = self.places.settled.iter().filter(is_due);
-        settled.map(|id| Fact::remark(&Settled(*id))).chain(self.untold_suspicions()).collect()
+        let may_tell = self.is_acting_admin() && self.takes_remarks();
+        let stand_ins =
+            self.places.stand_ins().filter(|it| may_tell && !self.is_told(&it.subject()));
+        let facts = stand_ins
+            .map(|it| Fact::remark(&it))
+            .chain(settled.map(|id| Fact::remark(&Settled(*id))));
+        facts.chain(self.untold_suspicions()).collect()
     }
 
     /// The part of that which holds revocations back.
@@ -207,8 +273,9 @@ impl State {
         self.standing.top.stratum.stores.iter().filter(|_| may_tell).filter_map(word).collect()
     }
 
-    fn is_told(&self, suspicion: &Hash) -> bool {
-        self.remarks.about::<Suspicion>(suspicion).next().is_some()
+    fn is_told(&self, id: &Hash) -> bool {
+        self.remarks.about::<Suspicion>(id).next().is_some()
+            || self.remarks.about::<StandIn>(id).next().is_some()
     }
 
     /// A device that is no admin can tell nobody, so its own last only until the admins have looked.
@@ -221,11 +288,14 @@ impl State {
         own.chain(told).filter(move |it| self.is_open(it, lost))
     }
 
-    /// The word of a `lost` device settles nothing.
     fn is_open(&self, suspicion: &Suspicion, lost: &[DeviceId]) -> bool {
         let (id, store) = (suspicion.subject(), self.standing.stores.get(&suspicion.store));
-        store.is_some_and(|it| it.state != StoreState::Destroyed)
-            && !self.places.settled.contains(&id)
-            && self.remarks.about::<Settled>(&id).all(|it| lost.contains(&it.author))
+        store.is_some_and(|it| it.state != StoreState::Destroyed) && !self.is_settled(&id, lost)
+    }
+
+    /// The word of a `lost` device settles nothing.
+    fn is_settled(&self, id: &Hash, lost: &[DeviceId]) -> bool {
+        self.places.settled.contains(id)
+            || self.remarks.about::<Settled>(id).any(|it| !lost.contains(&it.author))
     }
 }

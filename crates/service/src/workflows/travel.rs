@@ -517,6 +517,10 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
             "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
         ))
         .hint("Nothing was removed. Try again, or add --offline and have this device revoked. If that store is gone for good, an admin can say so with `cranny store destroyed`."),
+        Some(Hindrance::StoreBlank) => Failure::unfinished(format!(
+            "a store that keeps this device's keys to {folder} was found empty, as if its disk were not mounted, so they cannot be destroyed"
+        ))
+        .hint("Nothing was removed. Mount it and sync an admin's device, or add --offline and have this device revoked. If that store was wiped, an admin can say so with `cranny store restored`."),
         Some(Hindrance::NoWayBack) => Failure::error(format!(
             "no other device could let this one back into {folder} in its present role"
         ))
