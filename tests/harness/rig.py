@@ -102,6 +102,7 @@ class Store:
         self.states: dict[str, list[tuple[float, bytes | None]]] = {}
         self.log: list[Request] = []
         self.down = False
+        self.is_marked = True  # as `cranny serve` is, which tells its answers from a gateway's
         self.lock = threading.Lock()
         self.servers: list[ThreadingHTTPServer] = []
         self.url = self.door("direct")
@@ -129,6 +130,8 @@ class Store:
                 store.log.append(Request(time.monotonic(), who, self.command, name, status, len(body) + len(reply)))
                 with contextlib.suppress(OSError):
                     self.send_response(status)
+                    if store.is_marked:
+                        self.send_header("Cache-Control", "no-store")
                     self.send_header("Content-Length", str(len(reply)))
                     self.end_headers()
                     self.wfile.write(reply)

@@ -190,6 +190,7 @@ class Connection(asyncio.Protocol):
         if "reset" in faults:
             self.transport.abort()
         elif "silent" not in faults and not self.transport.is_closing():
+            headers += b"Cache-Control: no-store\r\n"
             self.transport.write(b"HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s" % (status, headers, len(body), body))
 
 

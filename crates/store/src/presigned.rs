@@ -15,7 +15,7 @@ use hyper::Method;
 
 use crate::{
     Connector,
-    backend::{Presigning, Verb, Web},
+    backend::{Presigning, Verb, Web, accent::is_bare_absence},
     client::Client,
     http,
     trouble::unreachable,
@@ -101,8 +101,21 @@ impl Presigned {
 
     async fn send(&self, target: &str, limit: usize) -> Result<Option<Bytes>, StoreError> {
         let ((web, presigning), verb) = (self.backend(), Verb::Get { limit });
-        let request = http::request(Method::GET, target, Bytes::new())?;
-        let reply = web.client().send(request, verb.terms()).await?;
+        let get = |target: &str| {
+            let (request, terms) = (http::request(Method::GET, target, Bytes::new()), verb.terms());
+            async move { web.client().send(request?, terms).await }
+        };
+        let mut reply = get(target).await?;
+        if is_bare_absence(&reply) {
+            // A store refuses a wrong signature, and a gateway with no route does not look at it.
+            let unsigned = &target[..target.len() - SIGNATURE_DIGITS];
+            if is_bare_absence(&get(&[unsigned, &"0".repeat(SIGNATURE_DIGITS)].concat()).await?) {
+                return Err(unreachable(
+                    "something that is no store answers in its place (HTTP 404)",
+                ));
+            }
+            reply = get(target).await?;
+        }
         presigning.interpret(&verb, reply).map(|it| it.object).map_err(|it| it.error)
     }
 }

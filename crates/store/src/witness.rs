@@ -31,13 +31,22 @@ impl Witness {
         traffic: Traffic,
         ask: impl Fn(&'static str, Verb) -> F,
     ) -> Result<(), StoreError> {
+        self.share(traffic, check(ask)).await
+    }
+
+    /// The same, by another kind of check.
+    pub async fn share(
+        &self,
+        traffic: Traffic,
+        check: impl Future<Output = Result<(), StoreError>>,
+    ) -> Result<(), StoreError> {
         let called = Instant::now();
         let mut latest = self.0[traffic.lane()].lock().await;
         if let Some((_, outcome)) = latest.as_ref().filter(|(began, _)| *began > called) {
             return outcome.clone();
         }
         let began = Instant::now();
-        latest.insert((began, check(ask).await)).1.clone()
+        latest.insert((began, check.await)).1.clone()
     }
 }
 

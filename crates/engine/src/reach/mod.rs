@@ -54,6 +54,8 @@ use crate::{
 /// format allows. So those above this size are read only [`LARGE_READS_AT_ONCE`] at a time.
 const USUAL_RECORD_BYTES: usize = 512 << 10;
 const LARGE_READS_AT_ONCE: usize = 4;
+/// Stands for an object that is too large to read. Like any junk it opens as nothing, and proves nothing.
+const OVERSIZED: Bytes = Bytes::from_static(b"\x01oversized");
 
 /// The stores of one space as one device sees them. Clones share everything.
 #[derive(Clone)]
@@ -320,7 +322,7 @@ impl Reach {
         }
     }
 
-    /// Fetches from one store. An oversized object counts as tampering, and so as absent.
+    /// Fetches from one store. Only its "not found" is `None`: an oversized object comes as junk.
     async fn get_unleased(
         &self,
         store: StoreId,
@@ -331,7 +333,7 @@ impl Reach {
         match self.send_get(store, name, limit, traffic).await? {
             Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
                 self.report_tampering(store);
-                Ok(None)
+                Ok(Some(OVERSIZED))
             }
             result => self.record(store, result),
         }

@@ -1,6 +1,6 @@
 //! One attempt at one request, in each store's protocol.
 
-mod accent;
+pub(crate) mod accent;
 #[cfg(not(target_family = "wasm"))]
 mod file;
 #[cfg(not(target_family = "wasm"))]

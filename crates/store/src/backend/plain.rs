@@ -11,11 +11,14 @@ use hyper::{
 
 use super::{
     Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web,
-    accent::Accent,
+    accent::{Accent, is_bare_absence},
     random_key, trial,
     web::{self, Endpoint},
 };
-use crate::http::{Client, Reply, Request, Terms};
+use crate::{
+    http::{Client, Reply, Request, Terms},
+    witness::Witness,
+};
 
 /// Carries a test's label for the device, then a space and the kind of traffic.
 pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab");
@@ -28,6 +31,7 @@ pub(super) struct Plain {
     endpoint: Endpoint,
     token: String,
     accent: Accent,
+    witness: Witness,
     labels: [Option<HeaderValue>; 5],
 }
 
@@ -35,7 +39,13 @@ impl Plain {
     pub fn new(endpoint: Endpoint, token: &str, label: Option<&str>) -> Self {
         let labels = ["lease", "control", "content", "move", "repair"]
             .map(|traffic| format!("{} {traffic}", label?).try_into().ok());
-        Self { endpoint, token: token.to_owned(), accent: Accent::default(), labels }
+        Self {
+            endpoint,
+            token: token.to_owned(),
+            accent: Accent::default(),
+            witness: Witness::default(),
+            labels,
+        }
     }
 
     async fn exchange(
@@ -51,29 +61,19 @@ impl Plain {
         self.endpoint.client.send(request, verb.terms()).await.inspect(|it| self.accent.note(it))
     }
 
-    /// Settles a "not found" that may be a gateway's. That says the same to a deletion, and no store does.
-    async fn ask_again(
-        &self,
-        first: Reply,
-        key: &str,
-        verb: &Verb,
-        traffic: Traffic,
-    ) -> Result<Reply, Failure> {
-        self.accent.wait_to_hear().await;
-        if !self.accent.doubts(&first) {
-            return Ok(first);
+    /// Fails unless a bare "not found" was the store's. A gateway with no route says the same to a
+    /// deletion, and no store does.
+    async fn confirm_absence(&self, reply: &Reply, traffic: Traffic) -> Result<(), Failure> {
+        if self.accent.is_marked() {
+            return Err(web::failure(reply));
         }
-        if !self.accent.is_marked() {
-            let trial = self.exchange(&random_key(), &Verb::Delete, traffic).await?;
-            if !matches!(trial.status.as_u16(), 200 | 404) {
-                let reply = self.exchange(key, verb, traffic).await?;
-                self.accent.note_as_own(&reply);
-                if !self.accent.doubts(&reply) {
-                    return Ok(reply);
-                }
+        let trial = async {
+            match self.exchange(&random_key(), &Verb::Delete, traffic).await?.status.as_u16() {
+                200 | 404 => Err(web::failure(reply).error),
+                _ => Ok(()),
             }
-        }
-        Err(web::failure(&first))
+        };
+        Ok(self.witness.share(traffic, trial).await?)
     }
 
     async fn undeletes(&self, power: Power) -> Result<bool, Failure> {
@@ -103,8 +103,10 @@ impl Plain {
 impl Backend for Plain {
     async fn send(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<Answer, Failure> {
         let mut reply = self.exchange(key, verb, traffic).await?;
-        if matches!(verb, Verb::Get { .. }) && self.accent.doubts(&reply) {
-            reply = Box::pin(self.ask_again(reply, key, verb, traffic)).await?;
+        if matches!(verb, Verb::Get { .. }) && is_bare_absence(&reply) {
+            Box::pin(self.confirm_absence(&reply, traffic)).await?;
+            // The route may have come back in between.
+            reply = self.exchange(key, verb, traffic).await?;
         }
         self.interpret(verb, reply)
     }

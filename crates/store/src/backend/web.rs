@@ -89,6 +89,29 @@ impl Endpoint {
         }
         is_granted(&reply)
     }
+
+    /// Whether a WebDAV folder above this one, when it is listed to any depth, may show the objects.
+    #[boxed]
+    pub async fn lists_from_above(&self, power: Power) -> Result<bool, Failure> {
+        for (slash, _) in self.path.trim_end_matches('/').rmatch_indices('/') {
+            let method = "PROPFIND".parse().expect("that is a valid method");
+            let mut request = self.request(method, &self.path[..=slash], Bytes::new())?;
+            request.headers_mut().insert("depth", HeaderValue::from_static("infinity"));
+            if power == Power::ListOpenly {
+                request.headers_mut().remove(header::AUTHORIZATION);
+            }
+            let reply = self.client.send(request, Terms::GLANCE).await?;
+            let is_cut_short = reply.body.len() >= Terms::GLANCE.limit;
+            match reply.status.as_u16() {
+                207 if is_cut_short || names_an_object(&reply.body) => return Ok(true),
+                // The login ends here, and servers punish failed ones.
+                401 => break,
+                429 | 503 => return Err(failure(&reply)),
+                _ => {}
+            }
+        }
+        Ok(false)
+    }
 }
 
 /// Sends half of a put.

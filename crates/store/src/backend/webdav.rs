@@ -77,7 +77,12 @@ impl Backend for WebDav {
     }
 
     fn trials(&self, power: Power) -> Vec<Trial<'_>> {
-        let lists = |method| trial(move || self.endpoint.lists(method, power));
+        let lists = |method| {
+            trial(move || async move {
+                Ok(self.endpoint.lists(method, power).await?
+                    || method == "PROPFIND" && self.endpoint.lists_from_above(power).await?)
+            })
+        };
         match power {
             Power::ListOpenly if !self.endpoint.has_credential() => Vec::new(),
             Power::List | Power::ListOpenly => ["PROPFIND", "GET"].map(lists).into(),
