@@ -291,11 +291,9 @@ impl Space {
         }
         // So can a home's refusal of the last announcement.
         self.spread_own_log().await?;
-        for (index, home) in old.ticket.homes.iter().enumerate() {
-            let share = old.ticket.share_name(index);
-            if top.stratum.homes.contains(home)
-                && !self.reach.holds(*home, share, Traffic::Control).await?
-            {
+        for home in old.ticket.homes.iter().filter(|it| top.stratum.homes.contains(it)) {
+            // A command may not have asked each home for its share yet.
+            if !keeps_backups || self.reach.discounted().contains(home) {
                 self.warn_cards_if_blank(*home).await?;
             }
         }

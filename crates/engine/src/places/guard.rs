@@ -1,4 +1,4 @@
-//! The check that every put and deletion passes, where each device has a way of its own to a store.
+//! The check that every put and deletion passes, on a store for content only or under a login of its own.
 //!
 //! Some servers give each login a folder of its own, and a drive's remote can be signed in to any account,
 //! also later. A wrong home shows at once. A store for content only holds no log or pickup, and may hold
@@ -10,7 +10,9 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{StoreId, layout::Layout};
+use cranny_format::{StoreId, content_only::Size, layout::Layout};
+use cranny_protocol::revocation::Fault;
+use futures::future::join_all;
 use parking_lot::Mutex;
 
 use crate::{Error, Result, Space, StoreError, StoreErrorKind, Traffic, state::uploads};
@@ -27,7 +29,7 @@ pub(crate) const ELSEWHERE: &str = "this device's own login shows nothing of the
     terminal, and say so when it asks";
 
 const OTHER_DRIVE: &str = "it shows this device nothing of the space, as if that were signed in to another \
-    account or had another disk there; mend that, and start Cranny again. If the store was wiped, run \
+    account, or its disk were not mounted; mend that, and start Cranny again. If the store was wiped, run \
     `cranny store restored FOLDER URL` on an admin's device";
 
 /// What this run has found of its stores' places.
@@ -71,7 +73,7 @@ impl Space {
         }
         let login = match self.own_login(store) {
             Some(own) if !self.is_known_place(&own)? => Some(own),
-            _ if self.is_own_drive(store)
+            _ if self.reach.is_content_only(store)
                 && !self.with(|it| it.places.vouched.contains(&store)) =>
             {
                 None
@@ -83,7 +85,7 @@ impl Space {
         if self.now() >= outcome.until {
             let is_right = match &login {
                 Some(own) => self.is_same_place(own).await?,
-                None => self.is_right_drive(store).await?,
+                None => self.is_right_drive(store).await? || self.is_backed_up(store).await,
             };
             *outcome = Outcome { is_right, until: self.now() + RECHECK_PAUSE };
         }
@@ -103,7 +105,7 @@ impl Space {
 
     /// A drive that has just been given its first marker need not serve it yet.
     pub(super) async fn trust_until_marker_shows(&self, store: StoreId) {
-        if let Some(spec) = self.reach.spec(store).filter(|_| self.is_own_drive(store)) {
+        if let Some(spec) = self.reach.spec(store).filter(|it| it.content_only) {
             let until = self.now() + spec.staleness + RECHECK_PAUSE;
             *self.place_checks.of(store).lock().await = Outcome { is_right: true, until };
         }
@@ -113,6 +115,22 @@ impl Space {
     async fn is_right_drive(&self, store: StoreId) -> Result<bool> {
         let is_new_admin = self.with(|it| it.is_acting_admin() && !it.restores.has_count_on(store));
         Ok(self.serves_a_sign(store).await? || is_new_admin && self.shows_a_blob(store).await?)
+    }
+
+    /// Whether whatever is saved on a blank store also gets a copy in a right place, so that it may be refilled.
+    async fn is_backed_up(&self, store: StoreId) -> bool {
+        let mut others = self.reach.existing(&self.top().stratum.stores_for(Size::Large));
+        others.retain(|it| *it != store);
+        if self.is_own_drive(store) || others.is_empty() {
+            return false;
+        }
+        others.retain(|it| self.reach.is_content_only(*it));
+        let is_blank = |&other: &StoreId| async move {
+            let look = self.clock().timeout(self.reach.lease_length(), self.is_right_drive(other));
+            !self.with(|state| state.suspicions_of(other, Fault::Blank).is_empty())
+                || look.await == Some(Ok(false))
+        };
+        !join_all(Vec::from_iter(others.iter().map(is_blank))).await.contains(&true)
     }
 
     async fn shows_a_blob(&self, store: StoreId) -> Result<bool> {

@@ -81,7 +81,7 @@ impl Space {
         if sight == Sight::Blank && !(has_own_tag && self.suspects_itself(store)) {
             self.suspect_blank(store).await?;
         } else if sight == Sight::Space && self.with(|state| state.has_spent_tag(store)) {
-            // Another admin may have accepted the place just before this one left its caveat there.
+            // Whoever has left the caveat does this too, since it may have landed after the acceptance.
             self.remove_caveat(store).await?;
             self.update(|state, update| {
                 if state.has_spent_tag(store) {
@@ -157,7 +157,6 @@ impl Space {
             .await?;
         if is_vouched {
             self.trust_until_marker_shows(store).await;
-            self.remove_caveat(store).await?;
         }
         self.edit_places(|places| _ = places.vouched.remove(&store))
     }
@@ -212,6 +211,8 @@ impl Space {
             places.settle(&over);
             places.accept(&stand_ins);
             places.returned.remove(&store);
+            // A spent tag has the next look take any caveat away.
+            places.tags.entry(store).or_insert_with(|| Name::random(&mut self.rng()));
         })
     }
 
@@ -236,9 +237,6 @@ impl Space {
         });
         if is_vouched {
             if self.serves_intact::<()>(store, &self.top().stratum.key.marker()).await? {
-                if self.with(State::is_acting_admin) {
-                    self.remove_caveat(store).await?;
-                }
                 self.edit_places(|places| _ = places.vouched.remove(&store))?;
             }
             return Ok(Glimpse::SPACE);

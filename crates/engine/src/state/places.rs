@@ -182,6 +182,7 @@ impl State {
         self.places.tags.get(&store).is_some_and(|secret| {
             let name = tag_name(&tag_bytes(*secret));
             self.is_acting_admin()
+                && !self.places.vouched.contains(&store)
                 && self.suspicions_of(store, Fault::Blank).is_empty()
                 && self.standing.top.stratum.stores.contains(&store)
                 && self.stand_ins_of(store).iter().all(|it| it.tag != name)
