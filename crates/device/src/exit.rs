@@ -44,16 +44,17 @@ impl Device {
             let destroyed = self.in_turn(id, destroying).await;
             disk.close();
             earlier = destroyed?;
-            if matches!(
-                earlier,
-                EarlierPickups::Destroyed | EarlierPickups::Unrecorded | EarlierPickups::Invited(_)
-            ) {
+            if matches!(earlier, EarlierPickups::Destroyed | EarlierPickups::Unrecorded) {
                 self.tell_card_of_leaving(anchor.space).await?;
             }
             self.decline_offers(id, anchor.space).await?;
             self.withdraw_offers(anchor.space).await?;
         }
-        if matches!(earlier, EarlierPickups::Unknown | EarlierPickups::Restorable) {
+        // The card cannot end the invite that a backup holds, and must go on saying so.
+        let outlasts_card =
+            matches!(earlier, EarlierPickups::Invited(_)) && self.wallet().stubs()?.live.is_some();
+        if outlasts_card || matches!(earlier, EarlierPickups::Unknown | EarlierPickups::Restorable)
+        {
             self.note_abandoned_keys(id)?;
         }
         self.clear_away(id).await?;

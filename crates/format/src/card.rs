@@ -70,6 +70,8 @@ pub enum Mark {
     /// Its latest sheet of the space with this trace has no audience. A [`Record::Left`] with this mark's
     /// id says that the device has given that entry up.
     Entering(u16),
+    /// It has been told a store's credential, of which this is the [`credential_hint`].
+    Knows([u8; 2]),
 }
 
 /// What a device remembers of a [`Sheet`].
@@ -214,6 +216,16 @@ pub struct Issued {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Withdrawn(pub Identity);
 
+/// From the `heir`: it may be a card's device, which has started anew, and has told the card so. From the
+/// card's own entry: it has run since, so the heir is another machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Succession {
+    /// The card.
+    pub card: Identity,
+    /// The later entry.
+    pub heir: DeviceId,
+}
+
 /// An admin's word that it has stopped heeding a device's ended card.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Lapsed(pub DeviceId, pub Identity);
@@ -262,6 +274,11 @@ impl Stub {
     /// Whether it has this one.
     pub fn has(&self, mark: Mark) -> bool {
         self.recorded.contains_key(&mark.id())
+    }
+
+    /// The mark that it has once it has been told this store's credential.
+    pub fn mark_of(&self, store: &StoreSpec) -> Mark {
+        Mark::Knows(credential_hint(&self.card, &format!("{} {}", store.url, store.credential)))
     }
 
     /// Gives it a mark, or takes that away.
@@ -362,6 +379,11 @@ impl Alarm {
         Place::derive(&self.0, "alarm", &device)
     }
 
+    /// Present while a card's device may have entered again without it.
+    pub fn succession(&self, card: &Identity) -> Place {
+        Place::derive(&self.0, "succession", card)
+    }
+
     /// Present in a place that was found empty at a store's URL, until an admin takes that for the store.
     pub fn caveat(&self, store: StoreId) -> Place {
         Place::derive(&self.0, "caveat", &store)
@@ -412,6 +434,15 @@ impl Remark for Withdrawn {
     type Subject = ();
 
     fn subject(&self) {}
+}
+
+impl Remark for Succession {
+    const KIND: Kind = Kind::new(272, Role::ReadOnly, Keep::All);
+    type Subject = Identity;
+
+    fn subject(&self) -> Identity {
+        self.card
+    }
 }
 
 impl Remark for Lapsed {

@@ -44,7 +44,6 @@ test("a card is made, held with check-ins, and used from a borrowed computer", a
 });
 
 test("an admin that has just joined two spaces can replace its card with nothing running", async (t) => {
-  t.todo("the second card waits for a change of keys until its timeout");
   const { ana, store } = await newsroom(t, { "leads.txt": "one\n" });
   await create(ana, store, "Archive");
   await ana.url();

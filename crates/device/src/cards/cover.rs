@@ -40,9 +40,24 @@ impl Device {
         Ok(unreached.into_values().collect())
     }
 
-    /// Tells its card where that misses keys, and where no longer.
+    /// Tells its card, and any from before it started anew, where they miss keys, and where no longer.
     #[boxed]
     pub async fn tell_card_of_unreached(&self) -> Result<()> {
+        let (own, earlier) = futures::join!(self.tell_own_card(), self.tell_earlier_cards());
+        own.and(earlier)
+    }
+
+    async fn tell_earlier_cards(&self) -> Result<()> {
+        let own = self.wallet().stubs()?.live.map(|it| it.card);
+        let told = self.open_sessions().into_iter().map(|session| async move {
+            let mut cards = session.earlier_cards()?;
+            cards.retain(|card| Some(*card) != own);
+            Ok(session.space.succeed_cards(cards).await?)
+        });
+        join_all(Vec::from_iter(told)).await.into_iter().collect()
+    }
+
+    async fn tell_own_card(&self) -> Result<()> {
         let Some(stub) = self.wallet().stubs()?.standing() else { return Ok(()) };
         let marked = Vec::from_iter(stub.marks().filter_map(|mark| match mark {
             Mark::Unreached(trace) => Some(trace),

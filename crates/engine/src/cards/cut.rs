@@ -1,6 +1,6 @@
 //! A card's cut-off in one space. `crates/model/src/card.rs` checks this order.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, slice::from_ref};
 
 use cranny_format::{
     Name, StoreId,
@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::{
     CardLog,
     outside::{Homes, Outside, STRAGGLER_TIME},
-    sheet::is_withheld,
+    sheet::{id_as_shared, is_withheld},
 };
 use crate::{
     Error, Power, Result, StoreError, StoreErrorKind, Traffic,
@@ -63,6 +63,11 @@ pub enum Doubt {
     /// The device has said that it, or a backup, may have keys that the card does not know.
     #[error("the device or its backups may have keys that the card was never told of")]
     Unreached,
+    /// An entry that knows nothing of the card may be the same machine's.
+    #[error(
+        "the device, or another of its names, has joined again since it last told the card anything"
+    )]
+    Succeeded,
     /// The device told the card something new meanwhile.
     #[error("the device was changing its keys")]
     Overtaken,
@@ -71,6 +76,7 @@ pub enum Doubt {
 /// One attempt at one entry of the device.
 pub(super) struct Cut<'a> {
     reach: Reach,
+    card: &'a Card,
     pair: PairSecret,
     pickups: Vec<Pickup>,
     /// Names the caveat in a place that has been refilled, and may not be the store.
@@ -94,7 +100,7 @@ struct Pickup {
 impl<'a> Cut<'a> {
     pub fn new(
         reach: Reach,
-        pair: PairSecret,
+        card: &'a Card,
         sheet: &Sheet,
         seen: &'a Mutex<BTreeSet<Name>>,
     ) -> Self {
@@ -105,7 +111,8 @@ impl<'a> Cut<'a> {
         });
         let latest = (sheet.is_latest.then(|| sheet.present.clone()), sheet.announced);
         let alarm = sheet.audience.as_ref().map(|it| it.alarm.clone());
-        Self { reach, pair, pickups: pickups.collect(), alarm, seen, latest, doubt: None }
+        let pair = card.keys().pair(&sheet.device);
+        Self { reach, card, pair, pickups: pickups.collect(), alarm, seen, latest, doubt: None }
     }
 
     /// Destroys every pickup that it can, and succeeds only if the device is then cut off, but for its sheet's flaw.
@@ -129,6 +136,18 @@ impl<'a> Cut<'a> {
                 self.verdict(has_left)?;
                 return if undeletes? { Err(Doubt::Flaw(Flaw::Undelete)) } else { Ok(()) };
             }
+        }
+    }
+
+    /// Fails if the device may have started anew, and entered the space again.
+    #[boxed]
+    pub async fn require_no_heir(&self) -> Result<(), Doubt> {
+        let card = self.card.keys().identity();
+        let Some(place) = self.alarm.as_ref().map(|it| it.succession(&card)) else { return Ok(()) };
+        let ticket = self.latest.0.as_ref().unwrap_or(&self.pickups[0].ticket);
+        match self.homes(ticket).read::<()>(&place).await?.is_empty() {
+            true => Ok(()),
+            false => Err(Doubt::Succeeded),
         }
     }
 
@@ -176,12 +195,24 @@ impl<'a> Cut<'a> {
         let elsewhere = StoreError { kind: StoreErrorKind::Unreachable, message: ELSEWHERE.into() };
         let (url, cause) =
             (self.reach.url(rest[0]), self.reach.trouble(rest[0]).unwrap_or(elsewhere));
-        // A share that went unseen would leave nothing to know its store by. One beside a caveat shows nothing.
+        // A share that went unseen would leave nothing to know its store by. One beside a caveat
+        // shows nothing, and the card's log stays.
         let mut homes = shown.clone();
-        for home in rest.into_iter().filter(|it| self.reach.trouble(*it).is_none()) {
-            homes.extend((self.has_caveat(home).await == Ok(true)).then_some(home));
+        for home in rest {
+            let answers = self.reach.trouble(home).is_none();
+            if self.keeps_log(home) || answers && self.has_caveat(home).await == Ok(true) {
+                homes.push(home);
+            }
         }
-        self.erase(ticket, &shown, &homes, homes.len()).await?;
+        let erase = |home| {
+            self.erase(
+                ticket,
+                if shown.contains(home) { from_ref(home) } else { &[] },
+                from_ref(home),
+                1,
+            )
+        };
+        join_all(Vec::from_iter(homes.iter().map(erase))).await;
         Err(Error::Unavailable { url, cause })
     }
 
@@ -229,10 +260,12 @@ impl<'a> Cut<'a> {
             for (share, notice) in self.names_on(home).filter(|_| !self.has_shown(home)) {
                 let get =
                     |name| self.reach.get(home, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-                let (found, told, has_caveat) =
-                    futures::join!(get(share), get(notice), self.has_caveat(home));
+                let log = self.keeps_log(home).then(|| self.card.log().advance().name);
+                let signs =
+                    join_all(Vec::from_iter([share, notice].into_iter().chain(log).map(get)));
+                let (signs, has_caveat) = futures::join!(signs, self.has_caveat(home));
                 if has_caveat == Ok(false)
-                    && [found, told].into_iter().flatten().flatten().any(|bytes| !bytes.is_empty())
+                    && signs.into_iter().flatten().flatten().any(|it| !it.is_empty())
                 {
                     self.seen.lock().insert(share);
                 }
@@ -242,6 +275,12 @@ impl<'a> Cut<'a> {
         while self.shown_homes(ticket).len() < needed && looks.next().await.is_some() {}
         self.reach.runtime().timeout(STRAGGLER_TIME, looks.count()).await;
         self.shown_homes(ticket)
+    }
+
+    fn keeps_log(&self, home: StoreId) -> bool {
+        self.reach.spec(home).is_some_and(|home| {
+            self.card.stores.iter().any(|it| it.url == home.url && it.credential == home.credential)
+        })
     }
 
     async fn has_caveat(&self, home: StoreId) -> Result<bool> {
@@ -392,14 +431,26 @@ impl Outside {
         trials.sort_by_key(|trial| (matches!(trial, Err(Doubt::Trouble(_))), trial.is_ok()));
         trials.into_iter().take(write_quorum(ticket.homes.len())).collect::<Result<(), _>>()?;
         let seen = Mutex::default();
-        let mut cut = Cut::new(reach, card.keys().pair(&entry.device), entry, &seen);
+        let mut cut = Cut::new(reach, card, entry, &seen);
         Result::<()>::from_iter(cut.look().await)?;
-        cut.verdict(false)
+        cut.verdict(false)?;
+        cut.require_no_heir().await
     }
 }
 
 async fn can_undelete(reach: &Reach, stores: BTreeSet<StoreId>) -> Result<bool> {
-    let stores = Vec::from_iter(stores.into_iter().filter_map(|store| reach.spec(store)));
-    let trials = stores.iter().map(|store| reach.grants(store, Power::Undelete, Traffic::Control));
+    let shared = stores.iter().copied().map(id_as_shared);
+    let all = Vec::from_iter(stores.iter().copied().chain(shared).filter_map(|id| reach.spec(id)));
+    let stores = &stores;
+    let trials = all.iter().map(|store| async move {
+        match reach.grants(store, Power::Undelete, Traffic::Control).await {
+            Err(Error::Unavailable { cause, .. })
+                if cause.kind == StoreErrorKind::Refused && !stores.contains(&store.id) =>
+            {
+                Ok(false)
+            }
+            answer => answer,
+        }
+    });
     Ok(try_join_all(Vec::from_iter(trials)).await?.contains(&true))
 }

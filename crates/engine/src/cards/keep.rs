@@ -95,6 +95,7 @@ impl Space {
                 self.flush().await?;
                 self.under_lease(wallet.append(&stub.card, Record::Sheet(sheet.into()))).await?;
             }
+            self.outlive_heirs(stub.card).await?;
         }
         ended
     }

@@ -11,6 +11,7 @@ mod log;
 mod outside;
 mod plead;
 mod sheet;
+mod succession;
 mod using;
 mod vetting;
 mod wallet;

@@ -26,7 +26,10 @@ const OBJECT_BYTES_MAX: usize = 128 << 10;
 pub(super) const STRAGGLER_TIME: Duration = Duration::from_millis(400);
 
 /// How long a silent store may hold a new card up.
-const TRIAL_TIME: Duration = Duration::from_secs(15);
+const SILENCE: Duration = Duration::from_secs(15);
+/// How long one that answers is given for its trials, and how many may fail.
+pub(super) const TRIAL_TIME: Duration = Duration::from_secs(30);
+const TRIALS: usize = 3;
 
 /// All that a card needs of the world.
 #[derive(Clone)]
@@ -45,28 +48,40 @@ pub(super) struct Homes {
 }
 
 impl Outside {
-    /// A store's description, with any power that its credential turns out to have gained. One that
-    /// does not answer stays as its last probe found it.
+    /// A store's description, with any power that its credential turns out to have gained. There is none
+    /// if it does not answer.
     #[boxed]
-    pub async fn try_powers(&self, store: StoreSpec) -> StoreSpec {
-        self.try_powers_for(TRIAL_TIME, store).await.0
+    pub async fn try_powers(&self, store: StoreSpec) -> Option<StoreSpec> {
+        self.runtime.timeout(TRIAL_TIME, self.try_powers_for(SILENCE, store)).await.flatten()
     }
 
-    /// The same, and whether it answered in `time`.
+    /// The same, which gives up if a get takes as long as `silence`.
     pub(super) async fn try_powers_for(
         &self,
-        time: Duration,
+        silence: Duration,
         store: StoreSpec,
-    ) -> (StoreSpec, bool) {
+    ) -> Option<StoreSpec> {
         let client = self.connector.connect(&store);
-        let grants = |power| self.runtime.timeout(time, client.grants(power, Traffic::Control));
-        let (lists, undeletes) = futures::join!(grants(Power::List), grants(Power::Undelete));
-        let tried = StoreSpec {
-            can_list: store.can_list || lists == Some(Ok(true)),
-            can_undelete: store.can_undelete || undeletes == Some(Ok(true)),
-            ..store
-        };
-        (tried, matches!((lists, undeletes), (Some(Ok(_)), Some(Ok(_)))))
+        let grants = |power| client.grants(power, Traffic::Control);
+        for _ in 0..TRIALS {
+            let get = client.get(
+                Name::random(&mut self.runtime.rng()),
+                OBJECT_BYTES_MAX,
+                Traffic::Control,
+            );
+            let answers = async { self.runtime.timeout(silence, get).await.ok_or(()) };
+            let trials = async { Ok(futures::join!(grants(Power::List), grants(Power::Undelete))) };
+            let (answer, (lists, undeletes)) = futures::try_join!(answers, trials).ok()?;
+            let (can_list, can_undelete) = (lists == Ok(true), undeletes == Ok(true));
+            if can_list || can_undelete || answer.and(lists).and(undeletes).is_ok() {
+                return Some(StoreSpec {
+                    can_list: store.can_list || can_list,
+                    can_undelete: store.can_undelete || can_undelete,
+                    ..store
+                });
+            }
+        }
+        None
     }
 
     /// It uses these very credentials, and never a device's own.

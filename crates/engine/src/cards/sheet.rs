@@ -24,6 +24,12 @@ pub(super) fn is_withheld(ticket: &Ticket, is_described: impl Fn(StoreId) -> boo
     withheld.count() >= read_quorum(ticket.homes.len())
 }
 
+/// The id under which a sheet describes a store once more, with the shared credential that the device's disk
+/// has beside its own login. The card only tries that.
+pub(super) fn id_as_shared(store: StoreId) -> StoreId {
+    StoreId(store.0.map(|byte| !byte))
+}
+
 /// The sheet of a device that has made its first pickup, and knows no more of the space.
 pub(super) fn of_entry(env: &Env, anchor: &Anchor, device: Identity) -> Sheet {
     // Nothing has tried yet what a login of its own can do.
@@ -52,8 +58,13 @@ impl Space {
         let mut others = self.standing_tickets(self.me, &announced);
         others.retain(|ticket| ticket.seed != present.seed);
         let tickets = || others.iter().chain([&present]);
-        let stores =
+        let mut stores =
             self.stores_for_card(tickets().flat_map(|it| &it.homes).chain(&top.stratum.homes));
+        for own in stores.clone().iter().filter(|it| it.state != StoreState::Destroyed) {
+            let is_unused = |it: &StoreSpec| ![&*own.credential, ""].contains(&&*it.credential);
+            let shared = self.reach.spec(own.id).filter(is_unused).filter(suits_cards);
+            stores.extend(shared.map(|it| StoreSpec { id: id_as_shared(it.id), ..it }));
+        }
         let (is_announced, is_delayed) = self.with(|state| {
             let strong = state.outstanding_credentials(&[self.me]);
             let is_announced = state.heeded_cards(self.wall()).contains(&(self.me, *card));

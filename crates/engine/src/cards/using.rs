@@ -204,10 +204,14 @@ impl CardUse {
     }
 
     async fn destroy(&self, entry: &Sheet, has_left: bool) -> Result<(), Doubt> {
-        let (reach, pair) = (self.outside.reach(&entry.stores), self.keys.pair(&entry.device));
+        let reach = self.outside.reach(&entry.stores);
         let staleness = *self.staleness_seen.lock();
         entry.stores.iter().for_each(|store| reach.raise_staleness(store.id, staleness));
-        let outcome = Cut::new(reach.clone(), pair, entry, &self.seen).run(has_left).await;
+        let mut cut = Cut::new(reach.clone(), &self.card, entry, &self.seen);
+        let outcome = match cut.run(has_left).await {
+            Ok(()) => cut.require_no_heir().await,
+            failed => failed,
+        };
         let mut staleness = self.staleness_seen.lock();
         *staleness = reach.staleness_seen().max(*staleness);
         outcome

@@ -9,20 +9,20 @@ use cranny_format::{
 };
 use futures::future::join_all;
 
-use super::{Outside, sheet::is_withheld, suits_cards};
+use super::{Outside, outside::TRIAL_TIME, sheet::is_withheld, suits_cards};
 
 /// A card does without a silent store, so that must not hold a record up for long.
-const TRIAL_TIME: Duration = Duration::from_secs(4);
+const SILENCE: Duration = Duration::from_secs(4);
 
 impl Outside {
     /// Those of `stores` that turn out not to suit a card. The `printed` ones are on it already. One
-    /// that does not answer passes, unless it is among the `suspects`.
+    /// that does not answer passes only if the card has been `told` its credential before.
     #[boxed]
     pub(super) async fn grown_strong(
         &self,
         stores: &[StoreSpec],
         printed: &[StoreSpec],
-        suspects: &[StoreId],
+        told: &[StoreSpec],
     ) -> Vec<StoreSpec> {
         let mut trials = Vec::new();
         for (at, store) in stores.iter().enumerate() {
@@ -32,8 +32,11 @@ impl Outside {
                 continue;
             }
             trials.push(async move {
-                let (tried, is_sure) = self.try_powers_for(TRIAL_TIME, store.clone()).await;
-                let passes = suits_cards(&tried) && (is_sure || !suspects.contains(&store.id));
+                let is_told = told.contains(store);
+                let time = if is_told { SILENCE } else { TRIAL_TIME };
+                let tried =
+                    self.runtime.timeout(time, self.try_powers_for(SILENCE, store.clone())).await;
+                let passes = tried.flatten().map_or(is_told, |it| suits_cards(&it));
                 (!passes).then(|| store.clone())
             });
         }

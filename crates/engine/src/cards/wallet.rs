@@ -94,6 +94,7 @@ impl Wallet {
         let stores = Vec::from_iter(sheets.iter().flat_map(|sheet| sheet.stores.clone()));
         let strong = self.outside.grown_strong(&stores, &card.stores, &[]).await;
         stub.recorded.extend(sheets.iter_mut().map(|it| (it.space, prepare(it, &strong))));
+        sheets.iter().for_each(|sheet| note_told(&mut stub, sheet));
         let owner = Record::Owner { member: owner.member, device: owner.device };
         let sheets = sheets.into_iter().map(Box::new).map(Record::Sheet);
         let unreached =
@@ -252,6 +253,9 @@ impl Wallet {
         save(&stub)?;
         send(&homes, &mut stub).await?;
         entering.into_iter().for_each(|mark| stub.set(mark, is_entering));
+        if let Record::Sheet(sheet) = &record {
+            note_told(&mut stub, sheet);
+        }
         match record {
             Record::Unreached { trace, .. } => stub.set(Mark::ToldUnreached(trace), true),
             Record::Reached(trace) => stub.set(Mark::Unreached(trace), false),
@@ -266,15 +270,26 @@ impl Wallet {
         space: SpaceId,
         stores: &[StoreSpec],
     ) -> Result<Vec<StoreSpec>> {
-        let live = self.stubs()?.live.map(|mut it| (it.stores, it.recorded.remove(&space)));
-        let (printed, before) = live.unwrap_or_default();
-        let suspects = before.map(|it| it.withheld).unwrap_or_default();
-        Ok(self.outside.grown_strong(stores, &printed, &suspects).await)
+        let Some(stub) = self.stubs()?.live else {
+            return Ok(self.outside.grown_strong(stores, &[], &[]).await);
+        };
+        let before = stub.recorded.get(&space);
+        let is_told = |store: &&StoreSpec| {
+            // An earlier release did not note what it told.
+            (stub.has(stub.mark_of(store)) || before.is_some() && !stub.has(Mark::Surveyed))
+                && before.is_none_or(|it| !it.withheld.contains(&store.id))
+        };
+        let told = Vec::from_iter(stores.iter().filter(is_told).cloned());
+        Ok(self.outside.grown_strong(stores, &stub.stores, &told).await)
     }
 }
 
 pub(super) fn hash_of(sheet: &Sheet) -> Hash {
     Hash::of(&encode(sheet))
+}
+
+fn note_told(stub: &mut Stub, sheet: &Sheet) {
+    sheet.stores.iter().for_each(|store| stub.set(stub.mark_of(store), true));
 }
 
 /// Takes the `strong` stores out of a sheet.

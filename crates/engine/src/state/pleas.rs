@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cranny_format::{
     DeviceId,
-    card::{Answered, Issued, Lapsed, Plea, Withdrawn},
+    card::{Answered, Issued, Lapsed, Plea, Succession, Withdrawn},
     enrolment::Role,
     keys::Identity,
 };
@@ -94,12 +94,23 @@ impl State {
         untold.take(CARDS_MAX).map(|(device, card)| Lapsed(*device, *card)).collect()
     }
 
-    /// Whether the device has given a card up, by this entry or another of its owner's under its name.
+    /// Whether the device has given a card up, by this entry or another of its owner's under its name. One
+    /// that has started anew speaks for it only until it shows that it is another machine.
     pub fn is_card_withdrawn(&self, device: DeviceId, card: &Identity) -> bool {
         let name = |id| self.roster.devices.get(&id).map(|it| (it.member, &it.profile.device));
+        let tag = |id| self.roster.devices.get(&id).map(|it| it.profile.tag);
+        let has_outlived = |heir| {
+            let mut said = self.remarks.about::<Succession>(card);
+            tag(heir) != tag(device)
+                && (device == self.me
+                    || said.any(|it| (it.author, it.value.heir) == (device, heir)))
+        };
         let mut words = self.remarks.all::<Withdrawn>().filter(|it| it.value.0 == *card);
         words.any(|it| {
-            it.author == device || name(device).is_some() && name(it.author) == name(device)
+            it.author == device
+                || name(device).is_some()
+                    && name(it.author) == name(device)
+                    && !has_outlived(it.author)
         })
     }
 

@@ -127,14 +127,13 @@ async fn home_stores(sessions: &[Session], cx: &Context) -> Result<Vec<StoreSpec
     let outside = cx.device().options().outside();
     while let Some(homes) = choices.pop() {
         let trials = join_all(Vec::from_iter(homes.into_iter().map(|it| outside.try_powers(it))));
-        let mut homes = cx.showing(|| Progress::TryingStores, trials).await;
-        homes.retain(suits_cards);
+        let tried = cx.showing(|| Progress::TryingStores, trials).await;
+        let homes = Vec::from_iter(tried.into_iter().flatten().filter(suits_cards));
         if !homes.is_empty() {
             return Ok(homes);
         }
     }
-    let why =
-        "a card carries its stores' credentials, and those of this device can all list or undelete";
+    let why = "a card carries its stores' credentials, and those of this device can all list or undelete, or could not be tried";
     Err(Failure::error(why).hint("Give its spaces narrower ones with `cranny store credential`."))
 }
 
@@ -169,7 +168,10 @@ async fn tell_spaces(cx: &Context) -> Result<()> {
         // A change of keys that is under way must end before a pickup moves, and may need this device.
         let attempt = || async {
             match session.space.keep_card().await {
-                Err(error) if error.is_waiting() => session.space.tend().await.and(Err(error)),
+                Err(error) if error.is_waiting() => {
+                    session.space.refresh().await?;
+                    session.space.tend().await.and(Err(error))
+                }
                 kept => kept,
             }
         };
@@ -243,7 +245,7 @@ fn tell_of_gap(session: &Session, cx: &Context) {
             Text::of("this disk is a backup from before it was made; run `cranny card new`")
         }
         Ok(Some(CardGap::Predecessors)) => Text::of(
-            "it knows only an earlier entry of this device, and would say `cut off` all the same; run \
+            "it knows only an earlier entry of this device, and cannot cut this one off; run \
              `cranny card new`, or `cranny card cancel`, and tell its holder",
         ),
         Ok(Some(CardGap::StoreRemoved)) => {
