@@ -25,3 +25,20 @@ brought the store in now says so in a remark, which holds until any admin says t
 
 **Not covered.** A place that is wrong only between two looks. A store that misses its first marker, if the admin that added it never runs again: that needs `store restored`. An admin of an earlier release, which refills without telling. A thief who erases most homes' markers while a new admin
 has the wrong place for another store.
+
+## Every claim of a deletion
+
+At first only a revocation asked. `require_own_contents` now does for links and for a device's own pickups: the place shows a sign and no tag, and no admin suspects it.
+It records no suspicion, since a device that is no admin could never end one.
+
+A card can read none of that. So a blank place is given a *caveat* before any share, under a name from the content key, and an admin deletes that once the place is accepted.
+
+| one public sign for everything | why not |
+|---|---|
+| unsigned | A thief keeps the content key, and could hold `done` back for ever, or erase it and end a suspicion. |
+| signed | It would lapse with its admin, or else a stolen admin could do the same. |
+
+So `done` goes by secret tags, and only a card believes the caveat. A thief with live keys can make a card say anything in any case.
+
+**Not covered.** A `travel` that is stopped while it deletes its last pickup, and finds a blank place when it is run again: it has no keys by then, and an empty folder
+answers as a store does whose share it has deleted. A card's earlier pickups on former homes, from which the device deletes shares itself.

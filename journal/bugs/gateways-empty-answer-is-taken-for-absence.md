@@ -10,6 +10,6 @@
 
 **Cost.** Up to two requests at the first contact with another maker's plain server.
 
-**Not covered.** Such a server's bare 404 cannot be told from that of a gateway which loses its route in mid-run.
+A gateway that loses its route in mid-run has [its own entry](gateways-bare-answer-is-believed-in-mid-run.md).
 
 **Tests.** The cases `gateways-empty-answer-is-taken-for-absence` and `gateways-empty-answer-ends-a-check-in-watch`.

@@ -10,6 +10,4 @@
 
 **Cost.** Three requests more in each trial, and six for each level.
 
-**Still open.** On WebDAV, a parent that is listed to any depth is not tried. That has not been shown on a server.
-
 **Tests.** The case of this name, which failed before the fix.
