@@ -11,4 +11,4 @@ of those is blank.
 
 **Cost.** A get every 4 s while a device writes there. A sole such store that was wiped is out until `store restored`.
 
-**Tests.** The case of this name, which failed before the fix.
+**Tests.** The case of this name, and `unmounted-drive-with-a-shared-login-takes-saves`. Both failed before the fix.

@@ -40,5 +40,5 @@ def check() -> str:
         vars(rig.store)["answer"] = limited
         desk.write("note.txt", b"second")
         took = wait_until(lambda: after(0.5) and shown() == b"second", 30, "the link shows the save")
-        expect(earlier not in rig.store.objects(), "the earlier text is still under the link")
+        wait_until(lambda: earlier not in rig.store.objects(), 30 - took, "the earlier text leaves the store")
         return f"the link shows the save after {took:.0f} s"

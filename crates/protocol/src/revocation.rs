@@ -137,6 +137,8 @@ pub struct SuspectStore {
     pub url: String,
     /// What it has done.
     pub fault: Fault,
+    /// The name of the device that has seen that, unless it is this one.
+    pub finder: Option<String>,
     /// Whether a cut-off rests on its deletions.
     pub may_open_a_pickup: bool,
 }
@@ -225,7 +227,7 @@ pub enum Blocker {
     /// The sweep of the store at this URL.
     Restored(String),
     /// The mending of the store at this URL, or an admin's word that it was wiped.
-    Suspect(String, Fault),
+    Suspect(String, Fault, Option<String>),
     /// The recall of their loans.
     Lender,
     /// The emptying of a vault.
@@ -269,7 +271,10 @@ impl Evidence {
         if let Some(store) = self.restored.as_ref().filter(|it| it.may_open_a_pickup) {
             return Verdict::Pending(Blocker::Restored(store.url.clone()));
         }
-        let suspect = self.suspect.as_ref().map(|it| Blocker::Suspect(it.url.clone(), it.fault));
+        let suspect = self
+            .suspect
+            .as_ref()
+            .map(|it| Blocker::Suspect(it.url.clone(), it.fault, it.finder.clone()));
         let may_open_a_pickup = self.suspect.as_ref().is_some_and(|it| it.may_open_a_pickup);
         if let Some(blocker) = suspect.clone().filter(|_| may_open_a_pickup) {
             return Verdict::Pending(blocker);
@@ -397,10 +402,13 @@ impl fmt::Display for Blocker {
             Self::Restored(store) => {
                 return write!(f, "{store} to answer and be swept, because it has gone back to a backup; if it is gone for good, run `cranny store destroyed`");
             }
-            Self::Suspect(store, Fault::Blank) => {
+            Self::Suspect(store, Fault::Blank, Some(finder)) => {
+                return write!(f, "{finder} to see what {store} held come back, because it found that empty, as if its disk were not mounted; if the disk is back, or was wiped, run `cranny store restored FOLDER {store}` on an admin's device");
+            }
+            Self::Suspect(store, Fault::Blank, None) => {
                 return write!(f, "what {store} held to come back, because it was found empty, as if its disk were not mounted; if it was wiped, run `cranny store restored FOLDER {store}` on an admin's device");
             }
-            Self::Suspect(store, Fault::Undeleted) => {
+            Self::Suspect(store, Fault::Undeleted, _) => {
                 return write!(f, "{store} to stop serving what it has deleted; remove its old versions at the provider, or cancel its credential if a thief may be putting them back, and run this again");
             }
             Self::Credential(Credential { store, can_undelete, remedy, .. }) => {

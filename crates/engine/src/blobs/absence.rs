@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, content_only::Size, document::BlobId, epoch::EpochId};
+use cranny_format::{
+    Name, StoreId, content_only::Size, document::BlobId, epoch::EpochId, layout::Layout,
+};
 
 use super::{Piece, UNSERVED};
 use crate::{
@@ -100,6 +102,18 @@ impl Space {
         let mut staying = self.with(|state| state.holders(row));
         staying.retain(|epoch| !leaving.contains(epoch));
         Ok(self.read_first(staying, row, blob, Traffic::Move).await?.is_some())
+    }
+
+    /// Fails if a store for content only that could hold a blob shows nothing of the space, and so is out.
+    #[boxed]
+    pub(super) async fn require_right_drives(&self, row: &UploadRow, blob: BlobId) -> Result<()> {
+        for epoch in self.with(|state| state.holders(row)) {
+            let sites = self.reach.existing(&Layout::new(&self.stratum(epoch), blob).stores);
+            for store in sites.into_iter().filter(|it| self.reach.is_content_only(*it)) {
+                self.reach.may_write(store).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Every store of these epochs.

@@ -77,7 +77,8 @@ impl Space {
             }
             return Ok((check, None));
         }
-        check.unchecked += u64::from(is_leaving);
+        check.unchecked +=
+            u64::from(is_leaving || self.require_right_drives(&row, blob).await.is_err());
         let lost = check.unchecked == 0 && !passed_over && !self.may_be_vaulted(&row, blob).await;
         check.bad_copies += u64::from(lost);
         Ok((check, lost.then_some(blob)))

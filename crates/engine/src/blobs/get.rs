@@ -79,6 +79,9 @@ impl Space {
             return Ok(plain);
         }
         let found = self.trace_blob(row, blob, Traffic::Content).await?;
+        if found.is_none() {
+            self.require_right_drives(row, blob).await?;
+        }
         found.map(|(_, plain)| plain).ok_or(Error::Missing)
     }
 

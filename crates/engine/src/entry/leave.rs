@@ -14,11 +14,14 @@ use super::{
     purge::{Keeping, known_keepers},
 };
 use crate::{
-    Env, Error, Result, Space, Stage, Traffic,
+    Env, Error, Result, Space, Stage, StoreError, StoreErrorKind, Traffic,
     reach::Reach,
     state::State,
     tasks::{concurrently, try_concurrently},
 };
+
+const KEPT: &str = "it goes on serving this device's keys, which it has confirmed deleting; remove its old versions \
+    at the provider";
 
 /// A reason for a device to stay in a space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -334,7 +337,20 @@ impl Space {
 
     /// Destroys a pickup of this device's, other than the one that gives it its lease.
     pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
-        self.reach.delete_shares(ticket, &|home| Box::pin(self.require_own_contents(home))).await
+        let deleted = self
+            .reach
+            .delete_shares(ticket, &|home| Box::pin(self.require_own_contents(home)))
+            .await;
+        if let Err(Error::Unavailable { url, cause }) = &deleted
+            && cause.message == KEPT
+        {
+            ticket
+                .homes
+                .iter()
+                .filter(|it| self.reach.url(**it) == *url)
+                .for_each(|it| self.note_unproven(*it));
+        }
+        deleted
     }
 
     /// Whether no disk can open the space as a device that is still in the roster, as after a journey.
@@ -400,6 +416,12 @@ impl Reach {
             let (home, name) = deleted?;
             if self.holds(home, name, Traffic::Control).await != Ok(false) {
                 self.delete(home, name, Traffic::Control).await?;
+                self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
+                if self.holds(home, name, Traffic::Control).await? {
+                    let cause =
+                        StoreError { kind: StoreErrorKind::Unreachable, message: KEPT.into() };
+                    return Err(Error::Unavailable { url: self.url(home), cause });
+                }
             }
             require_right_place(home).await
         }));

@@ -147,7 +147,7 @@ impl Space {
         let homes = self.reach.existing(&ticket.homes);
         let up = homes
             .iter()
-            .filter(|home| self.reach.trouble(**home).is_none() && !self.was_found_blank(**home));
+            .filter(|home| self.reach.trouble(**home).is_none() && !self.is_unproven(**home));
         up.count() >= write_quorum(ticket.homes.len()).min(homes.len())
     }
 

@@ -1,8 +1,9 @@
 //! Whether a deletion on a store may be called one. `unshare`, `travel` and `passphrase` ask here. A
 //! revocation goes by the same looks and suspicions, and a card, which has no keys, by the *caveat*.
 
-use cranny_format::{StoreId, card::Alarm, envelope::Place};
+use cranny_format::{DeviceId, StoreId, card::Alarm, envelope::Place, pickup::Ticket};
 use cranny_protocol::revocation::Fault;
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::Sight;
 use crate::{
@@ -11,6 +12,9 @@ use crate::{
 
 const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
+
+const NO_PICKUP: &str = "it shows nothing of that device, as if its disk were not mounted; mount that, or if it was \
+    wiped, run `cranny store destroyed FOLDER URL`";
 
 impl Error {
     /// Whether a store answers, and may be another place.
@@ -36,17 +40,75 @@ impl Space {
             }
         }
         if !is_blank && self.with(|state| state.suspicions_of(store, Fault::Blank).is_empty()) {
-            self.place_checks.found_blank.lock().remove(&store);
+            self.place_checks.unproven.lock().remove(&store);
             return Ok(());
         }
-        self.place_checks.found_blank.lock().insert(store);
+        self.note_unproven(store);
         let cause = StoreError { kind: StoreErrorKind::Unreachable, message: BLANK.into() };
         Err(Error::Unavailable { url: self.reach.url(store), cause })
     }
 
-    /// Whether that has failed when it was last asked in this run.
-    pub(crate) fn was_found_blank(&self, store: StoreId) -> bool {
-        self.place_checks.found_blank.lock().contains(&store)
+    /// Those of a pickup's `homes` on which a cut-off may count, if they are as many as `needed`.
+    ///
+    /// A removed store has no sign, and is known only by the share or notice of a device's latest pickup.
+    #[boxed]
+    pub(crate) async fn homes_to_count_on(
+        &self,
+        device: DeviceId,
+        ticket: &Ticket,
+        homes: Vec<StoreId>,
+        needed: usize,
+    ) -> Result<Vec<StoreId>> {
+        let (top, vacated) = (self.top(), self.with(State::vacated_stores));
+        let (mut counted, removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
+            top.stratum.stores.contains(home)
+                || vacated.contains(home)
+                || self.with(|state| state.places.vouched.contains(home))
+        });
+        if removed.is_empty() || self.unretired_tickets(device)?.last() != Some(ticket) {
+            return Ok(homes);
+        }
+        let is_spare = counted.len() >= needed;
+        let looks = removed.into_iter().map(|home| async move {
+            let look = self.require_pickup_on(home, ticket);
+            match is_spare {
+                true => self.clock().timeout(self.reach.patience(), look).await.unwrap_or(Ok(home)),
+                false => look.await,
+            }
+        });
+        let (mut looks, mut failure) = (FuturesUnordered::from_iter(looks), None);
+        while (is_spare || counted.len() < needed)
+            && let Some(look) = looks.next().await
+        {
+            match look {
+                Ok(home) => counted.push(home),
+                Err(error) => failure = Some(error),
+            }
+        }
+        failure.filter(|_| counted.len() < needed).map_or(Ok(counted), Err)
+    }
+
+    async fn require_pickup_on(&self, home: StoreId, ticket: &Ticket) -> Result<StoreId> {
+        let index = ticket.homes.iter().position(|it| *it == home).unwrap_or_default();
+        let (share, seen) = (ticket.share_name(index), &self.place_checks.shares_seen);
+        let holds = |name| self.reach.holds(home, name, Traffic::Control);
+        // A full store takes no notice, and a pass may be made again.
+        let was_seen = seen.lock().contains(&share);
+        if was_seen || holds(share).await? || holds(ticket.notice().name).await? {
+            seen.lock().insert(share);
+            return Ok(home);
+        }
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: NO_PICKUP.into() };
+        Err(Error::Unavailable { url: self.reach.url(home), cause })
+    }
+
+    pub(crate) fn note_unproven(&self, store: StoreId) {
+        self.place_checks.unproven.lock().insert(store);
+    }
+
+    /// Whether this run's last deletion on a store has proved nothing, although that answers.
+    pub(crate) fn is_unproven(&self, store: StoreId) -> bool {
+        self.place_checks.unproven.lock().contains(&store)
     }
 
     /// Warns cards of a blank place that is about to be given a share, which they would take for proof.

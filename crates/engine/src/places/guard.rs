@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{StoreId, content_only::Size, layout::Layout};
+use cranny_format::{Name, StoreId, content_only::Size, layout::Layout};
 use cranny_protocol::revocation::Fault;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -19,6 +19,9 @@ use crate::{Error, Result, Space, StoreError, StoreErrorKind, Traffic, state::up
 
 /// How long the outcome of a check stands.
 pub(crate) const RECHECK_PAUSE: Duration = Duration::from_secs(4);
+
+/// The time between looks for a marker that may be slow to show.
+const MARKER_PAUSE: Duration = Duration::from_secs(1);
 
 /// How many uploads a drive with no sign is asked for.
 const UPLOADS_MAX: usize = 16;
@@ -37,7 +40,9 @@ const OTHER_DRIVE: &str = "it shows this device nothing of the space, as if that
 pub(crate) struct PlaceChecks {
     /// For each store, the turn at checking it, and the latest outcome.
     outcomes: Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Outcome>>>>,
-    pub(super) found_blank: Mutex<BTreeSet<StoreId>>,
+    pub(super) unproven: Mutex<BTreeSet<StoreId>>,
+    /// The shares by which removed stores have been known.
+    pub(super) shares_seen: Mutex<BTreeSet<Name>>,
 }
 
 #[derive(Default)]
@@ -85,7 +90,9 @@ impl Space {
         if self.now() >= outcome.until {
             let is_right = match &login {
                 Some(own) => self.is_same_place(own).await?,
-                None => self.is_right_drive(store).await? || self.is_backed_up(store).await,
+                None => {
+                    self.takes_saves(store, outcome.is_right || outcome.until.is_zero()).await?
+                }
             };
             *outcome = Outcome { is_right, until: self.now() + RECHECK_PAUSE };
         }
@@ -115,6 +122,20 @@ impl Space {
     async fn is_right_drive(&self, store: StoreId) -> Result<bool> {
         let is_new_admin = self.with(|it| it.is_acting_admin() && !it.restores.has_count_on(store));
         Ok(self.serves_a_sign(store).await? || is_new_admin && self.shows_a_blob(store).await?)
+    }
+
+    /// A new marker may take the store's whole bound to show. A put that is `patient` waits for that.
+    async fn takes_saves(&self, store: StoreId, is_patient: bool) -> Result<bool> {
+        let bound = self.reach.spec(store).filter(|_| is_patient && !self.is_own_drive(store));
+        let shows_at = self.now() + bound.map(|it| it.staleness).unwrap_or_default();
+        loop {
+            let is_last = self.now() >= shows_at;
+            let takes = self.is_right_drive(store).await? || self.is_backed_up(store).await;
+            if takes || is_last {
+                return Ok(takes);
+            }
+            self.clock().sleep(MARKER_PAUSE).await;
+        }
     }
 
     /// Whether whatever is saved on a blank store also gets a copy in a right place, so that it may be refilled.

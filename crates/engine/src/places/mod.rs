@@ -136,12 +136,15 @@ impl Space {
     #[boxed]
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
         let is_vouched = self.with(|state| state.places.vouched.contains(&store));
-        // Only an admin can tell the others of what the marker would hide.
-        if !is_vouched
-            && self.look_at_place(store).await? == Sight::Blank
-            && self.with(|state| state.is_kit() || !state.is_acting_admin())
-        {
-            return Ok(());
+        if !is_vouched && self.look_at_place(store).await? == Sight::Blank {
+            // The marker hides the place from every other device. Only an admin can tell them of it first.
+            if self.with(|state| state.is_kit() || !state.is_acting_admin()) {
+                return Ok(());
+            }
+            match self.with(State::untold_suspicions) {
+                untold if untold.is_empty() => self.flush().await?,
+                untold => self.publish(untold).await?,
+            }
         }
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
         let lease = self.leases.hold_epoch().await?;

@@ -69,7 +69,7 @@ impl Reach {
     }
 
     #[boxed]
-    pub(super) async fn may_write(&self, store: StoreId) -> Result<()> {
+    pub async fn may_write(&self, store: StoreId) -> Result<()> {
         let Some(guard) = self.write_guard.get() else { return Ok(()) };
         match guard(store).await {
             Err(Error::Unavailable { cause, .. }) => self.record(store, Err(cause)),

@@ -138,7 +138,7 @@ impl Space {
             self.ask_destroyed_stores().await?;
         }
         // A pickup whose store is out must not save the others.
-        let removals = tickets.iter().map(|ticket| self.remove_pickup(ticket, everywhere));
+        let removals = tickets.iter().map(|ticket| self.remove_pickup(device, ticket, everywhere));
         let removals = concurrently(REQUESTS_AT_ONCE, removals).await;
         let removals = removals.into_iter().collect::<Result<Vec<_>>>()?;
         let is_told = removals.iter().all(|removal| removal.has_notice);
@@ -247,7 +247,12 @@ impl Space {
 
     /// Puts the notice and deletes the shares. Stores that refuse the notice, as full ones do, get
     /// it in the pass that reaches `everywhere`.
-    async fn remove_pickup(&self, ticket: &Ticket, everywhere: bool) -> Result<Removal> {
+    async fn remove_pickup(
+        &self,
+        device: DeviceId,
+        ticket: &Ticket,
+        everywhere: bool,
+    ) -> Result<Removal> {
         let homes = self.reach.existing(&ticket.homes);
         if homes.is_empty() {
             return Ok(Removal { deleted: Vec::new(), has_notice: true });
@@ -256,6 +261,10 @@ impl Space {
             homes.len()
         } else {
             write_quorum(ticket.homes.len()).min(homes.len())
+        };
+        let homes = match everywhere {
+            true => homes,
+            false => self.homes_to_count_on(device, ticket, homes, needed).await?,
         };
         let place = ticket.notice();
         let (cover, notice) = (Cover::READ_LEASE, place.seal(&Notice, &mut self.rng()));

@@ -226,9 +226,13 @@ impl State {
                 all.contains(&it.store) && devices.iter().any(|id| leaves_a_pickup(all, id))
             })
         });
-        let Suspicion { store, fault, .. } = urgent.or(open.first())?;
+        let first @ Suspicion { store, fault, .. } = urgent.or(open.first())?;
+        let told =
+            self.remarks.about::<Suspicion>(&first.subject()).find(|it| it.author != self.me);
+        let finder =
+            told.and_then(|it| Some(self.roster.devices.get(&it.author)?.profile.device.clone()));
         let url = self.standing.stores.get(store)?.url.clone();
-        Some(SuspectStore { url, fault: *fault, may_open_a_pickup: urgent.is_some() })
+        Some(SuspectStore { url, fault: *fault, finder, may_open_a_pickup: urgent.is_some() })
     }
 
     /// What this admin has yet to say of its stores' places.

@@ -181,7 +181,7 @@ impl Node {
     pub fn declare_wiped_store(&self, lost: DeviceId) {
         let Some(space) = self.try_space() else { return };
         let awaited = space.revocation(lost).and_then(|it| it.waiting_for);
-        let Some(Blocker::Suspect(url, _)) = awaited.map(|it| it.blocker) else { return };
+        let Some(Blocker::Suspect(url, ..)) = awaited.map(|it| it.blocker) else { return };
         let is_named = |it: &StoreSpec| it.url == url && space.blank_stores().contains(&it.id);
         if space
             .stores()
