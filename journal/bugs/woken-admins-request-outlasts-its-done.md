@@ -6,7 +6,7 @@
 
 **Cause.** A request to revoke is put even in an epoch that looks abandoned, since a vandal may have emptied it. The admin then learnt that the others had finished, and took their word before it had deleted its entry.
 
-**Fix.** Such an entry is listed as litter before it is put, and its writer's `done` waits until it is gone.
+**Fix.** Such an entry, like the bell that announces it, is listed as litter before it is put, and its writer's `done` waits until it is gone.
 
 Seed 92 showed a hang beside it. The woken admin forked, and its reset hid the kit's, so another admin's alarm of an earlier recovery came back for good. An alarm that the kit has ended is now forgotten.
 

@@ -19,6 +19,7 @@ def check() -> str:
         disk = restored.disk()
         absent.fail("reset")
         expect(try_kit(world, "first", 60)[0] == 0, "setting up: the kit fails")
+        world.devices["first"].do("devices", "--checked")
         put(world.devices["first"], "story.txt", b"the story")
         world.devices["first"].do("sync")
         absent.heal()

@@ -136,7 +136,7 @@ class World:
         elif by_kit:
             with self.store_busy:  # docs/security.md: use the kit when all stores answer, on one machine at a time
                 (other := self.admin()).do("signpost", other.folder)
-                code, _ = device.do("recover", device.folder, "--kit-file", self.kit, timeout=120)
+                code, _ = device.do("recover", device.folder, "--kit-file", self.kit, "--yes", timeout=120)
         else:
             sponsor = device.sponsor = self.admin()
             code, lines = sponsor.do("invite", sponsor.folder, *["--admin"] * admin)

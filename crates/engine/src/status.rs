@@ -168,7 +168,10 @@ impl Space {
         }
         if let [(first, _), others @ ..] = &self.lost_files().unwrap_or_default()[..] {
             warnings.push(Warning::LostFiles { first: first.clone(), others: others.len() });
-        } else if self.has_shortfalls() || state.has_depleted_vault() {
+        } else if self.has_shortfalls()
+            || state.has_depleted_vault()
+            || state.has_vault() && state.awaits_vault_sweep()
+        {
             warnings.push(Warning::Shortfall);
         }
         let disputed = state.disputed_authors(&self.db).into_iter();

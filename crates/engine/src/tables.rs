@@ -205,7 +205,7 @@ pub enum Table {
     /// Upload: its id and the sequence of its manifest, which has waited, until its blobs have been seen.
     Unseen = 0x54,
     /// 0: that earlier releases' litter is sorted. 1, epoch, store: the `Token` of that sweep. 2, name: that
-    /// and its epoch, of an entry that this device put although it had found the epoch empty.
+    /// and its epoch, of a record that this device put although it had found the epoch empty.
     Sweeps = 0x55,
     /// No key: what other devices' cards have asked for, and when each cancellation was first read.
     Pleas = 0x5a,

@@ -59,8 +59,8 @@ impl Space {
         shows == Ok(true)
     }
 
-    /// Arranges to delete an entry that is about to be put, if its epoch is abandoned. No move will.
-    pub(super) fn note_if_put_in_vain(&self, stratum: &Stratum, name: Name) -> Result<()> {
+    /// Arranges to delete a record that is about to be put, if its epoch is abandoned. No move will.
+    pub(crate) fn note_if_put_in_vain(&self, stratum: &Stratum, name: Name) -> Result<()> {
         if !self.with(State::is_abandoned) {
             return Ok(());
         }
@@ -72,10 +72,10 @@ impl Space {
         })
     }
 
-    /// Whether a device's keys name such an entry in an emptied epoch, which this one has yet to delete.
-    pub(crate) fn has_left_an_entry_for(&self, state: &State, device: DeviceId) -> bool {
-        let entries = tables::values::<(Name, EpochId)>(&self.db, Table::Sweeps.key(2u64));
-        entries.flatten().any(|(name, epoch)| {
+    /// Whether a device's keys name such a record in an emptied epoch, which this one has yet to delete.
+    pub(crate) fn has_left_a_record_for(&self, state: &State, device: DeviceId) -> bool {
+        let records = tables::values::<(Name, EpochId)>(&self.db, Table::Sweeps.key(2u64));
+        records.flatten().any(|(name, epoch)| {
             state.standing.emptied.contains(&epoch)
                 && state.epochs.strata.get(&epoch).is_some_and(|it| !it.excluded.contains(&device))
                 && tables::any(&*self.db, &Table::Litter.key(name)) != Ok(false)

@@ -88,7 +88,7 @@ impl Space {
         let devices = state.revoked_with(device);
         let mut evidence = state.evidence(device, &devices, self.wall());
         for (target, id) in evidence.targets.iter_mut().zip(&devices) {
-            target.keys.holds_resurfaced |= self.has_left_an_entry_for(state, *id);
+            target.keys.holds_resurfaced |= self.has_left_a_record_for(state, *id);
         }
         let verdict = evidence.judge();
 

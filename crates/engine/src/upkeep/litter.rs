@@ -167,6 +167,7 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
+        self.note_if_put_in_vain(&lease.epoch.stratum, name)?;
         let cover = self.leases.cover(lease);
         let put = self.reach.put_quorum(&cover, &lease.epoch.stratum.homes, name, bytes).await;
         self.see_rest_through(object, lease, name, put.map(Some)).await

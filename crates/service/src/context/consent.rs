@@ -9,7 +9,12 @@ use crate::failure::Failure;
 impl Context {
     /// Whether [`Self::confirm`] would put its question to someone.
     pub fn will_ask(&self) -> bool {
-        self.is_interactive() && self.caller.consent != Consent::All
+        self.is_interactive() && !self.has_yes_to_all()
+    }
+
+    /// Whether the request came with a yes even to what it does not name.
+    pub fn has_yes_to_all(&self) -> bool {
+        self.caller.consent == Consent::All
     }
 
     /// Whether the request came with a yes to what it names.

@@ -110,8 +110,11 @@ pub async fn run(args: Recover, cx: &Context) -> Result<()> {
         None => Selection::all(),
     };
     let hears_every_home = args.used_before || may_miss_an_earlier_use(&kit, obstacle, cx).await?;
-    let recovery =
-        Recovery { hears_every_home, questions_admins: cx.will_ask(), ..Recovery::default() };
+    let recovery = Recovery {
+        hears_every_home,
+        questions_admins: !cx.has_yes_to_all(),
+        ..Recovery::default()
+    };
     let earlier_start = cx.device().begin_recovery(kit.signpost.space)?;
     let session = enter(&kit, &folder, &selection, recovery, obstacle, cx).await?;
     if cx.device().end_recovery(&session, earlier_start)? {

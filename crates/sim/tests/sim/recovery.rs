@@ -501,3 +501,40 @@ fn a_second_recovery_that_missed_the_first_says_no_done_until_the_kit_has_joined
         second.write("plan", "").await.unwrap();
     });
 }
+
+#[test]
+fn an_admin_that_wakes_in_an_emptied_epoch_says_no_done_while_its_request_lies_there() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, sleeper]) = team(cluster, [Writer, Admin]).await;
+        let (log, old) = (log_of(&sleeper), epoch(&sleeper));
+        let (ballots, mut news) = (letters(cluster, &sleeper), letters(cluster, &admin));
+        news.extend(grants(&admin, &sleeper));
+        sleeper.crash();
+        revoke(&admin, &laptop).await;
+        admin.crash();
+        let stores = cluster.world().stores();
+        let copies =
+            stores.iter().flat_map(|it| news.iter().map(move |name| (it, *name, it.peek(*name))));
+        let copies = Vec::from_iter(copies);
+        lose(cluster, &news).await;
+
+        let puts = on(cluster, Action::Watch, (&sleeper, Verb::Put), named(log.clone()));
+        let votes = on(cluster, Action::Fail(Unreachable), (&sleeper, Verb::Put), named(ballots));
+        let deletions =
+            on(cluster, Action::Fail(Unreachable), (&sleeper, Verb::Delete), named(log));
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        sleeper.revoke(&laptop).await.unwrap();
+        caught(cluster, &puts, 1).await;
+        assert!(took(cluster, "an epoch was abandoned"));
+        sleeper.reach(&laptop, Stage::CutOff).await;
+        copies.into_iter().for_each(|(store, name, bytes)| store.poke(name, bytes));
+        until(cluster, "the sleeper follows", || epoch(&sleeper) != old).await;
+        votes.release();
+        cluster.world().sleep(secs(20)).await;
+        assert!(is_stored(cluster, puts.caught()[0].name));
+        assert_eq!(sleeper.stage(&laptop), Some(Stage::CutOff));
+        deletions.release();
+        sleeper.reach(&laptop, Stage::Done).await;
+    });
+}

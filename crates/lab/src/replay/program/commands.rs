@@ -49,7 +49,7 @@ impl Rig {
             }
             Request::Recover { kit } => {
                 fs::write(self.disk(device).0.join("kit"), kit)?;
-                run(&["recover", FOLDER, "--kit-file=kit", PATIENT]).await?;
+                run(&["recover", FOLDER, "--kit-file=kit", "--yes", PATIENT]).await?;
             }
             Request::SetStore { url, state } => {
                 let staleness = time("staleness", self.trace.setup.stale_s);
