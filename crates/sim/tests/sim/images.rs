@@ -249,3 +249,35 @@ fn an_image_looks_for_its_twin_before_it_saves_in_their_spare() {
         assert_eq!(puts.caught().len(), 0);
     });
 }
+
+#[test]
+fn a_move_keeps_the_old_copy_while_a_twin_can_still_hide_the_keys_of_the_new() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        let puts = on(cluster, Action::Watch, (&ana, Verb::Put), is_content);
+        ana.write("plan", "secret").await.unwrap();
+        let blob = puts.caught()[0].name;
+        puts.disarm();
+        sees(cluster, &ben, "plan").await;
+        cluster.clone_from(ben.snapshot()).go_away();
+        let to_others = [grants(&ben, &ana), grants(&ben, &other), letters(cluster, &ben)].concat();
+        ana.crash();
+        other.crash();
+        let slow = on(cluster, Action::Fail(Unreachable), (&ben, Verb::Get), named([blob]));
+        ben.revoke(&laptop).await.unwrap();
+        cluster.world().sleep(secs(30)).await;
+        let (first, hidden) = (epoch(&ben), unwritten(cluster, to_others));
+        ben.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "a second rotation", || epoch(&ben) != first).await;
+        slow.release();
+        cluster.world().until(2 * STALENESS + secs(2), || !is_stored(cluster, blob)).await;
+        ben.go_away();
+        // As if a twin had replaced them.
+        lose(cluster, &hidden).await;
+        ana.start();
+        ana.opened().await.unwrap();
+        ana.sync().await.unwrap();
+        let plan = ana.entry("plan").unwrap().version;
+        assert_eq!(ana.call(async |space| space.read(plan).await).await.unwrap(), b"secret");
+    });
+}

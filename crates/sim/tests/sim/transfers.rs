@@ -1,6 +1,13 @@
 //! Large uploads go on from where they were, however they were interrupted.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cranny_engine::{Change, Result, Source, Stage, Target, VersionRef};
 use cranny_format::{DocPath, Hash, enrolment::Role::*};
@@ -254,4 +261,59 @@ fn a_read_that_sleeps_through_a_move_finds_its_file() {
             assert_eq!(read.unwrap(), b"secret");
         });
     }
+}
+
+/// A film that its user can withdraw.
+struct Draft(Film, AtomicBool);
+
+impl Source for Draft {
+    fn size(&self) -> u64 {
+        self.0.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.0.read_at(offset, buffer)
+    }
+
+    fn identity(&self) -> Option<Hash> {
+        self.0.identity()
+    }
+
+    fn is_wanted(&self) -> bool {
+        self.1.load(Relaxed)
+    }
+}
+
+#[test]
+fn an_image_that_gives_up_an_upload_deletes_nothing_that_its_twin_has_saved() {
+    unchecked(async |cluster| {
+        let image = cluster.node(0);
+        image.start_idle();
+        image.opened().await.unwrap();
+        cluster.store(0).tune(|profile| profile.latency = Duration::from_millis(900));
+        let stuck = after_blobs(cluster, Action::Defer, &image, 5);
+        let (path, source) =
+            (DocPath::new("film").unwrap(), Arc::new(Draft(Film(film()), true.into())));
+        let target = Target::File { path, attributes: Default::default(), source: source.clone() };
+        let changes = vec![Change { base: Vec::new(), target }];
+        let withdrawn = image.call(async |space| space.save(changes, |_| Default::default()).await);
+        let finished = async {
+            caught(cluster, &stuck, 1).await;
+            cluster.world().sleep(secs(5)).await;
+            image.machine().pause();
+            let twin = cluster.clone_from(image.snapshot());
+            twin.opened().await.unwrap();
+            let puts = on(cluster, Action::Watch, (&twin, Verb::Put), is_content);
+            let version = save(&twin, film()).await.unwrap();
+            assert!(puts.caught().len() < BLOBS);
+            cluster.world().sleep(secs(60)).await;
+            source.1.store(false, Relaxed);
+            stuck.release();
+            image.machine().resume();
+            (twin, version)
+        };
+        let (_, (twin, version)) = tokio::join!(biased; withdrawn, finished);
+        cluster.world().sleep(secs(60)).await;
+        assert!(read(&twin, version).await == film());
+    });
 }
