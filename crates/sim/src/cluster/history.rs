@@ -69,8 +69,6 @@ pub(crate) struct History {
     pub sharings: Vec<Sharing>,
     /// The link that each of these names belongs to.
     pub link_names: BTreeMap<Name, LinkId>,
-    /// The devices at which a user has asked for a compaction.
-    pub compactors: BTreeSet<DeviceId>,
     /// Those that a user has set out to make lenders.
     pub lenders: BTreeSet<DeviceId>,
     /// Since when users have seen a vault with no lender.

@@ -135,7 +135,6 @@ impl Node {
 
     /// Compacts once, as `cranny compact` does.
     pub async fn compact(&self) -> Result<Compaction> {
-        self.history().compactors.insert(self.id());
         self.call(async |space| space.compact().await).await
     }
 

@@ -101,12 +101,6 @@ pub(super) fn may_be_lost(world: &World, history: &History, version: VersionRef)
     let is_orphan = history.may_forget(write.author);
     let hidden = harm.version(version).filter(|it| it.until == NEVER);
     let hidden = hidden.filter(|it| it.with_archive || is_orphan);
-    // A copy's compaction drops what its own write superseded, and its twin may overwrite that write.
-    let dropped_for = |later: VersionRef| {
-        let hidden = harm.version(later).filter(|it| it.excuse == TwinOverwrote)?;
-        history.compactors.contains(&history.writes[&later].author).then_some(hidden)
-    };
-    let hidden = hidden.or_else(|| history.descendants(version).into_iter().find_map(dropped_for));
     // A device can run after its cut-off only if its shares came back, and then writes for nobody.
     let cut_off_at = history.cases.get(&write.author).and_then(|case| case.cut_off_at);
     let in_vain = cut_off_at.filter(|at| *at <= write.written_at);

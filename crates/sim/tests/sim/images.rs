@@ -11,6 +11,7 @@ use crate::{script::*, seats::idle_copy_of};
 fn a_save_is_seen_although_an_archive_holds_a_twins_under_its_number() {
     play(setup(), async |cluster| {
         let (admin, [one, other]) = team(cluster, [Writer, Writer]).await;
+        one.write("draft", "a source").await.unwrap();
         let two = cluster.clone_from(one.snapshot());
         two.opened().await.unwrap();
         one.start();
@@ -202,7 +203,15 @@ fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there
             reader.machine().resume();
             cluster.world().sleep(secs(15)).await;
             two.go_away();
+            // It learns of its twin before it can sign a reset.
+            let ballot = named(letters(cluster, &one));
+            let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), ballot);
             one.machine().resume();
+            cluster.world().sleep(secs(1)).await;
+            let space = one.space();
+            let _ = one.call(async |space| space.read_saved().await).await;
+            assert!(space.entry(&reader.entry("notes").unwrap().path).unwrap().is_some());
+            mute.release();
             sees(cluster, &reader, "plan").await;
             until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;
         });
