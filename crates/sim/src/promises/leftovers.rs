@@ -138,7 +138,8 @@ impl Leftover<'_> {
                 let id = history.link_names.get(&name);
                 let is_it =
                     |it: &Claim| matches!(it, Claim::Link(link) if id.is_none_or(|id| id == link));
-                harm.claim(|_, claim| is_it(claim)).map(|hidden| hidden.excuse)
+                let excuse = harm.claim(|_, claim| is_it(claim)).map(|hidden| hidden.excuse);
+                excuse.filter(|it| *it != TwinOverwrote)
             }
             _ => harm.unrecorded(name).and_then(|(hidden, author)| {
                 let stays = hidden.with_archive || history.may_forget(author);
