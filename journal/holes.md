@@ -149,7 +149,7 @@ requests makes a seed draw another run.
 move could instead keep the old copies until a closing follows the epoch that it puts into. One revocation
 would pay nothing, since its epoch has drained. But each rotation during a move would hold its deletions
 for another drain, at least 2S + E, so a run of revocations would delay every earlier `done`. That was
-not built, and what is left is a stated limit of clones.
+not built at first. [A shorter wait was](bugs/final-steps-rest-on-an-entry-that-an-image-overwrites.md).
 
 **A late commit.** Deleting an abandoned epoch's commit is simpler than following it. But the put may land
 after the deletion, and a device that had read it would keep a tip that nobody can merge. Following it
@@ -251,12 +251,11 @@ These remain. The numbers are those of the five things that [such stores make im
 | A thief overwrites its call to one lender before the other has read the knock. | That one raises its counts only every five minutes. | A stated limit of waivers. Raising at every call was tried. It disturbed running copies, and a thief can put the old knock back. |
 | An admin demotes one that is off, its letters and grants to that one are erased, and the old epoch is emptied. | The demoted admin misses the other side's saves. | A loud stop: [it asks for the kit](bugs/demoted-admin-misses-a-moved-pickup.md). |
 | A stolen writer forks its chain, and signs other bytes under one of its random ids. | The file can show either content, and `restore` refuses the id. | [Nothing tells them apart](forged-data.md#proofs). |
-| An image overwrites a saved edit, and its author stays off for a day. | The edit's content is freed, and only its folder can save it again. | 5. [Each crash leaves such a reservation](bugs/undone-edit-and-dropped-pin.md). `copies.rs` pins it. |
 | A vandal erases a reader's enrolment, the only admin is lost, and the kit recovers without that reader. A late closing then lists it (`thief --drives` 511 at `b1e1856c`). | It knows no admin that remains, finds its keys out of use, and must join again. | A loud stop. 4 |
 | A vandal erases a sponsor's word for a joiner, and the admin that let the joiner in is revoked (`thief --dense` 5210426 at `2b897069`; read from the narration). | The joiner is revoked too, and must join again. The checker has no excuse for that. | A loud stop. 1. It looks just like a stolen admin's accomplice. |
 | A vandal destroys the archive, and a member carries the closing of it just before a new admin writes the archive anew (`thief --lenders` 2701910409 at `2b897069`). | The kit's device spends 42 s, S for each epoch, on proving the old pages lost, and sees saves 11 s late. It says so. With the deadline lifted the run passes, after 27 more rotations. | Late only. The new closing does not seem to name the old as replaced, and giving up on pages that may be whole could hide one side of a fork. |
 | `both` 7700055, before known epochs were merged with the other changes of format 3. | A copy runs on. | Not traced. |
-| A copy that is stopping restarts behind its twin's log, while a home is gone and not declared destroyed (`clones` 9310052 at `bf46b7c4`). | It does not open, and blames the store, until that is declared on another machine. | A loud stop. [Stopping sooner could lose a saved write](seeds-after-bundles.md#a-copy-that-does-not-open). |
+| A copy that is stopping restarts behind its twin's log, while a home is gone and not declared destroyed (`clones` 9310052 at `bf46b7c4`). | It does not open, and says why, until that is declared on another machine. | A loud stop. [Stopping sooner could lose a saved write](seeds-after-bundles.md#a-copy-that-does-not-open). |
 | The checker gives up a copy whose twin has moved its pickup to other homes, though a forward leads on. | A drawn run can miss a failure to follow one. | [Not mended yet](seeds-after-bundles.md#left-open). |
 | A vandal spoils every blob in a space with a lender, while its revoker is offline (`both --lenders` 2701950103 at `2b897069`). | `done` has not come after 1,000 s. Each admin takes what the vandal left for a restored backup, and each sweep asks for new keys, 33 times in all. A sweep that finds a blob lost spends S on every epoch, 110 s by the end. | Pending, and never falsely done. At `fbecdccc` that seed ends, six minutes after the last fault and in its 30th epoch. Nothing was changed for it, and whether the earlier run would have ended is not known. |
 | A vandal spoils blobs in a space with a store for content only, 60 s stale, and the kit takes over (`both --lenders` 9130068, alike at `fbecdccc` and `30f55a87`). | `done` takes half an hour. Each look for a lost blob spends that store's bound on every epoch, and each sweep looks three times. With the deadline lifted the run passes. | Late only. Those waits prove a blob lost before its names are deleted. |

@@ -11,7 +11,8 @@ forwarding overrode that, or a demoted thief could edit on through a read-only a
 **Fix.** Any carrier is believed in an epoch that leaves the author out, as it always was for a revoked writer that had not been demoted. A device keeps such a manifest,
 and forwards it after each closing, until it has been carried in a way that all believe. One function says that for both.
 
-**What is left.** Until its author is revoked, the read-only device differs from the others.
+**What is left.** Until its author is revoked, the read-only device differs from the others. To them, its word that it read the edit first is byte for byte what a thief's read-only accomplice
+would sign. So to believe it is to let every demoted thief edit on. The reader could withdraw the edit instead, but its view would then go backward, and the edit may be an honest queued one.
 
 **Cost.** A thief with a revoked former writer's keys and an unrevoked read-only device can pass edits off as that writer's
 ([carried records](stolen-writer-carries-revoked-records.md)). Earlier releases still refuse these manifests, and get them from the next archive.

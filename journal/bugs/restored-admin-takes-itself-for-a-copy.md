@@ -9,10 +9,10 @@ though no copy ran, and went on doing so. It is told to get an invite, which nee
 **Cause.** Of two homes a read asks one. The restored one had no later grant, so the admin settled where its log ends under the old keys. A later look asked
 the other store, and the manifests that it had forgotten under the new keys passed for a running copy's.
 
-**Fix.** Before its first write of a run, an admin with two homes asks each for its own next grant (`follow_own_grant`). It still stops if it learns of that epoch only later:
-because the second store was out as she began to remove it, or because a thief had erased the commit, so that only its own letters lead there. That is left open. Excusing every
-forgotten epoch of its own would also excuse two running copies that take turns to change the keys.
+**Fix.** Before its first write of a run, an admin with two homes asks each for its own next grant (`follow_own_grant`). It can learn of that epoch later all the same:
+because the second store was out as she began to remove it, or because a thief had erased the commit. So a manifest shows no running copy if it is dated before this run read its log, and lies in an epoch that
+was unknown then. Of two running copies, the one whose clock is behind still sees the other's later manifests, and stops. Only the thief's way has a script.
 
 **Cost.** Two gets at each start of such an admin, which [waits for both](restored-admin-misses-a-commit-on-the-other-store.md).
 
-**Tests.** The case of this name, and for what is left `limit_a_restored_admin_takes_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased` in the simulator.
+**Tests.** The case of this name, and `a_restored_admin_does_not_take_itself_for_a_copy_in_an_epoch_whose_commit_a_thief_erased` in the simulator.

@@ -10,7 +10,7 @@ only at *live* versions. And it took an upload that was both finished and given 
 only when the script still failed after the first was mended.
 
 The script then showed a third: an image, which takes no seat, went on counting its queue as saved after it had found its twin. That is mended too.
-**One case is left.** An image that returns after a change of keys may put its queue before it has read the closing that shows its twin. The edit then counts as
+**One case was left,** and is [mended since](image-calls-an-undone-queue-saved.md). An image that returns after a change of keys may put its queue before it has read the closing that shows its twin. The edit then counts as
 saved, and survives only if the folder still has the file. Reading the closing first would take the archive's lock inside a put, which can deadlock.
 
 A version that another device has superseded, and that is not whole, now counts like a live one until it is saved. So it is
@@ -46,7 +46,7 @@ and found its twin only 8 s later. The others undid the edit for want of its chu
 | **Leave it for a day after this disk's first manifest, or until the disk takes the seat** (`blobs/inherited.rs`) | A crash leaves at most 1 MiB of garbage for each small save under way, for a day longer. No request is added. |
 
 Only reservations of one small blob wait. A larger one is open only during its upload, and its garbage can fill a store.
-So two things are left, and are stated limits: an author that stays off for a day, and an image that was made during the very upload and writes as that ends.
+So two things were left, and are [narrowed since](image-destroys-its-twins-content.md): an author that stays off for a day, and an image that was made during the very upload and writes as that ends.
 The scripts are `copies::a_saved_edit_outlasts_an_image_that_inherited_its_reservation` and the `limit_` test after it. Two older scripts needed the reservation given up, and now let a day pass.
 
 **A second loss, found by reading.** An image with its memory has the same spare as its twin. It could find the twin while it took the seat, and its save still went on to put
