@@ -12,7 +12,7 @@ changed it knows of the fork, and carries both sides. Rotating on seeing a fork 
 
 **Cost.** Two gets for each log that has come to rest, for at most 16 logs in each `sync` or half minute.
 
-**Later.** An entry that was replaced after that reading still showed only at the next closing. A reader now goes on asking, at pauses that grow eightfold up to four hours, and
-when the bell rings with no news. Fourfold pauses of up to an hour took an idle device over its 25 cents a month. The case is `reader-misses-an-entry-that-is-replaced-late`.
+**Later.** An entry that was replaced after that reading still showed only at the next closing. A reader now goes on asking: `sync` at pauses that grow eightfold up to four hours, and `run` every four hours and
+when the bell rings with no news. Growing pauses took an idle `run` over its 25 cents a month. The case is `reader-misses-an-entry-that-is-replaced-late`.
 
 **Tests.** `tests/cases/reader-never-rereads-a-replaced-entry.py`, and `crates/sim/tests/sim/seats.rs`.

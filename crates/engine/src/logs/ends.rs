@@ -54,7 +54,11 @@ impl Space {
         });
         ends.retain(|(chain, ((_, device), _))| {
             let at = tables::get(&*self.db, &Table::ConfirmedAt.key(*device)).ok().flatten();
-            let pause = |at: u64| at.abs_diff(chain.seen_at).saturating_mul(7).min(PAUSE_MAX);
+            let pause = |at: u64| match self.is_resident() {
+                // The bell gives it cause sooner.
+                true => PAUSE_MAX,
+                false => at.abs_diff(chain.seen_at).saturating_mul(7).min(PAUSE_MAX),
+            };
             has_cause
                 || at.is_none_or(|at| wall.abs_diff(at) > pause(at))
                 || tables::get(&*self.db, &Table::ConfirmedEnd.key(*device)) != Ok(Some(chain.head))

@@ -172,7 +172,7 @@ impl Space {
             Box::pin(self.bridge_own_gap()).await?;
             return Box::pin(self.settle()).await;
         }
-        let settled = (self.wall(), self.top().id().depth);
+        let settled = (self.wall(), self.with(|it| it.epochs.strata.keys().copied().collect()));
         self.state.lock().chains.settled.get_or_insert(settled);
         *self.writer.knows_own_log.lock() = true;
         Ok(())

@@ -205,11 +205,16 @@ impl Space {
             let same = stored.contents.remove(0).ok().filter(|new| new.hash == content.hash);
             let (Some(new), Body::File(_, attributes)) = (same, &node.body) else { continue };
             let mut repack = self.repeat(old, forebears)?;
+            repack.node.iter_mut().for_each(|it| it.body = Body::File(new.clone(), *attributes));
             // A repack would give way to a version that undoes this one, which may not show yet.
             if self.was_undone(old)? || self.has_twin() && self.may_lack_content(old)? {
-                repack.id = VersionId::drawn_in(self.format(), self.me, &mut self.rng());
+                repack.id = VersionId::drawn_in(self.format(), self.me, &mut self.rng()).bound_to(
+                    old.doc,
+                    repack.generation,
+                    &repack.node,
+                    &repack.parents,
+                );
             }
-            repack.node.iter_mut().for_each(|it| it.body = Body::File(new.clone(), *attributes));
             let draft = |state: &State| {
                 transfer.clearance.check(state, self.now())?;
                 transfer.keep(&stored.uploads.iter().map(|upload| upload.id).collect());

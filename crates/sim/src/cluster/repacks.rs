@@ -3,12 +3,12 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Space, VersionRef};
+use cranny_engine::{Revision, Space, VersionRef};
 
 use super::history::{History, Write};
 
 impl History {
-    /// Takes note of a version if it is a repack, or follows one.
+    /// Takes note of a version if it is a repack or a file that its author has saved again, or follows a repack.
     pub(super) fn note_repack(&mut self, space: &Space, version: VersionRef, now: Duration) {
         let Ok(Some(revision)) = space.revision(version) else { return };
         let parents =
@@ -16,8 +16,17 @@ impl History {
         let Some(first) = parents.first().and_then(|parent| self.writes.get(parent)) else {
             return;
         };
+        let shown = |it: &Revision| (it.author, it.path.clone(), it.file.map(|file| file.hash));
+        let is_saved_again = !self.writes.contains_key(&version)
+            && revision.file.is_some()
+            && space
+                .revision(parents[0])
+                .ok()
+                .flatten()
+                .is_some_and(|it| shown(&it) == shown(&revision));
+        let repeats = version.is_repack() || is_saved_again;
         if !self.writes.contains_key(&version) {
-            let (path, bytes) = if version.is_repack() {
+            let (path, bytes) = if repeats {
                 (first.path.clone(), first.bytes.clone())
             } else if revision.path.is_none() && parents.iter().all(|it| self.is_overtaken(*it)) {
                 (None, None)
@@ -36,7 +45,7 @@ impl History {
             };
             self.writes.insert(version, write);
         }
-        for parent in parents.into_iter().filter(|it| it.is_repack() || version.is_repack()) {
+        for parent in parents.into_iter().filter(|it| it.is_repack() || repeats) {
             let children = self.writes.get_mut(&parent).map(|write| &mut write.children);
             children
                 .filter(|all| !all.contains(&version))

@@ -185,6 +185,10 @@ fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there
         play(setup(), async |cluster| {
             let (one, [reader, demoted]) = team(cluster, [role, Writer]).await;
             let (two, first) = (image_of(cluster, &one).await, epoch(&one));
+            let blind =
+                on(cluster, Action::Fail(Unreachable), (&one, Verb::Get), named(log_of(&one)));
+            two.write("early", "bytes").await.unwrap();
+            let early = two.entry("early").unwrap().path;
             reader.machine().pause();
             demoted.crash();
             let [ones, twos] = decide_apart(cluster, [&one, &two], &demoted).await;
@@ -208,9 +212,10 @@ fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there
             let mute = on(cluster, Action::Fail(Unreachable), (&one, Verb::Put), ballot);
             one.machine().resume();
             cluster.world().sleep(secs(1)).await;
+            blind.release();
             let space = one.space();
             let _ = one.call(async |space| space.read_saved().await).await;
-            assert!(space.entry(&reader.entry("notes").unwrap().path).unwrap().is_some());
+            assert!(space.entry(&early).unwrap().is_some());
             mute.release();
             sees(cluster, &reader, "plan").await;
             until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;

@@ -1,6 +1,6 @@
 //! Taking log entries in: which are allowed, in what order they apply, and which show a fork.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Signed,
@@ -81,8 +81,10 @@ impl State {
     /// Notes what an entry shows of this device's chain, if it was written before this run in an epoch that
     /// the run did not find at its start. Found then, it would have shown no running copy either.
     fn note_if_hidden(&mut self, manifest: &Manifest, mine: bool) {
-        let was_hidden = |(wall, depth)| manifest.time < wall && manifest.epoch.depth > depth;
-        if !mine && self.chains.settled.is_some_and(was_hidden) {
+        let was_hidden = |(wall, known): &(u64, BTreeSet<_>)| {
+            manifest.time < *wall && !known.contains(&manifest.epoch)
+        };
+        if !mine && self.chains.settled.as_ref().is_some_and(was_hidden) {
             let closed = manifest.closing.as_ref().and_then(|it| it.heads.get(&self.me));
             let own = (manifest.author == self.me).then_some(manifest.sequence);
             let shown = own.or(closed.map(|head| head.sequence)).unwrap_or(0);

@@ -59,8 +59,8 @@ pub(crate) struct Chains {
     /// Whether this run is taking the seat for the first time. What it finds in its log meanwhile may
     /// be the last words of the copy that it replaces, or of a self that it has forgotten.
     pub is_taking_over: bool,
-    /// When this run had read its own log to the end, in seconds, and the deepest epoch that it knew.
-    pub settled: Option<(u64, u32)>,
+    /// When this run had read its own log to the end, in seconds, and the epochs that it knew.
+    pub settled: Option<(u64, BTreeSet<EpochId>)>,
     /// How far this device's chain went before then, in epochs that were found only later.
     hidden_up_to: u64,
 }
