@@ -188,6 +188,8 @@ fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there
             let blind =
                 on(cluster, Action::Fail(Unreachable), (&one, Verb::Get), named(log_of(&one)));
             two.write("early", "bytes").await.unwrap();
+            let kept =
+                cluster.world().rule(Action::Fail(Unreachable), |it| it.verb == Verb::Delete);
             let early = two.entry("early").unwrap().path;
             reader.machine().pause();
             demoted.crash();
@@ -217,6 +219,7 @@ fn an_image_on_its_own_side_of_a_fork_of_the_chain_publishes_what_it_saved_there
             let _ = one.call(async |space| space.read_saved().await).await;
             assert!(space.entry(&early).unwrap().is_some());
             mute.release();
+            kept.release();
             sees(cluster, &reader, "plan").await;
             until(cluster, "it stops", || one.fate() == Some(Error::Cloned)).await;
         });
@@ -284,7 +287,7 @@ fn a_move_keeps_the_old_copy_while_a_twin_can_still_hide_the_keys_of_the_new() {
         ben.space().set_role(other.id(), ReadOnly).unwrap();
         until(cluster, "a second rotation", || epoch(&ben) != first).await;
         slow.release();
-        cluster.world().until(2 * STALENESS + secs(2), || !is_stored(cluster, blob)).await;
+        let _ = cluster.world().until(2 * STALENESS + secs(2), || !is_stored(cluster, blob)).await;
         ben.go_away();
         // As if a twin had replaced them.
         lose(cluster, &hidden).await;
