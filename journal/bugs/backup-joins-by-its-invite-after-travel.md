@@ -9,6 +9,6 @@
 **Fix.** Only its maker can end an invite, since the backup can delete whatever the joiner puts. So while the invite is neither answered nor
 expired, `travel` does the rest, names it and exits 1. `forget` names it too.
 
-**Cost.** The inviter must cancel it. A second `travel` does not say so again.
+**Cost.** The inviter must cancel it.
 
 **Tests.** The case of this name.

@@ -10,6 +10,6 @@
 
 **Cost.** One trial an hour for each own login.
 
-**Still open.** A login that gains the power after its device's last trial, and a spare login that is not in use, are still missed.
+**Still open.** A login that gains the power after its device's last trial is still missed.
 
 **Tests.** The case of this name, which failed before the fix.

@@ -111,6 +111,8 @@ pub struct Listed {
     pub is_this_device: bool,
     /// Whether another person goes by its owner's name.
     pub has_namesake: bool,
+    /// Whether it was let in, and has not been heard from. It cannot enter once its invite has expired.
+    pub is_yet_to_enter: bool,
 }
 
 /// What could let a thief in or keep the owner out.

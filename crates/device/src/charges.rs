@@ -16,15 +16,25 @@ pub enum Charge {
     Signpost,
     /// It lends the space's older files.
     Vault,
+    /// It is an admin, and knows of no other that stays.
+    LastAdmin,
+    /// A revocation is not done, and may need it.
+    Revocation,
+    /// It cannot tell, since only an earlier release has synced the space. This one's file says that it can.
+    Unknown,
 }
 
 impl Charge {
-    pub(crate) const ALL: [Self; 2] = [Self::Signpost, Self::Vault];
+    pub(crate) const ALL: [Self; 5] =
+        [Self::Signpost, Self::Vault, Self::Revocation, Self::LastAdmin, Self::Unknown];
 
     pub(crate) fn note(self, home: &Home, slot: SlotId) -> PathBuf {
         database_path(home.dir(), slot).with_extension(match self {
             Self::Signpost => "signpost",
             Self::Vault => "lender",
+            Self::LastAdmin => "last-admin",
+            Self::Revocation => "revoking",
+            Self::Unknown => "noted",
         })
     }
 }
@@ -33,19 +43,23 @@ impl Device {
     /// A space's charges, as they were when it was last open.
     pub fn charges(&self, slot: SlotId) -> Result<Vec<Charge>> {
         self.open_session(slot).map(|session| session.note_charges()).transpose()?;
-        Ok(Charge::ALL.into_iter().filter(|it| it.note(self.home(), slot).exists()).collect())
+        let holds = |it: &Charge| it.note(self.home(), slot).exists() != (*it == Charge::Unknown);
+        Ok(Charge::ALL.into_iter().filter(holds).collect())
     }
 }
 
 impl Session {
     pub(crate) fn note_charges(&self) -> Result<()> {
         for charge in Charge::ALL {
-            let holds = match charge {
+            let is_due = match charge {
                 Charge::Signpost => self.signpost_owed()?.is_some(),
                 Charge::Vault => self.space.status().vault.lenders.contains(&self.space.device()),
+                Charge::LastAdmin => self.space.is_last_admin(),
+                Charge::Revocation => self.space.is_needed_by_revocation()?,
+                Charge::Unknown => true,
             };
             let note = charge.note(self.home(), self.slot);
-            match (holds, note.exists()) {
+            match (is_due, note.exists()) {
                 (true, false) => files::private_file().open(&note).map(drop),
                 (false, true) => fs::remove_file(&note),
                 _ => Ok(()),

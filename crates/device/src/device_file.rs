@@ -9,7 +9,7 @@ use std::{
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
-use cranny_engine::Errand;
+use cranny_engine::{Errand, InviteId};
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, FORMAT_VERSION, FormatError, Hash, SpaceId, decode, encode, enrolment::Profile,
@@ -52,9 +52,12 @@ pub struct DeviceFile {
     /// The same.
     #[serde(skip)]
     pub(crate) testimonies: BTreeMap<SlotId, Vec<SealedTestimony>>,
-    /// Stored last, and only if there are any.
+    /// The same.
     #[serde(skip)]
     pub(crate) cards: Box<Cards>,
+    /// The invites of joins that it gave up, and when each expires. Stored last, and only if there are any.
+    #[serde(skip)]
+    pub(crate) unspent_invites: BTreeMap<InviteId, u64>,
 }
 
 /// What a device must not forget when it clears itself.
@@ -116,6 +119,11 @@ impl DeviceFile {
     /// The file's bytes, sealed if there is a key. It holds everything twice, each with a checksum.
     pub(crate) fn to_bytes(&self, key: Option<&PassphraseKey>) -> Zeroizing<Vec<u8>> {
         let body = match self.leftovers.is_empty() {
+            _ if !self.unspent_invites.is_empty() => {
+                let Self { memos, leftovers, loose_ends, testimonies, cards, .. } = self;
+                let invites = &self.unspent_invites;
+                Body::of(&(self, memos, leftovers, loose_ends, testimonies, cards, invites), key)
+            }
             _ if *self.cards != Cards::default() => {
                 let Self { memos, leftovers, loose_ends, testimonies, cards, .. } = self;
                 Body::of(&(self, memos, leftovers, loose_ends, testimonies, cards), key)
@@ -239,6 +247,12 @@ impl Body {
     }
 
     fn open(&self, key: Option<&PassphraseKey>) -> Result<DeviceFile, FormatError> {
+        if let Ok((file, memos, leftovers, loose_ends, testimonies, cards, unspent_invites)) =
+            self.record(key)
+        {
+            let file = DeviceFile { unspent_invites, ..file };
+            return Ok(DeviceFile { memos, leftovers, loose_ends, testimonies, cards, ..file });
+        }
         if let Ok((file, memos, leftovers, loose_ends, testimonies, cards)) = self.record(key) {
             return Ok(DeviceFile { memos, leftovers, loose_ends, testimonies, cards, ..file });
         }
@@ -325,6 +339,14 @@ impl Stored {
     ) -> Result<(DeviceFile, Option<PassphraseKey>)> {
         let derive = |salt| PassphraseKey::derive(passphrase.ok_or(Error::Locked)?, salt);
         let key = self.salt().map(derive).transpose()?;
+        self.open_with(key)
+    }
+
+    /// The same, for one who has the key.
+    pub(crate) fn open_with(
+        self,
+        key: Option<PassphraseKey>,
+    ) -> Result<(DeviceFile, Option<PassphraseKey>)> {
         let file = match (self, &key) {
             (Self::Plain(file), _) => Ok(file),
             (Self::Sealed { bytes, .. }, Some(key)) => key.place().open(bytes),
@@ -340,7 +362,7 @@ impl Stored {
 
 /// The key that a passphrase gives.
 pub(crate) struct PassphraseKey {
-    salt: [u8; 16],
+    pub salt: [u8; 16],
     pub secret: Secret,
 }
 
@@ -378,6 +400,7 @@ mod tests {
             memos: [(SlotId(7), memo)].into(),
             leftovers: Vec::new(),
             loose_ends: Box::default(),
+            unspent_invites: BTreeMap::new(),
             testimonies: BTreeMap::new(),
             cards: Box::default(),
         }

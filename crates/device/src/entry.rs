@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Env, NewSpace, Recovery, Space};
+use cranny_engine::{EarlierPickups, Env, InviteId, NewSpace, Recovery, Space};
 use cranny_folder::Selection;
 use cranny_format::{
     DeviceTag, SpaceId,
@@ -14,12 +14,16 @@ use cranny_format::{
 };
 use futures::FutureExt;
 
-use crate::{Device, Error, Result, Session, Slot, SlotId, first_selection, resolve};
+use crate::{
+    Device, Error, Result, Session, Slot, SlotId, device_file::Leaving, first_selection, resolve,
+};
 
 /// How often a joiner looks for its sponsor's answer. Someone is waiting at the terminal.
 const ANSWER_POLL: Duration = Duration::from_millis(500);
 /// It looks less often the longer it has waited, or a crowd would keep its sponsor from the stores.
 const ANSWER_POLL_MAX: Duration = Duration::from_secs(4);
+/// How long a join that is replaced may take to withdraw. Its stores or their credential may be gone.
+const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Device {
     /// Makes a folder a new space. The kit is never shown again.
@@ -145,6 +149,13 @@ impl Device {
         {
             return Ok(slot);
         }
+        let outside = self.env_of_no_space();
+        if self.slot_of(folder).is_ok_and(|slot| slot.is_joining()) {
+            // A join that waits is not given up for an invite that lets nobody in.
+            Space::require_unanswered(&outside, &invite).await?;
+            Space::require_unused(&outside, &self.profile()?, &invite).await?;
+        }
+        let id = InviteId::of(&invite);
         let (nameless, rows) = first_selection::hide(&selection);
         let rows = (nameless != selection).then_some(rows);
         let mut slot = self.make_room(folder, Some(invite.space), nameless).await?;
@@ -156,6 +167,7 @@ impl Device {
         // The slot may have its anchor even if the request failed.
         self.changed().notify_waiters();
         requested?;
+        self.home().update(|file| file.unspent_invites.remove(&id))?;
         self.slot(slot.id)
     }
 
@@ -204,6 +216,7 @@ impl Device {
         let slot = Slot::new(folder.clone(), selection, &mut self.rng());
         if let Some(old) = self.slot_to_replace(&folder, space)? {
             self.check_stranded(&old).await?;
+            self.withdraw_join(&old).await?;
             self.renew_tag_if_out()?;
             self.pass_requests_on(old.id, slot.id)?;
             self.give_up(&old).await?;
@@ -211,6 +224,27 @@ impl Device {
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(Error::at(&folder))?;
         Ok(slot)
+    }
+
+    /// Takes back a request that waits, or its sponsor would make an entry that nobody uses.
+    async fn withdraw_join(&self, slot: &Slot) -> Result<()> {
+        if !slot.is_joining() {
+            return Ok(());
+        }
+        let withdrawal = async {
+            // It may have been let in since, and then has keys that work.
+            let slot = self.slot(slot.id)?;
+            let anchor = slot.anchor().filter(|_| slot.is_joining());
+            let anchor = anchor.ok_or_else(|| already_in(&slot))?;
+            self.edit_slot(slot.id, |slot| (slot.leaving, slot.invite) = (Leaving::Begun, None))?;
+            let ((env, _), profile) = (self.env(&slot), self.profile()?);
+            let withdrawn = Space::withdraw_request(&env, &profile, anchor);
+            match self.options().runtime.timeout(WITHDRAWAL_PATIENCE, withdrawn).await {
+                Some(Ok(EarlierPickups::Destroyed)) => Ok(()),
+                _ => self.note_unspent_invite(&slot),
+            }
+        };
+        self.in_turn(slot.id, withdrawal).await
     }
 
     /// A device that is revoked from all its spaces comes back as a new one.
@@ -256,11 +290,15 @@ impl Device {
         }
         let checked = async { Ok(self.session(slot.id).await?.space.refresh().await?) };
         match checked.await {
-            Ok(()) => Err(Error::Invalid(format!("{:?} is already in that space", slot.folder()))),
+            Ok(()) => Err(already_in(slot)),
             Err(error) if Error::is_transient(&error) => Err(error),
             Err(_) => Ok(()),
         }
     }
+}
+
+fn already_in(slot: &Slot) -> Error {
+    Error::Invalid(format!("{:?} is already in that space", slot.folder()))
 }
 
 /// Removes a half-made space if its making fails or is dropped. Nobody has seen its kit.

@@ -57,6 +57,9 @@ impl Device {
         {
             self.note_abandoned_keys(id)?;
         }
+        if matches!(earlier, EarlierPickups::Invited(_)) {
+            self.note_unspent_invite(&slot)?;
+        }
         self.clear_away(id).await?;
         Ok(earlier)
     }

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use cranny_format::{DeviceTag, Hash, encode, enrolment::Profile};
+use cranny_format::{DeviceTag, Hash, encode, enrolment::Profile, keys::Secret};
 use cranny_platform::{clock::boot_id, directory::Node, files};
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -98,6 +98,7 @@ impl Home {
                 memos: Default::default(),
                 leftovers: Vec::new(),
                 loose_ends: Default::default(),
+                unspent_invites: Default::default(),
                 testimonies: Default::default(),
                 cards: Default::default(),
             };
@@ -183,9 +184,29 @@ impl Home {
 
     /// Reads the device file into memory.
     pub fn unlock(&self, passphrase: Option<&str>) -> Result<()> {
+        self.unlock_by(|stored| stored.open(passphrase))
+    }
+
+    /// The key that its passphrase gives, if it has one.
+    pub fn passphrase_key(&self) -> Result<Option<Secret>> {
+        Ok(self.contents.lock().open()?.1.as_ref().map(|key| key.secret.clone()))
+    }
+
+    /// [`Self::unlock`], with that key.
+    pub fn unlock_with_key(&self, secret: Secret) -> Result<()> {
+        self.unlock_by(|stored| {
+            let key = stored.salt().map(|salt| PassphraseKey { salt, secret });
+            stored.open_with(key)
+        })
+    }
+
+    fn unlock_by(
+        &self,
+        open: impl FnOnce(Stored) -> Result<(DeviceFile, Option<PassphraseKey>)>,
+    ) -> Result<()> {
         let mut contents = self.contents.lock();
         if let Contents::Locked = *contents {
-            let (file, key) = Stored::read(&self.dir)?.open(passphrase)?;
+            let (file, key) = open(Stored::read(&self.dir)?)?;
             self.move_in(&file, key.as_ref());
             *contents = Contents::Open(file.into(), key);
         }

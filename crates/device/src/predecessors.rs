@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use cranny_engine::Space;
+use cranny_engine::{InviteId, Space};
 use cranny_folder::Folder;
 pub(crate) use cranny_format::card::trace_of;
 use cranny_format::{DeviceId, encode, keys::Identity};
 
-use crate::{Device, Result, Session, journey::is_marked_by, session::Note};
+use crate::{Device, Result, Session, Slot, journey::is_marked_by, session::Note};
 
 /// Takes the place of every trace when the device is renamed, since it no longer knows those entries.
 pub(crate) const UNTRACEABLE: u16 = 0;
@@ -33,10 +33,28 @@ impl Device {
         })
     }
 
-    /// Takes its user's word that it is revoked from those spaces.
+    /// The invites that its backups hold, of joins that it gave up, and that may still let those in.
+    pub fn unspent_invites(&self) -> Result<Vec<InviteId>> {
+        let wall = self.options().runtime.wall().as_secs();
+        self.home().update(|file| {
+            file.unspent_invites.retain(|_, expires| wall <= *expires);
+            file.unspent_invites.keys().copied().collect()
+        })
+    }
+
+    pub(crate) fn note_unspent_invite(&self, slot: &Slot) -> Result<()> {
+        let invite = slot.anchor().and_then(|anchor| anchor.joining.as_ref());
+        let unspent = invite.map(|it| (InviteId::of(it), it.expires));
+        self.home().update(|file| file.unspent_invites.extend(unspent))
+    }
+
+    /// Takes its user's word that it is revoked from those spaces, and that those invites are cancelled.
     #[boxed]
     pub async fn forget_abandoned_keys(&self) -> Result<()> {
-        self.home().update(|file| file.loose_ends.abandoned.clear())?;
+        self.home().update(|file| {
+            file.loose_ends.abandoned.clear();
+            file.unspent_invites.clear();
+        })?;
         self.end_unneeded_card().await
     }
 }

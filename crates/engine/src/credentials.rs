@@ -415,8 +415,10 @@ impl Space {
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
         self.note_spares_now_shared()?;
         self.try_logins_again().await?;
+        self.try_spares_again().await?;
         if !self.owes_login_checks()? {
-            let has_logins = !self.reach.env.own_credentials.is_empty();
+            let has_logins = !self.reach.env.own_credentials.is_empty()
+                || !self.spares_on_active_stores().is_empty();
             return Ok(match self.test_replaced().await? {
                 Next::Idle if has_logins => Next::After(holders::RETRIAL_PERIOD),
                 next => next,

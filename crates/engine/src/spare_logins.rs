@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Env, Error, Power, Result, Space, StoreErrorKind,
+    credentials::holders::RETRIAL_PATIENCE,
     own_logins::{Finding, tag_of},
     state::store_notes::{Note, Word, seal},
 };
@@ -82,20 +83,54 @@ impl Space {
         told.and(self.save_notes().await)
     }
 
+    /// Notes the powers that spare logins have gained since their last trial.
+    #[boxed]
+    pub(crate) async fn try_spares_again(&self) -> Result<()> {
+        let spares = self.spares_on_active_stores();
+        let trials = spares.iter().map(async |spare| {
+            let there = &spare.there;
+            if self.reach.trouble(there.id).is_some()
+                || !self.is_outdated_finding(Finding::SpareTold, there)?
+                || !self.is_due_for_trial(there)
+            {
+                return Ok(());
+            }
+            let Some(Ok(words)) =
+                self.clock().timeout(3 * RETRIAL_PATIENCE, self.try_spare(spare)).await
+            else {
+                self.retrials
+                    .0
+                    .lock()
+                    .insert(tag_of(&self.keys, there), self.now() + RETRIAL_PAUSE);
+                return Ok(());
+            };
+            words.into_iter().try_for_each(|word| self.note_of_store(Note(there.id, word)))?;
+            self.record_finding(Finding::SpareTold, there)
+        });
+        join_all(trials).await.into_iter().collect()
+    }
+
+    pub(crate) fn spares_on_active_stores(&self) -> Vec<Spare> {
+        let mut stores = self.stores();
+        stores.retain(|it| it.state == StoreState::Active);
+        self.reach.env.spare_logins(&stores)
+    }
+
+    fn is_due_for_trial(&self, there: &StoreSpec) -> bool {
+        let due = self.retrials.0.lock().get(&tag_of(&self.keys, there)).copied();
+        due.is_none_or(|due| self.now() >= due) && !self.shared_logins().contains(there)
+    }
+
     /// Whether [`Self::tell_of_spare_logins`] has a login to try or to settle.
     pub(crate) fn owes_spare_checks(&self) -> Result<bool> {
         Ok(!self.untried_spare_logins()?.is_empty() || !self.shared_logins_in_doubt().is_empty())
     }
 
     fn untried_spare_logins(&self) -> Result<Vec<Spare>> {
-        let mut stores = self.stores();
-        stores.retain(|it| it.state == StoreState::Active);
         let mut untried = Vec::new();
-        for spare in self.reach.env.spare_logins(&stores) {
-            let due = self.retrials.0.lock().get(&tag_of(&self.keys, &spare.there)).copied();
-            if due.is_none_or(|due| self.now() >= due)
-                && !self.has_found(Finding::SpareTold, &spare.there)?
-                && !self.shared_logins().contains(&spare.there)
+        for spare in self.spares_on_active_stores() {
+            if !self.has_found(Finding::SpareTold, &spare.there)?
+                && self.is_due_for_trial(&spare.there)
             {
                 untried.push(spare);
             }

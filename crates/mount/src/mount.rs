@@ -207,12 +207,18 @@ impl Mount {
         self.used_volume()
     }
 
+    /// Whether a program has one of its files open.
+    pub fn is_busy(&self) -> bool {
+        let Ok(Some(volume)) = self.0.volume.lock().clone() else { return false };
+        !volume.tree.lock().open_files().is_empty()
+    }
+
     /// Stops showing the space, unless a program has a file open. Its changes are still saved.
     #[boxed]
     pub async fn detach(&self, even_if_busy: bool) -> Result<()> {
         let volume = self.used_volume()?;
         let detached = self.offload(move |mount| {
-            if !even_if_busy && !volume.tree.lock().open_files().is_empty() {
+            if !even_if_busy && mount.is_busy() {
                 return Err(Error::Waiting("a program has a file of the mount open"));
             }
             let mut attachment = mount.0.attachment.lock();

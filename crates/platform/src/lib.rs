@@ -18,6 +18,7 @@ pub mod desktop;
 pub mod directory;
 pub mod files;
 pub mod front;
+pub mod heirloom;
 pub mod memory;
 pub mod mounts;
 pub mod process;

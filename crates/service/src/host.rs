@@ -16,7 +16,7 @@ use cranny_platform::{memory::Swap, socket};
 use cranny_store::Connector;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
-    sync::{mpsc, watch},
+    sync::{Semaphore, mpsc, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
@@ -25,6 +25,7 @@ use crate::{
     context::Context,
     events::EventLog,
     failure::{Failure, Kind},
+    handover,
     latch::Latch,
     wire::{build, receive, receive_line, send},
 };
@@ -74,8 +75,8 @@ pub struct Shared {
     pub connector: Arc<Connector>,
     /// What its process is like.
     pub settings: Settings,
-    /// Held by `cranny run`.
-    pub daemon: tokio::sync::Mutex<()>,
+    /// Its one permit is held by `cranny run`. Others can look without taking it.
+    pub daemon: Semaphore,
     /// What that has seen happen.
     pub events: EventLog,
     /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
@@ -166,6 +167,7 @@ impl Drop for Stay {
 impl Host {
     /// Takes hold of a home, and listens for other processes' requests. `None` if another holds it.
     pub fn open(home: &Path, settings: &Settings) -> Result<Option<Self>, cranny_api::Failure> {
+        handover::drop_if_called_off(home);
         let connector =
             Arc::new(if settings.is_daemon { Connector::new() } else { Connector::hurried() });
         let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
@@ -177,7 +179,10 @@ impl Host {
         if settings.is_daemon && Latch::any_is_set(home) {
             device.home().lock();
         }
-        let (daemon, sleep_trouble) = Default::default();
+        if settings.is_daemon {
+            handover::take_over(device.home());
+        }
+        let (daemon, sleep_trouble) = (Semaphore::new(1), OnceLock::new());
         let (settings, events) = (settings.clone(), EventLog::new());
         let has_held_secrets = AtomicBool::new(!matches!(device.profile(), Err(Error::Locked)));
         let (door, mut guests) = (watch::Sender::<Door>::default(), JoinSet::new());

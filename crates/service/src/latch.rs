@@ -7,7 +7,7 @@ use std::{
     collections::BTreeSet,
     convert::Infallible,
     fs, io,
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, SystemTime},
 };
@@ -17,7 +17,7 @@ use cranny_api::events::Event;
 use cranny_device::{Device, Error};
 use cranny_platform::{files, sleep::Watch};
 
-use crate::context::Context;
+use crate::{context::Context, handover};
 
 /// The computer may be about to sleep, and waits five seconds at most. So neither a store that hangs
 /// nor a reader of the log may hold a lock up for longer than this.
@@ -82,6 +82,7 @@ pub fn has_daemon(cx: &Context) -> bool {
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
     let home = cx.device().home();
     let latched = has_daemon(cx).then(|| latch.set(home.dir())).transpose();
+    let latched = latched.and(handover::call_off(home.dir()));
     // With neither, a fresh process would fetch the keys again.
     let stays_locked = latched.is_ok() || home.has_passphrase().unwrap_or(false);
     let purge = Purge::of(cx).filter(|_| stays_locked).map(Purge::arm);
@@ -94,29 +95,39 @@ pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()>
     if latched.is_ok() {
         tell();
     }
-    let Some(purge) = purge else { return Ok(latched.map(drop)?) };
+    let Some(purge) = purge else { return Ok(latched?) };
     purge.once_all_is_said(cx).await
 }
 
 /// Rids the daemon of all that it remembers of a space that has gone from the device.
 ///
-/// It starts afresh for that, unless other work would then stop: a mount, or anything behind a passphrase.
+/// It starts afresh for that, once no program has a file open in another space's mount.
 pub async fn forget_departed_space(cx: &Context) {
     // Whoever follows the events must hear of it first.
     tokio::time::sleep(PATIENCE).await;
     cx.shared().events.forget();
+    let Some(purge) = Purge::of(cx).filter(|_| cx.shared().settings.is_daemon) else { return };
     let device = cx.device();
-    let would_stop_work = || -> Result<bool> {
-        let slots = Vec::from_iter(device.slots()?.into_iter().filter(|it| it.anchor().is_some()));
-        let mut open = slots.iter().filter_map(|slot| device.open_session(slot.id));
-        let has_work = !slots.is_empty() || !device.held_cards()?.is_empty();
-        Ok(open.any(|it| it.mount.dir().is_some()) || has_work && device.home().has_passphrase()?)
+    let keep_working = || -> Result<()> {
+        let has_spaces = device.slots()?.iter().any(|it| it.anchor().is_some());
+        let has_work = has_spaces || !device.held_cards()?.is_empty();
+        if has_work {
+            handover::prepare(device.home())
+        } else {
+            Ok(handover::call_off(device.home().dir())?)
+        }
     };
-    if let Some(purge) = Purge::of(cx).filter(|_| cx.shared().settings.is_daemon)
-        && cx.shared().take_no_more_commands(|| matches!(would_stop_work(), Ok(false))).await
-    {
-        purge.arm().once_all_is_said(cx).await
+    let is_ready = || matches!(busy_mount(cx), Ok(None)) && keep_working().is_ok();
+    while !cx.shared().take_no_more_commands(is_ready).await {
+        tokio::time::sleep(PATIENCE).await;
     }
+    purge.arm().once_all_is_said(cx).await
+}
+
+/// A mount in which a program has a file open, which a fresh start would take from it.
+pub fn busy_mount(cx: &Context) -> Result<Option<PathBuf>> {
+    let open = cx.device().slots()?.into_iter().filter_map(|it| cx.device().open_session(it.id));
+    Ok(open.filter(|it| it.mount.is_busy()).find_map(|it| it.mount.dir()))
 }
 
 /// The way to rid the computer of this process's memory.

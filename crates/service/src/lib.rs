@@ -10,6 +10,7 @@ mod cost;
 mod describe;
 mod events;
 mod failure;
+mod handover;
 mod host;
 mod latch;
 mod notices;

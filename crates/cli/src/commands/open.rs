@@ -26,6 +26,7 @@ pub fn run(args: Args, globals: &Globals) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if let Ok(home) = globals.home()
         && cranny_store::proxy_settings().is_empty()
+        && !wants_no_proxy()
         && let proxies @ [_, ..] = &runtime.block_on(proxies_of_run(&home))?[..]
     {
         return Err(restart(|next| next.envs(proxies.iter().cloned())).into());
@@ -59,8 +60,15 @@ async fn proxies_of_run(home: &Path) -> Result<Vec<(String, String)>, Failure> {
     };
     let asked =
         tokio::time::timeout(RUN_PATIENCE, unattended::ask(home, Request::About, hear)).await;
-    let silent = Failure::unfinished("`cranny run` does not say which proxy it uses")
-        .hint("Stop it, or restart its service, and try again.");
-    asked.map_err(|_| silent)?.transpose()?;
+    let cure = "Stop it, or restart its service. Or choose here: set `all_proxy`, or `no_proxy='*'` for none.";
+    let silent = Failure::unfinished("`cranny run` does not say which proxy it uses").hint(cure);
+    let unknown = |failure| {
+        Failure::error(format!("{failure}, and does not say which proxy it uses")).hint(cure)
+    };
+    asked.map_err(|_| silent)?.transpose().map_err(unknown)?;
     Ok(proxies)
+}
+
+fn wants_no_proxy() -> bool {
+    ["no_proxy", "NO_PROXY"].iter().any(|name| std::env::var(name).is_ok_and(|hosts| hosts == "*"))
 }

@@ -11,7 +11,7 @@ pub struct Args {
     /// Go back to having none
     #[arg(long)]
     remove: bool,
-    /// Say that this device is revoked from each space that it left without destroying its keys
+    /// Say that this device is revoked from each space that it left without destroying its keys, and that the invites which it gave up are cancelled
     #[arg(long, conflicts_with = "remove")]
     revoked: bool,
 }

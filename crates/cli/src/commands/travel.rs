@@ -24,7 +24,7 @@ pub struct Args {
     /// until you revoke it from another
     #[arg(long)]
     offline: bool,
-    /// Say that this device is revoked from each space that it left without destroying its keys
+    /// Say that this device is revoked from each space that it left without destroying its keys, and that the invites which it gave up are cancelled
     #[arg(long)]
     revoked: bool,
 }

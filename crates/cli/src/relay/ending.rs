@@ -5,7 +5,7 @@
 use std::{process::exit, sync::Arc, time::Duration};
 
 use cranny_api::{Failure, Manner};
-use cranny_platform::{front, process, secrets};
+use cranny_platform::{front, heirloom, process, secrets};
 use tokio::{sync::Notify, time::sleep};
 
 /// How long the client is given to end by itself.
@@ -62,7 +62,7 @@ impl Purge {
 
 /// Runs the same command line in this process's place, and returns only if that fails.
 pub fn start_afresh() -> Failure {
-    let error = process::restart(secrets::withhold_own);
+    let error = process::restart(|next| heirloom::pass_on(secrets::withhold_own(next)));
     Failure::error(format!("cannot start afresh after locking: {error}"))
 }
 

@@ -14,7 +14,7 @@ mod threads;
 use std::{path::Path, sync::Arc, time::Duration};
 
 use cranny_api::{Failure, Manner, Request};
-use cranny_platform::{front, memory, process, socket};
+use cranny_platform::{front, heirloom, memory, process, socket};
 use cranny_service::{Host, Settings, lock_marks};
 use tokio::sync::Notify;
 
@@ -37,6 +37,7 @@ const SIGNAL_ECHO: Duration = Duration::from_millis(500);
 
 /// Sees this process's command through to its end.
 pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(), Failure> {
+    heirloom::claim();
     let manner = request.manner();
     let vigil = Vigil { is_urgent: request.is_urgent(), has_deadline: globals.timeout.is_some() };
     let home = globals.home()?;

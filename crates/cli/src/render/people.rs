@@ -99,6 +99,7 @@ fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
     let width = devices.iter().map(|it| name(it).chars().count()).max().unwrap_or(0);
     for it @ Listed { device, .. } in &devices {
         let (state, in_words) = match it.stage {
+            None if it.is_yet_to_enter => ("not-entered", "not in"),
             None => ("active", "active"),
             Some(Stage::Pending) => ("pending", "revoking"),
             Some(Stage::CutOff) => ("cut-off", "cut off"),
@@ -107,6 +108,9 @@ fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
         let activity = match device.active_at {
             _ if it.is_this_device => "this device".to_owned(),
             Some(_) => format!("last seen {}", words::last_seen(device)),
+            None if it.is_yet_to_enter => {
+                format!("let in {}, and has not entered", words::enrolled(device))
+            }
             None => format!("joined {}", words::enrolled(device)),
         };
         let (name, Device { id, role, person, .. }) = (name(it), device);

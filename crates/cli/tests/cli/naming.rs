@@ -88,6 +88,7 @@ fn a_revocation_that_is_done_keeps_no_device_from_leaving_offline() {
     let world = World::new();
     let (desk, laptop) = (world.founder(), world.device("ben/laptop"));
     desk.admit(&laptop, "news", "", "");
+    desk.admit(&world.device("cy/office"), "news", "--admin", "");
     desk.ok("revoke laptop");
     world.set_outage(true);
     assert!(!desk.exits(0, "travel --offline").err.contains("laptop"));

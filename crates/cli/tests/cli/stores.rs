@@ -194,7 +194,7 @@ fn one_sync_admits_a_request_that_the_store_still_hides() {
         laptop.run("--json status --timeout 100ms").out.contains("joining")
     });
     desk.ok("sync");
-    assert_eq!(desk.state_of("news", "laptop"), ["active"]);
+    assert_eq!(desk.state_of("news", "laptop"), ["not-entered"]);
     laptop.ok(&join);
 }
 

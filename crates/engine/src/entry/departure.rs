@@ -14,13 +14,17 @@ use crate::{
 };
 
 /// Keeps this device's flag up.
-pub struct Departure(Space);
+pub struct Departure {
+    space: Space,
+    /// Whether the stores took the flag. If not, other devices still count on this one.
+    pub is_announced: bool,
+}
 
 impl Departure {
     /// Takes the flag down now. Otherwise the next sync does.
     #[boxed]
     pub async fn withdraw(self) -> Result<()> {
-        let space = self.0.clone();
+        let space = self.space.clone();
         drop(self);
         space.sweep_litter().await.map(drop)
     }
@@ -28,8 +32,8 @@ impl Departure {
 
 impl Drop for Departure {
     fn drop(&mut self) {
-        self.0.departures.fetch_sub(1, Relaxed);
-        self.0.reach.wake_duties();
+        self.space.departures.fetch_sub(1, Relaxed);
+        self.space.reach.wake_duties();
     }
 }
 
@@ -40,7 +44,7 @@ impl Space {
         let place = self.reach.anchor().ok_or(Error::Closed)?.ticket.departure();
         let homes = self.top().stratum.homes.clone();
         self.departures.fetch_add(1, Relaxed);
-        let departure = Departure(self.clone());
+        let mut departure = Departure { space: self.clone(), is_announced: true };
         self.update(|_, update| {
             Litter { name: place.name, stores: homes.clone(), when: When::Saved(0) }.record(update);
             Ok(())
@@ -48,7 +52,7 @@ impl Space {
         let flag = place.seal(&(), &mut self.rng());
         match self.reach.put_quorum(&Cover::READ_LEASE, &homes, place.name, flag).await {
             // Stores that take no put must keep nobody's keys on a disk. The error is only one store's.
-            Err(Error::Unavailable { .. }) => {}
+            Err(Error::Unavailable { .. }) => departure.is_announced = false,
             put => drop(put?),
         }
         self.clock().sleep(self.staleness()).await;

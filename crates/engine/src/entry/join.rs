@@ -21,7 +21,7 @@ use super::{
     pickup::{make_pickup, suitable_lease},
 };
 use crate::{
-    Batch, Env, Error, Obstacle, Result, Space, Traffic, cards,
+    Batch, EarlierPickups, Env, Error, Obstacle, Result, Space, Traffic, cards,
     reach::{Cover, Need, Reach},
     state::local::Local,
     tables::Table,
@@ -65,11 +65,7 @@ impl Space {
         invite: Invite,
         rows: Option<Batch>,
     ) -> Result<Anchor> {
-        if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
-            return Err(Error::Invalid(
-                "the invite names no usable stores; ask for a new one".into(),
-            ));
-        }
+        require_homes(&invite)?;
         let reach = Reach::new(env.clone(), &invite.homes, None);
         let mut rng = env.runtime.rng();
         let keys = DeviceKeys::new(Secret::random(&mut rng));
@@ -104,6 +100,33 @@ impl Space {
             true => Ok(()),
             false => Err(Error::Invalid(USED.into())),
         }
+    }
+
+    /// Fails if an invite is spent, or has expired.
+    #[boxed]
+    pub async fn require_unanswered(env: &Env, invite: &Invite) -> Result<()> {
+        require_homes(invite)?;
+        let stranger = DeviceKeys::new(Secret::random(&mut env.runtime.rng()));
+        read_answer(&Reach::new(env.clone(), &invite.homes, None), invite, &stranger).await?;
+        require_unexpired(env, invite, CLOCK_SLACK)
+    }
+
+    /// Deletes this device's request to join, and destroys the pickup that it made for that.
+    #[boxed]
+    pub async fn withdraw_request(
+        env: &Env,
+        own: &Profile,
+        anchor: &Anchor,
+    ) -> Result<EarlierPickups> {
+        if let Some(invite) = &anchor.joining
+            && Self::require_unused(env, own, invite).await.is_ok()
+        {
+            let reach = Reach::new(env.clone(), &invite.homes, None);
+            // A store that is out must not keep the pickup whole.
+            let _ =
+                reach.delete_all(&homes_of(invite), invite.request().name, Traffic::Control).await;
+        }
+        Self::destroy_own_pickups(env, anchor, false, || Ok(())).await
     }
 
     /// Opens the database of a device that has entered, even if that has stopped as a copy.
@@ -171,6 +194,13 @@ impl Space {
         space.reach.spawn(spend_invite(space.clone(), invite.clone(), answer));
         Ok(space)
     }
+}
+
+fn require_homes(invite: &Invite) -> Result<()> {
+    if !(1..=HOMES_MAX).contains(&invite.homes.len()) {
+        return Err(Error::Invalid("the invite names no usable stores; ask for a new one".into()));
+    }
+    Ok(())
 }
 
 /// A join ends with its invite. The inviter's revocation may be done from then on, and nothing tells its

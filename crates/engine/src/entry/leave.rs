@@ -65,14 +65,7 @@ impl Space {
     #[boxed]
     pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
         let status = self.status();
-        // No other device is needed for one: a helper's pieces pass on.
-        let is_needed = |device| {
-            status.role == Role::Admin
-                || self.with(|state| state.local.intents.contains_key(device))
-        };
-        if status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device))
-            || self.has_changes_at_risk()?
-        {
+        if self.is_needed_by_revocation()? {
             return Ok(Some(Hindrance::Revocation));
         }
         if status.vault.lenders.contains(&self.me) || self.with(|it| it.has_last_key()) {
@@ -90,6 +83,33 @@ impl Space {
             reached => reached?,
         };
         Ok((!self.has_way_back().await?).then_some(Hindrance::NoWayBack))
+    }
+
+    /// Whether [`Hindrance::Revocation`] holds. It makes no request.
+    pub fn is_needed_by_revocation(&self) -> Result<bool> {
+        let status = self.status();
+        // No other device is needed for one: a helper's pieces pass on.
+        let is_needed = |device| {
+            status.role == Role::Admin
+                || self.with(|state| state.local.intents.contains_key(device))
+        };
+        Ok(status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device))
+            || self.has_changes_at_risk()?)
+    }
+
+    /// Whether this is an admin, and no other stays as far as the logs tell. It makes no request.
+    pub fn is_last_admin(&self) -> bool {
+        self.with(|state| {
+            let tag = |id| state.roster.devices.get(&id).map(|it| it.profile.tag);
+            let stays = |id| {
+                tag(id) != tag(self.me)
+                    && !state.is_yet_to_enter(id)
+                    && !state.never_began(id)
+                    && !state.has_retired_all(id)
+                    && !state.is_going(id, self.wall())
+            };
+            state.role(self.me) == Role::Admin && !state.acting_admins().any(stays)
+        })
     }
 
     /// Whether an admin stays, and is not leaving too. No other device can let this one back in.
@@ -114,11 +134,7 @@ impl Space {
 
     /// Whether another admin has keys, and nothing says that it is about to lose them or its role.
     async fn is_staying(&self, admin: DeviceId) -> Result<bool> {
-        let is_going = |state: &State| {
-            state.unheeded_pleas().any(|id| id == admin)
-                || state.is_stepping_down(admin, self.wall())
-        };
-        Ok(!self.with(is_going) && !self.has_left(admin).await?)
+        Ok(!self.with(|state| state.is_going(admin, self.wall())) && !self.has_left(admin).await?)
     }
 
     /// This device's other entries whose pickups may be whole. Backups of its disk open those, and only
@@ -356,14 +372,9 @@ impl Space {
     /// Whether no disk can open the space as a device that is still in the roster, as after a journey.
     /// Unless it has said so, only admins and its owner can tell: to anyone else it seems to be there.
     async fn has_left(&self, device: DeviceId) -> Result<bool> {
-        // The kit admits a device before that has written its keys to disk, and may be stopped.
-        let never_began = |state: &State| {
-            state.roster.devices.get(&device).is_some_and(|it| it.sponsor.is_none())
-                && state.chains.get(device).head.sequence == 0
-        };
         let unretired = self.unretired_tickets(device)?;
         let has_said_so = |state: &State| unretired.is_empty() && state.has_retired_all(device);
-        if self.with(|state| has_said_so(state) || never_began(state)) {
+        if self.with(|state| has_said_so(state) || state.never_began(device)) {
             return Ok(true);
         }
         for ticket in unretired.iter().rev() {
@@ -383,6 +394,19 @@ impl Space {
             }
         }
         Ok(!self.tickets(device)?.1.is_empty())
+    }
+}
+
+impl State {
+    /// Whether an admin is about to lose its keys or its role.
+    fn is_going(&self, admin: DeviceId, wall: u64) -> bool {
+        self.unheeded_pleas().any(|id| id == admin) || self.is_stepping_down(admin, wall)
+    }
+
+    /// The kit admits a device before that has written its keys to disk, and may be stopped.
+    fn never_began(&self, device: DeviceId) -> bool {
+        self.roster.devices.get(&device).is_some_and(|it| it.sponsor.is_none())
+            && self.chains.get(device).head.sequence == 0
     }
 }
 

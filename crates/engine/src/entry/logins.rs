@@ -24,7 +24,7 @@ use crate::{
 /// A login whose store has given no answer by then is told of as not tried.
 const TRIAL_PATIENCE: Duration = Duration::from_secs(10);
 /// The time that a sponsor is given between its look at the logins and the put of its answer.
-const ANSWER_SLACK: Duration = Duration::from_secs(2);
+pub(super) const ANSWER_SLACK: Duration = Duration::from_secs(2);
 
 /// Tells the sponsor of this device's own logins, unless it has. It returns once the sponsor must read
 /// that, or else its answer must show.

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     create::enrolment,
     gate::{Caller, Elsewhere, Gate, Passage},
+    logins::ANSWER_SLACK,
 };
 use crate::{
     DeviceInfo, Error, InviteTerms, Result, Space, Traffic,
@@ -630,7 +631,7 @@ impl Space {
         self.flush().await?;
         self.hold_clean_epoch().await?;
         self.with(|state| enrolled.retain(|(it, _)| it.is_admitted(state)));
-        let admitted = enrolled.len();
+        let (admitted, looked_at) = (enrolled.len(), self.now());
         let notes = enrolled.into_iter().map(async |(offered, request)| {
             let noted = self.note_joiners_logins(&offered.invite, request.identity.id());
             Ok(self.on_homes_of(&offered, noted).await?.map(|()| (offered, request)))
@@ -644,7 +645,7 @@ impl Space {
         self.with(|state| enrolled.retain(|_| state.standing.is_clean()));
         let answers = concurrently(
             INVITES_AT_ONCE,
-            enrolled.into_iter().map(|(it, _)| self.answer(it, preface.as_ref())),
+            enrolled.into_iter().map(|(it, _)| self.answer(it, preface.as_ref(), looked_at)),
         )
         .await;
         self.update(|_, update| {
@@ -658,6 +659,7 @@ impl Space {
         &self,
         mut offered: Offered,
         preface: Option<&(Preface, Hash)>,
+        looked_at: Duration,
     ) -> Result<Offered> {
         let Stage::Enrolled(request) = std::mem::replace(&mut offered.stage, Stage::Answered)
         else {
@@ -700,6 +702,11 @@ impl Space {
             self.reach
                 .put_quorum(&self.cover_grants(to).await?, &offered.homes(), place.name, sealed)
                 .await?;
+            // The joiner may have told of another login meanwhile, and gone off when it found no answer.
+            if self.now() > looked_at + ANSWER_SLACK {
+                self.note_joiners_logins(&offered.invite, to).await?;
+                self.save_notes().await?;
+            }
         }
         Ok(offered)
     }

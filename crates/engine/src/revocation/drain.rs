@@ -125,7 +125,7 @@ impl Space {
     /// Asks for a rotation of this admin's own if the newest epoch's issuer leaves those below it open.
     /// Returns how long it is until this admin's turn for that.
     async fn take_over(&self) -> Result<Option<Duration>> {
-        let top = self.top();
+        let (top, is_resident) = (self.top(), self.is_resident());
         let turn = self.with(|state| {
             let is_due =
                 state.standing.open.len() > 1 && top.issuer != self.me && state.standing.is_clean();
@@ -137,7 +137,9 @@ impl Space {
             let is_left = state.jobs.inherited.contains(&Legacy::Drain(top.id()))
                 && !state.may_close_for_issuer()
                 && state.takeovers() == 0;
-            let turn = if is_left { Duration::ZERO } else { turn };
+            // The kit closes nothing, and the admins ahead are likely to be the ones that it replaces.
+            let is_kits = !is_resident && !state.roster.devices.contains_key(&top.issuer);
+            let turn = if is_left || is_kits { Duration::ZERO } else { turn };
             (is_due && state.is_acting_admin() && !state.wants_rotation()).then_some(turn)
         });
         let Some(turn) = turn else { return Ok(None) };

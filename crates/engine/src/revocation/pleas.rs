@@ -35,9 +35,12 @@ impl Space {
             self.hear_pleas().await?;
             self.restart_wait(Wait::Pleas);
         }
-        if self.hear_alarm().await? {
+        if self.hear_alarm().await? && is_admin {
             // It may have replaced another card's.
             self.waits.reset_all(Wait::Pleas);
+            self.heed_pleas().await?;
+            self.hear_pleas().await?;
+            self.restart_wait(Wait::Pleas);
         }
         self.restart_wait(Wait::Alarm);
         self.heed_pleas().await.map(|()| Some(every))

@@ -437,6 +437,8 @@ impl Space {
                 || state.awaits_vault_sweep()
                 || state.has_former_homes()
                 || state.local.trim
+                // The kit closes nothing, and no pickup moves until someone does.
+                || state.acting_admins().all(|admin| admin != state.standing.top.issuer)
                 || state.has_long_logs()
                 || is_first && state.standing.open.len() > OPEN_EPOCHS_MAX;
             // Mere tidying is left to the admin whose turn it is, and to any that is running.

@@ -101,8 +101,9 @@ const person = (folder, own, reload) => {
 };
 
 /** @type {(folder: string, listed: api.people.Listed, reload: () => unknown) => HTMLElement} */
-const deviceRow = (folder, { device, stage, is_this_device }, reload) => {
-  const seen = device.active_at ? `last seen ${lastSeen(device)}` : `joined ${enrolled(device)}`;
+const deviceRow = (folder, { device, stage, is_this_device, is_yet_to_enter }, reload) => {
+  const entered = is_yet_to_enter ? `let in ${enrolled(device)}, and has not entered` : `joined ${enrolled(device)}`;
+  const seen = device.active_at ? `last seen ${lastSeen(device)}` : entered;
   const state =
     stage &&
     (stage === "Done" ? badge("Revoked") : badge(`Revoking: ${STAGES[stage].name.toLowerCase()}`, STAGES[stage].tone));

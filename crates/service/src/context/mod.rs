@@ -89,7 +89,7 @@ impl Context {
 
     /// Whether `cranny run` is keeping the spaces in step.
     pub fn is_running(&self) -> bool {
-        self.shared.daemon.try_lock().is_err()
+        self.shared.daemon.available_permits() == 0
     }
 
     /// Whether this process's keys may be swapped out.

@@ -35,7 +35,8 @@ pub async fn about(cx: &Context) -> Result<()> {
                 .filter(|slot| cx.device().has_old_copies(slot.id))
                 .map(|slot| slot.folder().into())
                 .collect(),
-            has_abandoned_keys: cx.device().has_abandoned_keys()?,
+            has_abandoned_keys: cx.device().has_abandoned_keys()?
+                || !cx.device().unspent_invites()?.is_empty(),
             leftovers: cx.device().leftovers()?.iter().map(|it| it.folder().into()).collect(),
         },
     };

@@ -47,6 +47,7 @@ fn roster(session: &Session) -> Roster {
             stage: device.revoked.then(|| describe::stage(stage)),
             is_moved: revocation.map(|it| it.is_moved),
             is_this_device: device.id == session.space.device(),
+            is_yet_to_enter: session.space.is_yet_to_enter(device.id),
             has_namesake: namesakes.contains(&device.member),
         }
     });

@@ -37,6 +37,9 @@ async fn leave(args: &Forget, cx: &Context) -> Result<()> {
         cx.confirm(Confirmation::Forget { folder: slot.folder().into(), is_unchecked: args.force })
             .await?;
     }
+    if slot.is_in_use() && !args.force {
+        super::travel::check_duties(&slot, cx)?;
+    }
     let _withdrawal = match slot.is_in_use() && !args.force {
         true => super::mount::withdraw(&slot, false, cx).await?,
         false => None,

@@ -21,7 +21,7 @@ use crate::{
 const IDLE_POLL: Duration = Duration::from_millis(500);
 
 pub async fn run(stays: bool, cx: &Context) -> Result<()> {
-    let _daemon = cx.shared().daemon.try_lock().map_err(|_| {
+    let _daemon = cx.shared().daemon.try_acquire().map_err(|_| {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
     let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();

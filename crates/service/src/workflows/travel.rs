@@ -11,7 +11,7 @@ use cranny_api::{
 use cranny_device::{Charge, Leftover, Session, Slot, resolve};
 use cranny_engine::{Departure, EarlierPickups, Errand, Hindrance, Stage};
 use cranny_folder::{Cleared, Folder};
-use cranny_format::DeviceId;
+use cranny_format::{DeviceId, enrolment::Role};
 
 use crate::{context::Context, describe, failure::Failure, passes, words};
 
@@ -59,10 +59,12 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     let question = Confirmation::Travel { folders: all, is_unchecked: args.offline };
     cx.confirm(question).await.map_err(|error| still_here(error.into(), &folders))?;
     let (mut unclear, mut can_return, mut is_in_doubt) = (Vec::new(), false, false);
-    let mut is_invited = false;
     for (index, folder) in folders.iter().enumerate() {
         let removed = async {
             let mut unread = None;
+            if let Some(slot) = slots.get(index).filter(|it| it.is_in_use() && !args.force) {
+                check_duties(slot, cx)?;
+            }
             let removed = match slots.get(index) {
                 Some(slot) if args.offline => {
                     // The question may have stood for long.
@@ -74,8 +76,8 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
                     unread = session.map(|it| it.space.unread_changes()).transpose()?;
                     let (removed, earlier) = leave(slot, args.force, cx).await?;
                     can_return |= earlier == EarlierPickups::Restorable;
-                    is_in_doubt |= earlier == EarlierPickups::Unknown;
-                    is_invited |= matches!(earlier, EarlierPickups::Invited(_));
+                    is_in_doubt |=
+                        matches!(earlier, EarlierPickups::Unknown | EarlierPickups::Invited(_));
                     removed
                 }
                 None => 0,
@@ -97,16 +99,17 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
         return Err(still_here(failure, &[unclear, arrived].concat()).into());
     }
     cx.reply(Reply::Travelled);
+    if let Some(mount) = crate::latch::busy_mount(cx)? {
+        let mount = words::path(&mount);
+        let why =
+            format!("`cranny run` keeps keys and titles in memory while a file in {mount} is open");
+        cx.reply(Reply::Overridden(Failure::error(why).hint("Close it, or run `cranny lock`.").0));
+    }
     super::card::own::see_off(had_card, cx).await?;
     if unclear.is_empty() {
         return match can_return {
             true if args.force => Ok(()),
             true => Err(keys_can_return().into()),
-            false if is_invited && !args.force => {
-                let failure =
-                    Failure::error("a backup of this device can still join by its invite");
-                Err(failure.hint("The rest is done. Have that invite cancelled.").into())
-            }
             false if minds_all || is_in_doubt => check_keys_gone(&args, cx),
             false => Ok(()),
         };
@@ -128,12 +131,21 @@ fn check_keys_gone(args: &Travel, cx: &Context) -> Result<()> {
 
 /// Fails while backups may open a space that this device has left. It has no way left to look.
 pub fn check_abandoned(cx: &Context) -> Result<(), Failure> {
-    if !cx.device().has_abandoned_keys()? {
+    let (mut ways, mut cures) = (Vec::new(), Vec::new());
+    if cx.device().has_abandoned_keys()? {
+        ways.push("open a space that it left without destroying its keys".to_owned());
+        cures.push("an admin there revoke it");
+    }
+    let invites = Vec::from_iter(cx.device().unspent_invites()?.iter().map(ToString::to_string));
+    if !invites.is_empty() {
+        ways.push(format!("join by its invite {}", invites.join(" or ")));
+        cures.push("that invite cancelled");
+    }
+    if ways.is_empty() {
         return Ok(());
     }
-    let why = "older backups of this device may still open a space that it left without destroying its keys";
-    Err(Failure::error(why)
-        .hint("Have an admin there revoke it, and run this again with --revoked."))
+    Err(Failure::error(format!("older backups of this device may still {}", ways.join(", or ")))
+        .hint(format!("Have {}, and run this again with --revoked.", cures.join(" and "))))
 }
 
 /// The spaces that are meant, and the folders that an earlier journey has left of others.
@@ -162,14 +174,11 @@ async fn prepare(slot: &Slot, args: &Travel, cx: &Context) -> Result<()> {
         check_saved(slot.folder(), args)?;
         if !args.force {
             super::mount::check_saved(slot, cx)?;
+            return check_duties(slot, cx);
         }
-        check_requests(slot, args.force, cx)?;
-        for charge in cx.device().charges(slot.id)? {
-            match (args.force, charge) {
-                (false, _) => return Err(charged_with(charge, slot.folder()).into()),
-                (true, Charge::Signpost) => cx.reply(Reply::SignpostOwed(folder())),
-                (true, Charge::Vault) => {}
-            }
+        check_requests(slot, true, cx)?;
+        if cx.device().charges(slot.id)?.contains(&Charge::Signpost) {
+            cx.reply(Reply::SignpostOwed(folder()));
         }
         return Ok(());
     }
@@ -423,6 +432,14 @@ fn still_here(failure: Failure, folders: &[PathBuf]) -> Failure {
     failure.and_hint(format!("STILL ON THIS DEVICE: {}.", folders.join(", ")))
 }
 
+/// Refuses to leave a space that needs this device. It asks no store, and is repeated after a question, which
+/// may have stood for long.
+pub fn check_duties(slot: &Slot, cx: &Context) -> Result<()> {
+    check_requests(slot, false, cx)?;
+    let charge = cx.device().charges(slot.id)?.into_iter().next();
+    charge.map_or(Ok(()), |charge| Err(charged_with(charge, slot.folder()).into()))
+}
+
 /// Refuses to drop a request or a blob that only this device has, or else says that it is dropped.
 pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
     let folder = words::path(slot.folder());
@@ -490,11 +507,18 @@ pub async fn replacing_entry<T>(
 /// Tells the other devices that this one leaves, and refuses if the last that it counted on does too.
 pub async fn depart(session: &Session, force: bool, cx: &Context) -> Result<Departure, Failure> {
     let departure = cx.retry(|| session.space.announce_departure()).await?;
-    if force || cx.retry(|| session.space.has_way_back()).await? {
+    let is_counted_on = !departure.is_announced && session.space.status().role == Role::Admin;
+    if force || !is_counted_on && cx.retry(|| session.space.has_way_back()).await? {
         return Ok(departure);
     }
     let _ = cx.within(departure.withdraw()).await;
     let folder = words::path(session.root());
+    if is_counted_on {
+        return Err(Failure::unfinished(format!(
+            "the stores of {folder} take no word that this admin leaves, so the last other one could leave with it"
+        ))
+        .hint("Make room there, or add --force if another admin stays or you have the kit."));
+    }
     Err(Failure::error(format!(
         "the device that could let this one back into {folder} is leaving too"
     ))
@@ -508,10 +532,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
         // The other admins may leave too, each counting on another to print it.
         None if session.signpost_owed()?.is_some() => charged_with(Charge::Signpost, session.root()),
         None => return Ok(()),
-        Some(Hindrance::Revocation) => {
-            Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
-                .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
-        }
+        Some(Hindrance::Revocation) => charged_with(Charge::Revocation, session.root()),
         Some(Hindrance::Lender) => charged_with(Charge::Vault, session.root()),
         Some(Hindrance::StoreOut) => Failure::unfinished(format!(
             "a store that keeps this device's keys to {folder} does not answer, so they cannot be destroyed"
@@ -521,10 +542,7 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
             "a store that keeps this device's keys to {folder} was found empty, as if its disk were not mounted, so they cannot be destroyed"
         ))
         .hint("Nothing was removed. Mount it and sync an admin's device, or add --offline and have this device revoked. If that store was wiped, an admin can say so with `cranny store restored`."),
-        Some(Hindrance::NoWayBack) => Failure::error(format!(
-            "no other device could let this one back into {folder} in its present role"
-        ))
-        .hint("Nothing was removed. Pair a device that stays behind, sync one whose `travel` was stopped, or add --force if you have the kit."),
+        Some(Hindrance::NoWayBack) => charged_with(Charge::LastAdmin, session.root()),
     };
     Err(failure.into())
 }
@@ -532,6 +550,18 @@ pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
 fn charged_with(charge: Charge, root: &Path) -> Failure {
     let folder = words::path(root);
     match charge {
+        Charge::Revocation => {
+            Failure::unfinished(format!("a revocation in {folder} is not done, and may need this device"))
+                .hint("Nothing was removed. `cranny status` says what it waits for, and --force goes ahead.")
+        }
+        Charge::LastAdmin => Failure::error(format!(
+            "no other device could let this one back into {folder} in its present role"
+        ))
+        .hint("Nothing was removed. Pair a device that stays behind, sync one whose `travel` was stopped, or add --force if you have the kit."),
+        Charge::Unknown => Failure::error(format!(
+            "this release has never synced {folder}, so it cannot tell whether that needs this device"
+        ))
+        .hint("Nothing was removed. Connect and sync, or add --force if this is no admin or you have the kit."),
         Charge::Signpost => {
             Failure::error(format!("the recovery kit of {folder} needs a new signpost, which only an admin can print"))
                 .hint("Nothing was removed. Run `cranny signpost FOLDER`, and keep that with the kit. If you have one, --force goes ahead.")
