@@ -33,4 +33,4 @@ and `tests/layers` refuses to let any other module make a plain name of it.
 ## What is left
 
 A deletion that timed out can still be carried out after the escrow has let go, and after a restore. It cannot be recalled, so the bytes would have to be kept for ever.
-A device that is no lender cannot read a vault, so it [judges by the newest commit](bugs/move-deletes-a-vaulted-files-restored-copy.md) whether a first copy may leave its escrow.
+A device that is no lender cannot read a vault, so it [judges by a token](bugs/move-deletes-a-vaulted-files-restored-copy.md) whether a first copy may leave its escrow.

@@ -6,8 +6,10 @@
 
 **Cause.** That admin cannot read the vault, so it went by the lender's word, and kept nothing.
 
-**Fix.** A first copy that is served goes into escrow. If the homes lack the newest commit S after the deletion, or a store is known to have gone back, the blob is made common again. A move leaves one that is not served to its read-back.
+**Fix.** A first copy that is served goes into escrow, and a token goes to the homes. If they lack that or the newest commit S after the deletion, or a store is known to have gone back, the blob is made common again. A move leaves one that is not served to its read-back.
 
-**Cost.** Such a move downloads the first copies. If the mover is killed in that S, and another admin repairs the stores before it runs again, it cannot tell, and lets go.
+The commit alone lost the file in half of the runs, since the same admin was just then spreading it.
+
+**Cost.** Such a move downloads the first copies. If the mover is killed in that S, and another admin repairs the stores before it runs again, it cannot tell, and lets go. So it does if the restore and the commit's repair both come between the lender's word and the token.
 
 **Tests.** `tests/cases/move-deletes-a-vaulted-files-restored-copy.py`.

@@ -183,7 +183,7 @@ impl DeviceKeys {
         Place::derive(self.root(), "second store count", &())
     }
 
-    /// A meaningless object, whose download shows that a store's answers arrive whole.
+    /// A meaningless object, whose download shows that a store's answers arrive whole, or that it has not gone back.
     pub fn trial(&self, subject: Name) -> Place {
         Place::derive(self.root(), "download trial", &subject)
     }

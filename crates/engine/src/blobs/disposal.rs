@@ -249,7 +249,7 @@ impl Space {
             let _room = self.freight.proving.admit_blob(blob).await;
             let layout = Arc::new(Layout::new(&self.stratum(name.epoch), blob));
             if let Some(plain) = self.read_any(vec![layout], &row, blob).await? {
-                proof._deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
+                proof._deposit = Some(self.deposit_first_copy(name, plain).await?);
             }
         }
         Ok(proof)

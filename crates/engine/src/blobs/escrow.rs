@@ -19,9 +19,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{LOOKS, UNSERVED, is_remains};
 use crate::{
-    Overwrite, Result, Space, Traffic,
+    Overwrite, Result, Space,
     content::offload,
-    reach::Need,
     tasks::{Signal, concurrently},
 };
 
@@ -80,6 +79,8 @@ struct Entry {
     doubted_at: Option<Duration>,
     /// Whether it has been read since its last use, and is only being watched.
     is_seen: bool,
+    /// Whether its [token](super::first_copies) was put.
+    has_token: bool,
 }
 
 #[derive(Clone)]
@@ -220,6 +221,19 @@ impl Space {
         }
     }
 
+    /// Keeps a blob of another's vault while its first copy is deleted.
+    #[boxed]
+    pub(super) async fn deposit_first_copy(&self, name: BlobName, plain: Bytes) -> Result<Deposit> {
+        let deposit = self.deposit(name.blob, plain, BTreeSet::from([name])).await?;
+        let escrow = &self.freight.escrow;
+        // A second put would hide a restore since the first.
+        let has_token = escrow.ledger.lock().entries[&name.blob].has_token;
+        if !has_token && self.put_token_of(name.blob).await? {
+            escrow.edit(|ledger| ledger.entries.get_mut(&name.blob).map(|it| it.has_token = true));
+        }
+        Ok(deposit)
+    }
+
     /// Keeps a blob while it is put again, if a put that fails or is overtaken can destroy the copy that
     /// another device has made. Unless the result is [settled](Deposit::settle), the blob is then watched.
     #[boxed]
@@ -341,6 +355,9 @@ impl Space {
             }
             !ledger.entries.contains_key(&blob)
         });
+        if is_over && entry.has_token {
+            self.delete_token_of(blob).await;
+        }
         match entry.kept {
             Some(Kept::File(file)) if is_over => self.remove_from_escrow(file).await,
             _ => Ok(()),
@@ -360,7 +377,8 @@ impl Space {
             let is_anothers =
                 row.vaulted().is_some_and(|(_, id)| vaults.iter().all(|it| it.id != id));
             if !row.is_kept(blob.index)
-                || is_anothers && !self.may_have_gone_back(&entry.left).await?
+                || is_anothers
+                    && !self.may_have_gone_back(blob, &entry.left, entry.has_token).await?
                 || self.read_any(refuges, &row, blob).await?.is_some()
             {
                 return Ok(());
@@ -383,24 +401,6 @@ impl Space {
             self.clock().sleep_until(self.now() + self.time_to_show(blob)).await;
         }
         Err(UNSERVED)
-    }
-
-    /// Whether a common name was deleted, and the homes have lost the newest commit. That is
-    /// all that shows the loss of a vault's copy, to a device that cannot read it.
-    #[boxed]
-    async fn may_have_gone_back(&self, left: &BTreeSet<BlobName>) -> Result<bool> {
-        if !left.iter().any(|it| self.is_common(*it)) {
-            return Ok(false);
-        } else if self.with(|state| !state.restores.unfilled.is_empty()) {
-            // This device may have put the commit back.
-            return Ok(true);
-        }
-        let top = self.top();
-        let homes = &top.stratum.homes;
-        let commit = top.stratum.key.commit().name;
-        let found =
-            self.reach.find(homes, commit, Need::Quorum, Traffic::Move, |_| Some(())).await?;
-        Ok(found.values.is_empty() && self.leases.recheck_epoch().await?.epoch.id() == top.id())
     }
 
     /// Enters the files of earlier runs in the ledger, once.

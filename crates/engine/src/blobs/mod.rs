@@ -6,6 +6,7 @@ mod claims;
 mod clearance;
 mod disposal;
 mod escrow;
+mod first_copies;
 mod get;
 mod inherited;
 mod line;
