@@ -7,7 +7,7 @@
 **Cause.** An image that knew of its twin signed no record, and a device in a fork of the chain puts nothing. In the first run the other admin never heard of that side, so no reset came. In the second the image stopped with its side unpublished. Its twin's reset took that epoch in, but a closing already
 [covered those numbers](done-misses-the-link-of-an-image.md). Reading the code showed a third case: a device that had followed an image which then went never looked at its grant again.
 
-**Fix.** An admin that is stopping signs the reset itself, after a random pause (`admin/twins.rs`). A device reads its grant again while older epochs stay open: at its start, 2S + 10 s after a change of keys, and every ten minutes.
+**Fix.** An admin that is stopping follows its own latest grant, which may lead to its twin's epoch. It signs the reset itself, after a random pause (`admin/twins.rs`). A device reads its grant again while older epochs stay open: at its start, 2S + 10 s after a change of keys, and every ten minutes.
 
 **Cost.** Two gets each time.
 

@@ -215,20 +215,25 @@ impl Space {
 
     /// Stops this device, which has a twin, once the stores hold all that it has of either side.
     /// After a transient error it is still running, and another call goes on from there.
-    /// `reset` runs if a fork of the chain is in the way.
-    pub(crate) async fn leave_to_twin(&self, reset: impl Future<Output = Result<()>>) -> Error {
+    /// `reset` ends any fork of the chain that is in the way.
+    pub(crate) async fn leave_to_twin<F: Future<Output = Result<()>>>(
+        &self,
+        reset: impl Fn() -> F,
+    ) -> Error {
         let _alone = self.writer.yielding.lock().await;
         if tables::get(&*self.db, &Table::Seat.key(())) == Ok(Some(Seat::Left)) {
             return self.reach.stop(Error::Cloned);
         }
         let is_only_admin = |state: &State| state.acting_admins().eq([self.me]);
-        let mut published = self.publish_fork().await;
-        if published == Err(FORKED) {
-            published = async {
-                reset.await?;
-                self.publish_fork().await
+        let mut published = Err(FORKED);
+        // Publishing may be what shows the fork.
+        for _ in 0..2 {
+            if published == Err(FORKED) {
+                published = match reset().await {
+                    Err(error @ Error::Unavailable { .. }) => Err(error),
+                    _ => self.publish_fork().await,
+                };
             }
-            .await;
         }
         match published {
             // Only the kit can end this fork, and nobody fetches it for a device that seems to run.
