@@ -10,6 +10,7 @@ use crate::{
     folder::Shared,
     ignores::IGNORE_FILE,
     plan::Wish,
+    state::State,
     workers::offload,
 };
 
@@ -133,7 +134,14 @@ impl Folder {
             // A round that began before any driver came only looks, and drops its wishes unmet.
             let unmet =
                 wanted.iter().map(|(path, _)| path).filter(|it| self.holds(it) == Ok(false));
-            self.fetch(unmet.cloned().collect()).await?;
+            let unmet = Vec::from_iter(unmet.cloned());
+            let is_decided = |state: &State| {
+                state.lingering.deadline().is_none()
+                    || state.paused.is_some()
+                    || !unmet.iter().any(|it| state.ignores.covers(it.as_str(), false))
+            };
+            shared.drive(|state| is_decided(state).then_some(Ok(()))).await?;
+            self.fetch(unmet).await?;
             for (path, doc) in std::mem::take(&mut wanted) {
                 let is_there = shared.space.entry(&path)?.is_some();
                 if self.holds(&path)? || is_there && count > 1 {
@@ -293,6 +301,7 @@ impl Folder {
         let before = self.selection();
         self.select(|selection| selection.set(path, false))?;
         let after = self.selection();
+        self.0.state.lock().withdraw_gets(path);
         self.0.state.lock().surveys.insert(path.cloned());
         if let Err(error) = self.settle().await {
             // Nothing is removed, so it stays followed, unless another choice has been made since.

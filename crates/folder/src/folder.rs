@@ -276,7 +276,7 @@ impl Folder {
             self.0.space.refresh().await?;
         }
         self.0.state.lock().retry(None);
-        let mut restless = usize::MAX;
+        let (mut restless, began) = (usize::MAX, self.0.runtime.now());
         let settled = self.0.drive(|state| {
             if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
                 return Some(Err(Error::Paused(reason.clone())));
@@ -284,6 +284,8 @@ impl Folder {
             let is_done = state.is_idle()
                 && state.only_looked.is_none()
                 && state.disputed.is_empty()
+                && !state.awaits_rules()
+                && !state.filling.holds_any_from(began)
                 && state.shuffles.deadline.is_none()
                 && state.vanished.deadline().is_none()
                 && !state.vanished.has_ripe();
@@ -323,6 +325,7 @@ impl Shared {
     pub fn touch(&self, path: DocPath) {
         let mut state = self.state.lock();
         let was_quiet = state.touches.deadline.is_none();
+        state.filling.note_written(&path, self.runtime.now());
         state.touches.add(path, self.runtime.now());
         if was_quiet {
             self.wake.notify_waiters();

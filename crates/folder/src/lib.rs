@@ -32,6 +32,7 @@ mod disputes;
 mod doubles;
 mod error;
 mod examine;
+mod filling;
 mod folder;
 mod halves;
 mod hindsight;

@@ -19,7 +19,7 @@ use crate::{
     examine::ancestors,
     folder::Shared,
     holdings::Holdings,
-    ignores::{self, Foreign, Ignores},
+    ignores::{self, Foreign, Ignores, Lingering, Vigil},
     intent,
     job::Report,
     limits::{GRACE, QUICK_SURVEY},
@@ -142,6 +142,7 @@ fn survey_with_rules(
     mut survey: impl FnMut(&Ignores) -> Result<Differences>,
 ) -> Result<(Ignores, Differences)> {
     let before = shared.state.lock().ignores.clone();
+    let lingered = shared.state.lock().lingering.clone();
     let mut paths = ignores::last_paths(&shared.index)?;
     for _ in 0..RULE_SURVEYS_MAX {
         if !found.is_empty() {
@@ -149,13 +150,16 @@ fn survey_with_rules(
         }
         paths.append(&mut found);
         let mut ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
-        let is_watching = shared.state.lock().hindsight.is_watching;
-        let lingering = is_watching.then(|| ignores.keep_lingering(&shared.index, &shared.root));
-        let returned = ignores.keep_outgoing(&shared.index, tree, &shared.root)?;
+        let mut vigil =
+            Vigil { before: &lingered, after: Lingering::default(), now: shared.runtime.now() };
+        let lingering = ignores.keep_lingering(&shared.index, &shared.root, &mut vigil)?;
+        let returned = ignores.keep_outgoing(shared, tree, &mut vigil)?;
         ignores.check_whole(&shared.index, tree, &shared.root)?;
         let mut differences = survey(&ignores)?;
-        differences.bad_names.extend(lingering.transpose()?.into_iter().flatten().chain(returned));
+        differences.bad_names.extend(lingering.into_iter().chain(returned));
         if differences.new_rule_files.is_empty() {
+            let mut state = shared.state.lock();
+            (state.rules_due, state.lingering) = (vigil.after.deadline(), vigil.after.into());
             return Ok((ignores, differences));
         }
         found = differences.new_rule_files;

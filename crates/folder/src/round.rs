@@ -598,6 +598,8 @@ impl Round<'_> {
             };
             match arrival {
                 Arrival::Wait => {}
+                Arrival::Unrelated
+                    if case.facts.record.is_none() && state.filling.holds_back(&case.path) => {}
                 Arrival::Unrelated => pushes.push(Outgoing::new(case, None)),
                 Arrival::MovedFrom(from) => drop(moves.insert(from, case)),
             }

@@ -166,6 +166,8 @@ impl Shared {
         };
         let deadlines = [
             state.touches.deadline,
+            state.rules_due,
+            state.filling.deadline,
             state.vanished.deadline().filter(|_| acting),
             state.shuffles.deadline,
             state.contests.deadline().filter(|_| acting),
@@ -248,6 +250,10 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
     if state.touches.deadline.is_some_and(|deadline| deadline <= now) {
         state.surveys.extend(state.touches.take_due(now).into_iter().map(Some));
     }
+    if state.rules_due.take_if(|due| *due <= now).is_some() {
+        state.surveys.insert(None);
+    }
+    state.queue.mark(state.filling.take_due(now));
     if acting && state.only_looked.is_some() && state.round.is_none() {
         state.surveys.insert(None);
     }

@@ -20,9 +20,10 @@ use crate::{
     disk::{Displaced, Identity, Tree, Trouble},
     disputes::Merges,
     examine::Case,
+    filling::Filling,
     hindsight::Hindsight,
     holdings::Holdings,
-    ignores::Ignores,
+    ignores::{Ignores, Lingering},
     index::{Edit, Failure},
     job::{Hashed, Report},
     limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT, URGENT_PATHS_MAX},
@@ -54,6 +55,10 @@ const PATIENT_WAIT_MAX: Duration = Duration::from_secs(2);
 pub struct State {
     pub selection: Arc<Selection>,
     pub ignores: Arc<Ignores>,
+    pub lingering: Arc<Lingering>,
+    /// When some of those rules may stop counting, unless that survey has been asked for.
+    pub rules_due: Option<Duration>,
+    pub filling: Filling,
     pub holdings: Holdings,
     /// Whether the holdings have been read from the index.
     pub loaded: bool,
@@ -153,6 +158,9 @@ impl State {
         Self {
             selection: Arc::new(selection),
             ignores: Arc::default(),
+            lingering: Arc::default(),
+            rules_due: None,
+            filling: Filling::default(),
             holdings: Holdings::default(),
             loaded: false,
             surveys: [None].into(),
@@ -300,6 +308,12 @@ impl State {
         if self.rereading.under_way.is_empty() {
             self.rereading.spent.drain().for_each(|path| _ = self.hashes.remove(&path));
         }
+        let mut landed = BTreeSet::from_iter(self.transfers.cargo.land(&report.claimed));
+        // A carrier that has failed waits for its next try, or it would go before its followers for ever.
+        let stuck = report.troubles.iter().filter(|it| it.1 != Trouble::Changed).map(|it| &it.0);
+        for path in stuck.chain(report.failed.iter().flat_map(|it| &it.0)) {
+            landed.remove(path);
+        }
         for (path, trouble) in report.troubles {
             self.vanished.note_trouble(&path);
             match trouble {
@@ -348,7 +362,11 @@ impl State {
             self.vanished.reconsider();
         }
         self.queue.release(&report.claimed);
-        self.queue.hurry(self.transfers.cargo.land(&report.claimed));
+        if landed.iter().any(|path| self.queued.contains_key(path)) {
+            // Only a survey sees that a file has left the record which it has just been given.
+            self.surveys.extend(landed.iter().cloned().map(Some));
+        }
+        self.queue.hurry(landed);
         self.queue.mark(report.again);
         self.queue.put_back(report.later.into_iter().map(|(path, _)| path));
         self.queue.hurry(report.claimed.into_iter().filter(|path| self.doubted.contains(path)));
@@ -404,6 +422,12 @@ impl State {
             && !self.looks_again
             && self.queue.len() == 0
             && self.transfers.is_empty()
+    }
+
+    /// Whether a pass has to outwait lingering rules. `run` judges returned ones by itself.
+    pub fn awaits_rules(&self) -> bool {
+        self.rules_due.is_some()
+            && (self.lingering.has_deleted_file() || !self.hindsight.is_watching)
     }
 
     pub fn skip(&mut self, skipped: Skipped) {

@@ -236,6 +236,13 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
     if let [from, to] = &touched[..] {
         shared.state.lock().touches.tie(from.clone(), to.clone());
     }
+    // A download makes folders too, and so does Git, whose own hold no rules.
+    if let ([folder], EventKind::Create(CreateKind::Folder)) = (&touched[..], event.kind)
+        && !folder.as_str().split('/').any(|name| name == ".git")
+        && shared.space.entries(Some(folder)).next().is_none()
+    {
+        shared.state.lock().filling.note_made(folder, shared.runtime.now());
+    }
     touched.into_iter().for_each(|path| shared.touch(path));
 }
 

@@ -1,35 +1,114 @@
-//! Rule files that vanish beside `run`, perhaps as the first of all that their folder holds.
+//! Rules that have left the disk, perhaps as the first step of a program that is still at work.
 //!
 //! `rm -r` or a move to another disk would otherwise publish the ignored files that it has yet to
-//! reach. So such rules stay in force until nothing has come or gone in their folder for a while.
+//! reach. So a deleted rule file stays in force until none of what its folder held has gone for a while.
 
 use std::{
-    fs,
-    path::{Path, PathBuf},
+    collections::{BTreeMap, HashSet},
+    fs::{self, Metadata},
+    path::Path,
     time::Duration,
 };
+
+use cranny_format::Hash;
+use cranny_platform::directory::as_text;
 
 use super::{
     IGNORE_FILE, Ignores,
     files::{absent, last_text, locate},
+    naming::split,
 };
-use crate::{Result, SkipReason, Skipped, index::Index};
+use crate::{Result, SkipReason, Skipped, disk::CLIENT_DIRECTORY, index::Index};
 
-/// With the time until the next look, a rule that was lifted on purpose still takes under 30 s.
-const STILL: Duration = Duration::from_secs(11);
+/// A rule that was lifted on purpose still takes well under 30 s.
+pub(super) const STILL: Duration = Duration::from_secs(11);
 
 const WHY: &str =
-    "it has just been deleted, and counts until its folder has been still for 11 seconds";
+    "it has just been deleted, and counts until nothing has left its folder for 11 seconds";
+
+/// The rule files whose last text counts for a little longer, as one survey has found them.
+#[derive(Default)]
+pub struct Lingering(BTreeMap<String, Stay>);
+
+struct Stay {
+    until: Duration,
+    /// The digests of the paths that its folder has had ever since it was deleted.
+    remaining: HashSet<Hash>,
+}
+
+impl Lingering {
+    /// When to survey again.
+    pub fn deadline(&self) -> Option<Duration> {
+        self.0.values().map(|it| it.until).min()
+    }
+
+    pub(super) fn has(&self, name: &str) -> bool {
+        self.0.contains_key(name)
+    }
+
+    pub fn has_deleted_file(&self) -> bool {
+        self.0.values().any(|it| !it.remaining.is_empty())
+    }
+}
+
+/// One survey's look at such files.
+pub struct Vigil<'a> {
+    pub before: &'a Lingering,
+    pub after: Lingering,
+    pub now: Duration,
+}
+
+impl Vigil<'_> {
+    /// Whether it is too early to judge a rule file that was written so long ago.
+    pub(super) fn waits_for(&mut self, name: &str, age: Duration) -> bool {
+        self.stays(name, self.end_of(name, age), HashSet::new())
+    }
+
+    fn end_of(&self, name: &str, age: Duration) -> Duration {
+        self.before.0.get(name).map_or(self.now + STILL.saturating_sub(age), |it| it.until)
+    }
+
+    fn stays(&mut self, name: &str, until: Duration, remaining: HashSet<Hash>) -> bool {
+        self.after.0.extend((self.now < until).then(|| (name.into(), Stay { until, remaining })));
+        self.now < until
+    }
+}
 
 impl Ignores {
-    /// Takes back the rules of such files, and lists those.
-    pub fn keep_lingering(&mut self, index: &Index, root: &Path) -> Result<Vec<Skipped>> {
-        let mut listed = Vec::new();
-        for (name, text) in absent(&last_text(index)?, root) {
-            let Some((folder, _)) = name.rsplit_once('/') else { continue };
+    /// Takes back the rules of deleted files that still count, and lists those.
+    pub fn keep_lingering(
+        &mut self,
+        index: &Index,
+        root: &Path,
+        vigil: &mut Vigil,
+    ) -> Result<Vec<Skipped>> {
+        let (last, mut listed) = (last_text(index)?, Vec::new());
+        for (name, text) in absent(&last, root) {
+            let folder = split(name).0;
             // One with a mistaken name may have been given the proper one.
-            if !self.knows(&format!("{folder}/{IGNORE_FILE}")) && is_stirring(locate(root, folder))
-            {
+            if self.knows(&format!("{folder}{IGNORE_FILE}")) {
+                continue;
+            }
+            let mut own = Self::default();
+            own.add(name, text, root);
+            let earlier = vigil.before.0.get(name).map(|it| &it.remaining);
+            let earlier = earlier.filter(|it| !it.is_empty());
+            let (mut remaining, mut quiet) = (HashSet::new(), STILL);
+            let mut matters = false;
+            visit_all(root, folder, |path, found| {
+                if found.is_dir() {
+                    quiet = quiet.min(age(found));
+                }
+                let is_covered_by = |rules: &Self| rules.covers(path, found.is_dir());
+                matters = matters || is_covered_by(&own) && !is_covered_by(self);
+                let digest = Hash::of(path.as_bytes());
+                remaining.extend(earlier.is_none_or(|it| it.contains(&digest)).then_some(digest));
+            });
+            let until = match earlier.is_some_and(|it| remaining.len() < it.len()) {
+                true => vigil.now + STILL,
+                false => vigil.end_of(name, quiet),
+            };
+            if matters && vigil.stays(name, until, remaining) {
                 self.add(name, text, root);
                 listed.push(Skipped { path: name.into(), reason: SkipReason::Failed(WHY.into()) });
             }
@@ -38,19 +117,23 @@ impl Ignores {
     }
 }
 
-/// Whether a name has lately come or gone at any depth. No watcher tells that of ignored folders.
-fn is_stirring(folder: PathBuf) -> bool {
-    let mut next = vec![folder];
-    while let Some(folder) = next.pop() {
-        let found = folder.symlink_metadata().ok().filter(|it| it.is_dir());
-        let Some(changed) = found.and_then(|it| it.modified().ok()) else { continue };
-        if changed.elapsed().unwrap_or_else(|ahead| ahead.duration()) < STILL {
-            return true;
+/// How far from now something was last written.
+pub(super) fn age(found: &Metadata) -> Duration {
+    found.modified().map_or(STILL, |it| it.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+}
+
+/// Shows a folder and all that is in it, ignored or not. No watcher tells of ignored folders.
+pub(super) fn visit_all(root: &Path, folder: &str, mut see: impl FnMut(&str, &Metadata)) {
+    let folder = folder.trim_end_matches('/');
+    let mut next = vec![(folder.to_owned(), locate(root, folder))];
+    while let Some((path, place)) = next.pop() {
+        let found = place.symlink_metadata().ok().filter(|_| path != CLIENT_DIRECTORY);
+        let Some(found) = found else { continue };
+        see(&path, &found);
+        let entries = found.is_dir().then(|| fs::read_dir(place).ok()).flatten();
+        let slash = if path.is_empty() { "" } else { "/" };
+        for entry in entries.into_iter().flatten().flatten() {
+            next.push((format!("{path}{slash}{}", as_text(&entry.file_name())), entry.path()));
         }
-        let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-        next.extend(
-            entries.filter(|it| it.file_type().is_ok_and(|it| it.is_dir())).map(|it| it.path()),
-        );
     }
-    false
 }

@@ -23,6 +23,7 @@ pub use self::{
     files::{keep_changing, last_paths, put_back},
     foreign::Foreign,
     former::FormerRules,
+    lingering::{Lingering, Vigil},
     naming::{IGNORE_FILE, holds_rules},
 };
 use crate::{

@@ -349,9 +349,10 @@ fn remember_failures(shared: &Shared, wanted: Vec<(DocPath, Option<VersionRef>)>
 }
 
 impl Folder {
-    /// Removes what has arrived of files that are deleted, or are here by now. It may block.
+    /// Removes what has arrived of files that are deleted or ignored, or are here by now. It may block.
     pub fn discard_outdated_downloads(&self) -> Result<()> {
-        self.0.discard_partials(|_| true)
+        let ignores = self.0.state.lock().ignores.clone();
+        self.0.discard_partials(|path| !ignores.covers(path.as_str(), false))
     }
 }
 

@@ -12,9 +12,11 @@ use cranny_format::{DocId, DocPath};
 use super::Fate;
 use crate::{
     Result, Selection,
+    disk::Local,
     folder::Shared,
     ignores::Ignores,
     limits::{PROMPT_FILE_BYTES_MAX, SMALL_FILE_BYTES_MAX},
+    plan::Wish,
     state::State,
 };
 
@@ -43,6 +45,18 @@ impl State {
         let Some(loan) = self.transfers.loans.recall(path, fate) else { return };
         self.queue.release(loan.paths());
         self.queue.hurry(loan.paths().cloned().chain(self.transfers.cargo.land(loan.paths())));
+    }
+
+    /// Stops fetching the files in a subtree that were asked for, and are not here yet.
+    pub fn withdraw_gets(&mut self, scope: Option<&DocPath>) {
+        let gets = self.wishes.extract_if(|path, wish| {
+            *wish == Wish::Get && scope.is_none_or(|scope| path.is_within(scope))
+        });
+        for (path, _) in Vec::from_iter(gets) {
+            if self.transfers.loans.expected(&path) == Some(&Local::Absent) {
+                self.recall(&path, Fate::Unwanted);
+            }
+        }
     }
 
     /// Recalls what the user has ignored, or stopped following, since the last time.
