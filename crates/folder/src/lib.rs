@@ -96,7 +96,7 @@ pub use past::{Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tamp
 pub use policy::vetting;
 pub use selection::Selection;
 pub use shuffles::is_backup;
-pub use succession::{is_object, repository};
+pub use succession::{is_object, is_of_git_operation, repository};
 pub use tally::count_unsaved;
 pub use transfers::PAUSED;
 pub use travel::{Cleared, clear_unchecked, flush_removals, remove_contents};

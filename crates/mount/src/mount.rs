@@ -9,7 +9,7 @@ use std::{
 
 use cranny_engine::{Error, Result, Space};
 use cranny_folder::{Answer, Answered, Folder, FolderStatus, Skipped, WaitReason};
-use cranny_format::{DocPath, Hash, keys::Secret};
+use cranny_format::{DocId, DocPath, Hash, keys::Secret};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -257,6 +257,11 @@ impl Mount {
     /// The hash of the version that was last read or written at a path through the mount.
     pub fn seen_hash(&self, path: &DocPath) -> Result<Option<Hash>> {
         self.volume()?.map_or(Ok(None), |volume| Ok(volume.tree.lock().seen_hash(path)?))
+    }
+
+    /// The document that the unsaved file at a path stands for.
+    pub fn drafted_document(&self, path: &DocPath) -> Result<Option<DocId>> {
+        Ok(self.volume()?.and_then(|volume| volume.tree.lock().drafted_document(path)))
     }
 
     /// Keeps a file or a folder in the cache from now on, unless it does not fit. `None` is the whole space.

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use cranny_engine::{Revision, VersionRef};
 use cranny_folder::{
-    Answer, Answered, BRAKE_WINDOW, WaitReason,
+    Answer, Answered, BRAKE_WINDOW, WaitReason, is_of_git_operation,
     policy::{self, Brake, OVERWRITE_WINDOW, Parent},
     repository,
 };
@@ -53,9 +53,12 @@ impl Tree {
     pub(super) fn brake_deletions(&mut self, deleted: &[DocPath]) -> Result<()> {
         let deleted = deleted.iter().filter(|path| !self.drafts[*path].has_passed).cloned();
         // A repository that stays is only packing its objects.
-        let (counted, packed): (Vec<_>, _) =
+        let (counted, packed): (Vec<_>, Vec<_>) =
             deleted.partition(|path| repository(path).is_none_or(|it| self.is_gone(it)));
         self.brake(Harm::Deletion, counted)?;
+        // No undo reopens a merge or a rebase that Git has finished.
+        let (ended, packed): (Vec<_>, _) = packed.into_iter().partition(is_of_git_operation);
+        ended.iter().for_each(|path| self.draft(path).has_passed = true);
         self.pass(Harm::Housekeeping, packed)
     }
 
@@ -181,7 +184,9 @@ impl Tree {
         burst.retain(|it| match it.harm {
             Harm::Overwrite => !overwritten.is_empty(),
             Harm::Deletion => !deleted.is_empty(),
-            Harm::Housekeeping => repository(&it.path).is_some_and(|it| self.is_gone(it)),
+            Harm::Housekeeping => repository(&it.path).is_some_and(|it| {
+                self.is_gone(it) || !deleted.is_empty() && self.has_lost_head(it)
+            }),
         });
         self.is_due = true;
         if answer == Answer::Confirm {
@@ -205,6 +210,13 @@ impl Tree {
             *counted += u64::from(self.take_back(passed)?);
         }
         self.store_passed().map(|()| count)
+    }
+
+    fn has_lost_head(&self, repository: &str) -> bool {
+        DocPath::new(&format!("{repository}/HEAD")).is_ok_and(|head| match self.has_draft(&head) {
+            true => self.is_gone(head.as_str()),
+            false => matches!(self.space.entry(&head), Ok(None)),
+        })
     }
 
     /// Brings back each removed folder that waits for held deletions, and has got another file since.
@@ -240,12 +252,23 @@ impl Tree {
         else {
             return Ok(false);
         };
-        let mut heads = self.space.history(victim.doc)?;
-        heads.retain(|it| it.live);
+        let (heads, past): (Vec<_>, Vec<_>) =
+            self.space.history(victim.doc)?.into_iter().partition(|it| it.live);
         let is_own =
             |it: &Revision| it.author == self.space.device() && it.parents.contains(&victim.id);
+        let hash = |it: &Revision| it.file.map(|file| file.hash);
+        let damage = past.iter().find(|it| is_own(it)).and_then(hash);
+        // Whoever has only moved the damage has not built on it.
+        let moved_to = match &heads[..] {
+            [head] if *harm == Harm::Overwrite && damage.is_some() && hash(head) == damage => {
+                head.path.clone()
+            }
+            _ => None,
+        };
         let place = if *harm == Harm::Overwrite { &saved_at } else { path };
+        let (path, place) = moved_to.as_ref().map_or((path, place), |it| (it, it));
         let is_saved = match (self.drafts.get(path).map(|it| &it.lineage), &heads[..]) {
+            (None, _) if moved_to.is_some() => true,
             (Some(lineage), _) if (lineage.id, lineage.changes) == *draft => false,
             (None, [head]) if is_own(head) && head.path.as_ref().is_none_or(|it| it == path) => {
                 true

@@ -205,6 +205,7 @@ impl Tree {
     ) -> Result<()> {
         let added = Vec::from_iter(paths.into_iter().map(|path| self.add_to(path, &mut note)));
         self.spool.take(note)?;
+        self.keep_sights();
         added.into_iter().collect()
     }
 

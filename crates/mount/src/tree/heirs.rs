@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use cranny_engine::VersionRef;
 use cranny_folder::is_backup;
-use cranny_format::DocPath;
+use cranny_format::{DocId, DocPath};
 
 use super::{Ino, Node, Tree};
 use crate::{
@@ -97,6 +97,12 @@ impl Tree {
             (file.heritage, file.extras.is_stranger) = (heritage, is_stranger);
             file.has_heir = false;
         }
+    }
+
+    /// The document that the unsaved file at a path stands for.
+    pub fn drafted_document(&self, path: &DocPath) -> Option<DocId> {
+        let node = self.node_at(path).filter(|_| self.has_draft(path))?;
+        node.descent().versions.first().map(|version| version.doc)
     }
 
     /// For each file that was replaced on its way to the stores, where its heirs are.

@@ -133,9 +133,12 @@ impl Inherited {
                     && !it.version.is_repack()
             }));
         }
-        // A save from the space's folder in this run only makes a conflict.
-        let may_be_folders =
-            |it: &Revision| it.time >= self.began && folder.root().join(path.as_str()).exists();
+        // A save from the space's folder in this run only makes a conflict. So does any under a
+        // release that kept no record of its manifests.
+        let may_be_folders = |it: &Revision| {
+            (it.time >= self.began || self.written == 0)
+                && folder.root().join(path.as_str()).exists()
+        };
         let is_outdated = !matches!(self.held, Held::Folder)
             && later.iter().any(|it| it.sequence > self.written && !may_be_folders(it));
         let unmatched =

@@ -127,7 +127,14 @@ impl Tree {
             }
             let mut paths = HashSet::<DocPath>::from_iter(drafts.iter().map(|it| it.0.clone()));
             paths.extend(claim.node.and_then(|ino| self.path_of(ino)));
-            let sights = paths.iter().map(|path| Ok((path, self.sight(path)?, self.basis(path))));
+            let sights = paths.iter().map(|path| {
+                let sight = self.sight(path)?;
+                // A file that was made here is known, even if what it hid has moved on since.
+                let is_new = self.names.get(path) == claim.node.as_ref()
+                    && self.node_at(path).is_some_and(|node| node.origin.hash.is_none());
+                let before = if is_new { sight.last.clone() } else { self.basis(path) };
+                Ok((path, sight, before))
+            });
             let sights = sights.collect::<Result<Vec<_>>>()?;
             for (path, is_as_sent, _) in drafts {
                 let sent = claim.node.filter(|_| path == claim.path());

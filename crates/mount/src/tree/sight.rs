@@ -137,7 +137,7 @@ impl Tree {
         if self.node(ino)?.file.as_ref().is_none_or(|file| file.readers.contains(&program)) {
             return Ok(());
         }
-        self.note_known(ino, program, !program.is_searcher())
+        self.note_known(ino, program, !program.is_searcher()).map(|()| self.keep_sights())
     }
 
     /// Leaves that until bytes are handed out.
@@ -173,6 +173,7 @@ impl Tree {
         let before = first.before.clone();
         file.readers.clear();
         self.sights.insert(path, Some(before));
+        self.keep_sights();
     }
 
     pub(super) fn note_known(&mut self, ino: Ino, program: Program, to_user: bool) -> Result<()> {
@@ -290,6 +291,11 @@ impl Tree {
             self.sights.insert(path.clone(), Some(Sight { last, programs: Vec::new() }));
         }
         Some(ino)
+    }
+
+    /// Has the sights survive a kill. If the disk refuses, a later save may at worst make a conflict copy.
+    pub(super) fn keep_sights(&mut self) {
+        let _ = self.flush_sights();
     }
 
     pub fn flush_sights(&mut self) -> Result<()> {

@@ -5,6 +5,7 @@ use std::{ops::Deref, path::Path, time::Duration};
 use anyhow::Result;
 use cranny_api::{Confirmation, Progress};
 use cranny_device::{Session, Slot, resolve};
+use cranny_engine::databases::logs_of;
 use cranny_folder::Folder;
 use cranny_format::{DocPath, SpaceId};
 
@@ -202,7 +203,11 @@ impl Context {
     /// [`Self::locate_file`] with [`Self::save_mounted`].
     pub async fn locate_saved_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
         let (session, path) = self.locate_unsaved_file(typed).await?;
-        self.save_mounted(&session, typed, &Some(path.clone())).await.map(|()| (session, path))
+        // A database's latest changes are in its log.
+        for part in logs_of(&path).chain([path.clone()]) {
+            self.save_mounted(&session, typed, &Some(part)).await?;
+        }
+        Ok((session, path))
     }
 
     /// [`Self::locate_file`], with no wait for a mount's changes.

@@ -53,6 +53,9 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     let mut docs = BTreeSet::new();
     for path in &paths {
         docs.extend(linked(&session.folder, path)?);
+        let drafted = session.mount.drafted_document(path)?;
+        let links = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
+        docs.extend(links.map(|link| link.doc).filter(|doc| Some(*doc) == drafted));
     }
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
