@@ -22,8 +22,9 @@ def check() -> str:
         ana = found(world, "ana", world.stores)
         ana.start()
         ben, reader = (join(world, ana, name, [], ["--names-only"]) for name in ("ben", "reader"))
-        put(ben, "old", os.urandom(600))
-        ben.do("sync")
+        for name, size in (("old", 600), ("too large for a bundle", 200_000)):  # the second shows when the lender has made its pass
+            put(ben, name, os.urandom(size))
+            ben.do("sync")
         ana.do("sync")
         old_at = world.now()
         ben.start()

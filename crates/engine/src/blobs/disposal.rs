@@ -357,7 +357,7 @@ impl Space {
 
 impl State {
     /// The places at which a blob would outlast the deletion of some names, newest first.
-    pub(super) fn refuges(
+    pub(crate) fn refuges(
         &self,
         row: &UploadRow,
         blob: BlobId,

@@ -57,6 +57,10 @@ impl Space {
         Ok(())
     }
 
+    pub(crate) fn lost_blobs(&self) -> Result<Vec<BlobId>> {
+        tables::values::<Loss>(&self.db, Table::Loss.key(())).map(|it| Ok(it?.blob)).collect()
+    }
+
     /// Whether any blob of an upload is lost, or may be.
     pub(crate) fn is_damaged(&self, upload: UploadId) -> Result<bool> {
         Ok(tables::any(&*self.db, &Table::Loss.key(upload))?

@@ -65,6 +65,10 @@ pub(crate) struct Transfer {
     /// The record of the upload last fetched from. A large file's is long to read for each blob.
     latest_row: Mutex<Option<Arc<UploadRow>>>,
     blob_keeper: Option<Arc<dyn BlobKeeper>>,
+    /// Whether it ends at a full store, so that saves get the room which it has taken.
+    yields_room: bool,
+    /// The positions of the items that get large blobs, however small they are.
+    pub kept_large: BTreeSet<usize>,
     /// The spare that it uses, and that one's blob once it has one.
     pub(super) spare_used: Mutex<Option<(UploadId, Option<Bytes>)>>,
 }
@@ -79,6 +83,13 @@ impl Transfer {
         let mut transfer = Self::new(space);
         transfer.loose = Some(Mutex::default());
         transfer.small_save = Some(space.freight.small_saves.add(space.now())).into();
+        transfer
+    }
+
+    /// For a bundle or a repack, whose content is saved already.
+    pub fn to_rearrange(space: &Space) -> Self {
+        let mut transfer = Self::to_save(space);
+        transfer.yields_room = true;
         transfer
     }
 
@@ -105,6 +116,8 @@ impl Transfer {
             passes,
             latest_row,
             blob_keeper: None,
+            yields_room: false,
+            kept_large: BTreeSet::new(),
             spare_used: Mutex::default(),
         }
     }
@@ -345,12 +358,15 @@ impl Blobs for Transfer {
             *kept = Some(plain.clone());
         }
         let (space, receipts) = (self.space.clone(), self.receipts.clone());
-        let clearance = self.clearance.clone();
+        let (clearance, yields_room) = (self.clearance.clone(), self.yields_room);
         let copy = self.blob_keeper.clone().map(|keeper| (keeper, plain.clone()));
         let work = async move {
             let (up, deadline) = (plain.len() as u64, space.now() + OUTAGE_WAIT);
             let losses = AtomicUsize::new(0);
             let keep_trying = |error: &Error| {
+                if yields_room && error.is_full() {
+                    return false;
+                }
                 let stored = receipts.note_outage();
                 let is_lost = matches!(error, Error::Unavailable { .. }) && !error.is_full();
                 stored >= BLOBS_WORTH_RESUMING && space.now() < deadline
@@ -428,6 +444,10 @@ impl Blobs for Transfer {
 
     fn budget(&self) -> &Budget {
         &self.space.freight.budget
+    }
+
+    fn stays_large(&self, item: usize) -> bool {
+        self.kept_large.contains(&item)
     }
 
     fn large_shift(&self) -> u8 {

@@ -81,6 +81,11 @@ pub(crate) trait Blobs: Send + Sync {
     /// Large files get blobs of `1 << large_shift()` bytes, since stores charge by the request.
     fn large_shift(&self) -> u8;
 
+    /// Whether an item gets such blobs whatever its size, since it is part of a larger file.
+    fn stays_large(&self, _item: usize) -> bool {
+        false
+    }
+
     /// The memory that this transfer shares with others.
     fn budget(&self) -> &Budget;
 }

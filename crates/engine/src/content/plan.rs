@@ -69,12 +69,17 @@ impl Span {
 
 /// Groups files, given by position and size. Those that share an upload keep their order, as
 /// neighbours tend to be fetched together.
-pub(super) fn groups(files: impl Iterator<Item = (usize, u64)>, large_shift: u8) -> Vec<Group> {
+pub(super) fn groups(
+    files: impl Iterator<Item = (usize, u64)>,
+    large_shift: u8,
+    stays_large: impl Fn(usize) -> bool,
+) -> Vec<Group> {
     let (large, rest): (Vec<_>, Vec<_>) = files.partition(|(_, size)| *size >= LARGE_FILE_BYTES);
     let medium_sizes = rest.iter().map(|(_, size)| *size).filter(|size| *size >= MEDIUM_FILE_BYTES);
     let enough = medium_sizes.sum::<u64>() >= LARGE_FILE_BYTES;
-    let (medium, small) =
-        rest.into_iter().partition(|(_, size)| enough && *size >= MEDIUM_FILE_BYTES);
+    let (medium, small) = rest
+        .into_iter()
+        .partition(|(at, size)| stays_large(*at) || enough && *size >= MEDIUM_FILE_BYTES);
     let alone = large.into_iter().flat_map(|file| shared(vec![file], large_shift));
     shared(small, SMALL_SHIFT).into_iter().chain(shared(medium, large_shift)).chain(alone).collect()
 }

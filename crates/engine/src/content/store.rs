@@ -59,6 +59,7 @@ pub(crate) async fn store(
     let groups = plan::groups(
         sizes.into_iter().enumerate().filter(|(at, _)| contents[*at].is_ok()),
         blobs.large_shift(),
+        |item| blobs.stays_large(item),
     );
     let job =
         Arc::new(Job { key: key.clone(), items, cutting: Mutex::default(), is_over: false.into() });

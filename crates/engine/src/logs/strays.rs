@@ -97,7 +97,19 @@ impl Space {
         self.refresh().await?;
         let look = |blobs| self.rescue_from(old, blobs);
         let lost = self.insist(look(unmoved).await?, &old.stores, look).await?;
-        self.note_lost(lost).map(|()| absent)
+        let looks = lost.into_iter().map(|blob| self.lost_unless_replaced(blob));
+        let lost = try_concurrently(BLOBS_AT_ONCE, looks).await?;
+        self.note_lost(lost.into_iter().flatten()).map(|()| absent)
+    }
+
+    /// Returns a blob whose common copy is gone, unless another sweep may have deleted that for a copy in
+    /// a bundle or a vault. A lender reports what its own vault has lost.
+    async fn lost_unless_replaced(&self, blob: BlobId) -> Result<Option<BlobId>> {
+        let row = self.upload_row(blob.upload)?;
+        let is_replaced = !row.is_kept(blob.index)
+            || self.is_in_anothers_vault(&row) && self.with(|it| it.vault_of(&row, blob).is_some())
+            || self.may_be_vaulted(&row, blob).await;
+        Ok((!is_replaced).then_some(blob))
     }
 
     /// Copies these blobs out of an epoch that is being swept, and returns those that it cannot read.

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{Name, StoreId, content_only::Size, layout::Layout};
+use cranny_format::{Name, StoreId, content_only::Size};
 use cranny_protocol::revocation::Fault;
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -73,7 +73,8 @@ impl Space {
             return Ok(());
         }
         // A store that is emptied has no sign of the space left, and nothing of worth either.
-        if !self.with(|state| state.is_live_store(store)) {
+        let is_drive = self.reach.is_content_only(store);
+        if !self.with(|it| it.is_live_store(store) || is_drive && it.lends_from(store)) {
             return Ok(());
         }
         let login = match self.own_login(store) {
@@ -158,9 +159,9 @@ impl Space {
         let mut names = Vec::new();
         for row in uploads::stored(&self.db) {
             let row = row?;
-            let Some(blob) = row.blobs().find(|blob| row.is_wanted(blob.index)) else { continue };
-            let holders = self.with(|state| state.holders(&row)).into_iter();
-            let layouts = holders.map(|epoch| Layout::new(&self.stratum(epoch), blob));
+            let Some(blob) = row.blobs().find(|blob| row.is_kept(blob.index)) else { continue };
+            let layouts =
+                self.with(|state| state.refuges(&row, blob, &BTreeSet::new())).into_iter();
             names.extend(layouts.filter(|it| it.stores.contains(&store)).map(|it| it.name()));
             if names.len() >= UPLOADS_MAX {
                 break;

@@ -61,6 +61,11 @@ impl Glimpse {
 }
 
 impl State {
+    /// The common move deletes a removed store's markers. A lender knows it by its count after that.
+    fn expects_a_sign_on(&self, store: StoreId) -> bool {
+        self.is_live_store(store) || self.lends_from(store) && self.restores.has_count_on(store)
+    }
+
     /// The live epochs, or the emptied ones, that have used a store, newest first.
     fn epochs_on(&self, store: StoreId, are_live: bool) -> Vec<EpochId> {
         let all = match are_live {
@@ -96,7 +101,7 @@ impl Space {
     /// The same look, which suspects nothing and leaves nothing in the place.
     #[boxed]
     async fn judge_place(&self, store: StoreId) -> Result<Glimpse> {
-        if self.is_sole_home(store) || !self.with(|it| it.is_live_store(store)) {
+        if self.is_sole_home(store) || !self.with(|it| it.expects_a_sign_on(store)) {
             return Ok(Glimpse::SPACE);
         }
         if self.is_own_drive(store) {

@@ -101,7 +101,7 @@ impl Space {
             stream.resize(offset as usize, 0);
             stream.extend_from_slice(&plain);
         }
-        let transfer = Transfer::to_save(self);
+        let transfer = Transfer::to_rearrange(self);
         let upload = self.put_stream(&transfer, &stream).await?;
         let ranks = rows.iter().filter_map(|row| Some(row.slot?.rank.saturating_add(1)));
         let (id, rank) = (upload.id, ranks.max().unwrap_or(0));

@@ -262,14 +262,20 @@ pub(crate) fn note_saved(update: &mut Update, manifest: &Manifest) -> Result<()>
     for fact in &manifest.facts {
         let Fact::Version(Version { doc, parents, .. }) = fact else { continue };
         for parent in parents.iter().map(|id| VersionRef { doc: *doc, id: *id }) {
-            let mut row = read(update, parent)?;
-            if let Some(by) = row.superseded.filter(|by| is_early(by, update.wall)) {
-                row.superseded = Some(Origin { seen_at: update.wall, ..by });
-                count_replaced(update, &row, |bytes, _| bytes)?;
-                update.tx.put(Table::Version.key(parent), &row);
+            if read(update, parent)?.superseded.is_some_and(|by| is_early(&by, update.wall)) {
+                redate_end(update, parent)?;
             }
         }
     }
+    Ok(())
+}
+
+/// Has a superseded version's history period begin now.
+pub(crate) fn redate_end(update: &mut Update, version: VersionRef) -> Result<()> {
+    let mut row = read(update, version)?;
+    row.superseded = row.superseded.map(|by| Origin { seen_at: update.wall, ..by });
+    count_replaced(update, &row, |bytes, _| bytes)?;
+    update.tx.put(Table::Version.key(version), &row);
     Ok(())
 }
 

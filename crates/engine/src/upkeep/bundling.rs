@@ -128,7 +128,11 @@ impl Space {
             return Ok(());
         }
         if watch.bundled_in != Some(top) {
-            self.bundle(top, closed).await?;
+            match self.bundle(top, closed).await {
+                // Each try fills the stores for a moment, so the next waits for new keys.
+                Err(error) if error.is_full() => {}
+                bundled => bundled?,
+            }
             (watch.bundled_in, watch.others) = (Some(top), 0);
         } else if self.with(|state| state.active_job().is_none()) {
             self.edit_local(|local| local.rotate_from = Some(top))?;
@@ -146,7 +150,12 @@ impl Space {
             for row in uploads::stored(&space.db) {
                 let row = row?;
                 let is_small = row.size_as_member().is_some() && row.is_kept(0);
-                if !is_small || !row.vaulting.is_blank() || archive.contains(&row.id) {
+                let is_shelved = |it: &State| it.vault_of(&row, row.id.blob(0)).is_some();
+                if !is_small
+                    || row.vaulted().is_some()
+                    || space.with(is_shelved)
+                    || archive.contains(&row.id)
+                {
                     continue;
                 }
                 match space

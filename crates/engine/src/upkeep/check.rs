@@ -78,6 +78,7 @@ impl Space {
             }
         }
         let mut check = self.check_through(Scope { store: None, content: true, repair }).await?;
+        self.review_vaulted_losses().await?;
         let (vaulted, lost) = self.check_vaults(repair).await?;
         check.add(vaulted);
         check.damaged.extend(self.note_damage(&lost)?);

@@ -34,7 +34,7 @@ use crate::{
     reach::Need,
     state::{
         State, bundles,
-        catalogue::{ReplacedRow, VersionRow},
+        catalogue::{ReplacedRow, VersionRow, redate_end},
         drops,
         uploads::{self, UploadRow},
     },
@@ -69,6 +69,8 @@ struct Run {
     silenced: BTreeSet<DeviceId>,
     /// Whether an earlier compaction has deleted blobs of which no record tells yet.
     follows_unfinished: bool,
+    /// Whether it has met a full store. A repack frees nothing for a history period.
+    lacks_room: bool,
     versions_dropped: u64,
     files_repacked: u64,
     /// The size of each blob that it has deleted.
@@ -129,6 +131,7 @@ impl Space {
     pub async fn compact(&self) -> Result<Compaction> {
         let _alone = self.duties.compacting.lock().await;
         self.abandon_uploads()?;
+        self.redate_the_future()?;
         let silenced = self.hear_cut_devices_out().await;
         let follows_unfinished = self.with(|state| state.local.compacted_at == UNFINISHED);
         let mut run = Run { silenced, follows_unfinished, ..Run::default() };
@@ -138,6 +141,7 @@ impl Space {
                 return Err(error);
             };
             self.reach.rare("a full store was compacted");
+            run.lacks_room = true;
             self.make_room(store, &mut run).await?;
         }
         Ok(Compaction {
@@ -146,6 +150,18 @@ impl Space {
             bytes_freed: run.deleted.values().sum(),
             files_repacked: run.files_repacked,
             held: self.held_garbage()?,
+        })
+    }
+
+    /// Begins the history period now for the versions whose end was dated by a clock that was ahead.
+    fn redate_the_future(&self) -> Result<()> {
+        let (wall, mut ahead) = (self.wall(), Vec::new());
+        for row in self.version_rows(Table::Version.key(())) {
+            let (version, row) = row?;
+            ahead.extend(row.superseded.filter(|by| by.seen_at > wall).map(|_| version));
+        }
+        ahead.chunks(VERSIONS_PER_MANIFEST).try_for_each(|batch| {
+            self.update(|_, update| batch.iter().try_for_each(|it| redate_end(update, *it)))
         })
     }
 
@@ -279,7 +295,9 @@ impl Space {
             run.deleted.extend(sizes.flatten());
         }
         self.free_vaulted().await?;
-        match self.repack(&sparse_blobs(&survey.uploads, &survey.census)).await {
+        let mut sparse = sparse_blobs(&survey.uploads, &survey.census);
+        sparse.retain(|_| !run.lacks_room);
+        match self.repack(&sparse).await {
             // What was freed may not be enough to make room for that.
             Err(error) if error.is_full() => {}
             repacked => run.files_repacked += repacked?,

@@ -125,6 +125,7 @@ impl Space {
     #[boxed]
     pub async fn find_losses(&self) -> Result<Vec<(DocPath, VersionRef)>> {
         self.release_deposits().await?;
+        self.review_vaulted_losses().await?;
         self.share_losses().await?;
         let look = |blob: Result<BlobId>| async move {
             let blob = blob?;

@@ -10,6 +10,7 @@ use std::{
 
 use cranny_format::{
     DocId, VersionId,
+    content_only::Size,
     document::{BlobId, Body, Chunk, Content, Version},
     enrolment::Role,
     manifest::Fact,
@@ -294,6 +295,13 @@ impl Space {
         if whole.is_empty() {
             return Ok(0);
         }
+        let mut transfer = Transfer::to_rearrange(self);
+        if !self.top().stratum.content_only.is_empty() {
+            // The size of a blob decides which stores hold it.
+            let moving = whole.iter().flat_map(|it| it.moving.iter().map(|at| it.chunks()[*at]));
+            let large = moving.enumerate().filter(|(_, it)| Size::of(it.upload) == Size::Large);
+            transfer.kept_large = large.map(|(at, _)| at).collect();
+        }
         let stored = content::store(&runtime, &key, &transfer, items).await?;
         let mut moved = stored.contents.into_iter().collect::<Result<Vec<_>>>()?.into_iter();
         for Planned { version, moving } in &mut whole {
@@ -311,6 +319,7 @@ impl Space {
         let mut count = 0;
         let draft = |state: &State| {
             state.check_writable()?;
+            transfer.keep(&stored.uploads.iter().map(|upload| upload.id).collect());
             let mut facts = Vec::from_iter(stored.uploads.into_iter().map(Fact::Upload));
             for Planned { version, .. } in whole {
                 if self

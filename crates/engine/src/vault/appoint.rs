@@ -39,8 +39,8 @@ pub(super) struct Attempts {
 }
 
 impl Space {
-    /// Makes this admin a lender, which vaults content once that is `after` old. It also takes on any
-    /// vault that is still to be emptied or swept. Repeating it changes only `after`.
+    /// Makes this admin a lender, which vaults content once that is `after` old. It also takes on every
+    /// earlier vault. Repeating it changes only `after`.
     #[boxed]
     pub async fn start_lending(&self, kit: &Kit, after: Duration) -> Result<()> {
         let keys = DeviceKeys::new(kit.secret.clone());
@@ -54,7 +54,7 @@ impl Space {
         self.set_vaulting_age(after).await?;
         for _ in 0..TRIES {
             self.work_while(|| Ok(self.owes_decision())).await?;
-            let mut wanted = self.vaults_to_join().await?;
+            let mut wanted = self.with(State::vaults_to_join);
             if !self.with(|state| state.vaults.all.keys().any(|id| state.is_vault_open(*id))) {
                 wanted.push(VaultId::random(&mut self.rng()));
             }
@@ -66,22 +66,6 @@ impl Space {
             self.join_vaults(&Vec::from_iter(wanted), &keys).await?;
         }
         Err(OVERTAKEN)
-    }
-
-    /// The vaults that need a lender and that this device does not keep. An emptied one needs one to
-    /// sweep restored stores.
-    async fn vaults_to_join(&self) -> Result<Vec<VaultId>> {
-        let (kept, needy) = self.with(|state| (state.kept_vaults(), state.vaults_in_need()));
-        let mut wanted = Vec::new();
-        for id in self.with(|state| Vec::from_iter(state.vaults.all.keys().copied())) {
-            let keepers = self.with(|state| state.serving_lenders(id));
-            if kept.iter().all(|it| it.id != id)
-                && (needy.contains(&id) || !self.any_has_keys(keepers).await?)
-            {
-                wanted.push(id);
-            }
-        }
-        Ok(wanted)
     }
 
     /// Has the kit appoint this device. A new vault comes to nothing if another admin begins one first.
@@ -252,6 +236,13 @@ impl Space {
 }
 
 impl State {
+    /// The vaults that this device does not keep. An emptied one needs a keeper too, to sweep restored
+    /// stores, and to say that it is empty once its former lender is lost.
+    fn vaults_to_join(&self) -> Vec<VaultId> {
+        let kept = self.kept_vaults();
+        self.vaults.all.keys().copied().filter(|id| kept.iter().all(|it| it.id != *id)).collect()
+    }
+
     /// What this device has yet to sign if it is to lend no more.
     fn parting_deeds(&self) -> Vec<(VaultId, Act)> {
         let lent = self.live_vaults().filter(|(id, _)| self.lenders(*id).contains(&self.me));

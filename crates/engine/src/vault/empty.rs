@@ -11,9 +11,11 @@ use super::{
     custody::{Kept, Part},
     places::{Item, is_batch_full, size_of},
     recall::Recalls,
+    rounds::Backlog,
 };
 use crate::{
     Batch, Event, Result, Space, Traffic,
+    blobs::Piece,
     logs::Draft,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
@@ -87,10 +89,8 @@ impl Space {
         let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
         let all = Vec::from_iter(all);
         self.make_common(vault, rows, &all).await?;
-        let sites = all.iter().flat_map(|(row, blob)| {
-            let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
-            shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob))
-        });
+        // Those of the earlier rounds too, since a backup may have brought them back meanwhile.
+        let sites = all.iter().flat_map(|item| self.all_sites(vault, item));
         self.destroy(vault, sites.collect()).await?;
         let mut settled = Batch::new();
         for row in rows.iter().filter(|row| row.complete.is_some()) {
@@ -98,6 +98,11 @@ impl Space {
             settled.extend(is_same.then(|| (Part::Late.key((vault.id, row.id)).0, None)));
         }
         Ok(self.db.write(settled, false)?)
+    }
+
+    fn all_sites(&self, vault: &Kept, (row, blob): &Item) -> Vec<Piece> {
+        let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
+        shelves.into_iter().flat_map(|epoch| self.vault_sites(vault, epoch, *blob)).collect()
     }
 
     /// The next batch of uploads that a vault may hold any of.
@@ -135,9 +140,19 @@ impl Space {
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
         let kept = all.iter().filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
-        let kept = Vec::from_iter(kept.cloned());
+        let mut due = Vec::from_iter(kept.cloned());
+        while !due.is_empty() {
+            let backlog = &Backlog::default();
+            self.copy_all_out(vault, due.clone(), backlog).await?;
+            due = self.end_round(vault, (due, backlog), |it| self.all_sites(vault, it)).await?;
+        }
+        Ok(())
+    }
+
+    #[boxed]
+    async fn copy_all_out(&self, vault: &Kept, kept: Vec<Item>, backlog: &Backlog) -> Result<()> {
         let look = |items: Vec<Item>| async move {
-            let left = self.for_each_blob(&items, |space, item| {
+            let left = self.for_blobs(&items, Some(backlog), |space, item| {
                 let vault = vault.clone();
                 async move { Ok((!space.copy_out(&vault, &item).await?).then_some(item.1)) }
             });

@@ -315,7 +315,9 @@ impl Space {
             let (known, mut end) = (self.ledger_length(vault, lender), 0);
             while end < known + UNREAD_ENTRIES_MAX {
                 let looks = at(end.max(known)..end.max(known) + ENTRIES_AT_ONCE);
-                let looks = looks.map(|(store, name)| self.reach.holds(store, name, Traffic::Move));
+                let looks = looks.map(|(store, name)| {
+                    self.persist(move || self.reach.holds(store, name, Traffic::Move))
+                });
                 if !try_concurrently(ENTRIES_AT_ONCE as usize, looks).await?.contains(&true) {
                     break;
                 }

@@ -8,6 +8,7 @@
 //! | `ledger` | the record of loans, which only lenders can name |
 //! | `recall` | moving what revoked devices borrowed |
 //! | `empty` | making everything common again |
+//! | `rounds`, `room` | going on where stores are short of room, or fail some requests |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
 //! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
 //! | `rescue` | keeping the only copy from that sweep, and from a move |
@@ -30,6 +31,8 @@ mod recall;
 mod report;
 mod rescue;
 mod restored;
+mod room;
+mod rounds;
 mod shelve;
 
 use std::time::Duration;

@@ -1,6 +1,11 @@
 //! A vaulted blob's objects on the stores: putting, finding and deleting them.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -13,14 +18,17 @@ use cranny_format::{
     vault::{Places, Statement},
 };
 
-use super::custody::{Kept, Part};
+use super::{
+    custody::{Kept, Part},
+    rounds::{Backlog, is_mishap},
+};
 use crate::{
     Batch, Error, Result, Safeguard, Space, Traffic,
     blobs::{Deposit, Piece, Recipes},
     content::offload,
     leases::EpochLease,
     logs::Draft,
-    reach::Named,
+    reach::{Named, Object},
     state::{
         State,
         uploads::{self, UploadRow},
@@ -30,6 +38,8 @@ use crate::{
 
 /// The most blobs that a lender works on at once. Memory sets a lower limit for large ones.
 pub(super) const BLOBS_AT_ONCE: usize = 64;
+/// Fewer, once a store has failed a request.
+const PARTS_AT_ONCE: usize = 16;
 /// The most work that is announced, or read back, in one step.
 const BATCH_BLOBS_MAX: usize = 4096;
 const BATCH_BYTES_MAX: u64 = 2 << 30;
@@ -256,14 +266,33 @@ impl Space {
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
+        self.for_blobs(items, None, work).await
+    }
+
+    /// The same. With a `backlog`, a store's failure leaves the remaining items to that.
+    pub(super) async fn for_blobs<T: Send + 'static, F>(
+        &self,
+        items: &[Item],
+        backlog: Option<&Backlog>,
+        work: impl Fn(Space, Item) -> F,
+    ) -> Result<Vec<T>>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
         let (window, work) = (&self.freight.budget.for_move(), &work);
         let steps = items.iter().cloned().map(|item| async move {
-            // It comes down once, and goes up at most three times.
-            self.spend_on_move(4 * size_of(&item)).await;
-            let _room = window.admit_blob(item.1).await;
-            self.reach.apart(work(self.clone(), item)).await
+            let step = async {
+                // It comes down once, and goes up at most three times.
+                self.spend_on_move(4 * size_of(&item)).await;
+                let _room = window.admit_blob(item.1).await;
+                self.persist(|| self.reach.apart(work(self.clone(), item.clone()))).await
+            };
+            match backlog {
+                Some(backlog) => backlog.attempt(item.1, step).await,
+                None => step.await.map(Some),
+            }
         });
-        try_concurrently(BLOBS_AT_ONCE, steps).await
+        Ok(try_concurrently(BLOBS_AT_ONCE, steps).await?.into_iter().flatten().collect())
     }
 
     /// Deletes objects, raises the markers, and reads the deletions back.
@@ -277,14 +306,34 @@ impl Space {
             return Ok(());
         }
         let sites = Vec::from_iter(sites.into_iter().map(|(store, name)| (store, name.into())));
-        self.delete_objects(&sites).await?;
+        self.at_once_or_singly(&sites, |it| async move { self.delete_objects(&it).await }).await?;
         // A backup from before now shows in the read-back or, if it is restored later, by its marker.
-        self.raise_markers(vault, sites.iter().map(|(store, _)| *store).collect()).await?;
+        let stores = BTreeSet::from_iter(sites.iter().map(|(store, _)| *store));
+        self.persist(|| self.raise_markers(vault, stores.clone())).await?;
         if self.keeps(Safeguard::StalenessWait) {
-            let stores = BTreeSet::from_iter(sites.iter().map(|(store, _)| *store));
             self.clock().sleep_until(self.now() + self.staleness_on(&stores)).await;
         }
-        self.confirm_gone(sites, Traffic::Move).await
+        self.at_once_or_singly(&sites, |it| self.confirm_gone(it, Traffic::Move)).await
+    }
+
+    /// Does `work` on all these objects. If a request fails, it does each blob and each record by itself.
+    async fn at_once_or_singly<F: Future<Output = Result<()>>>(
+        &self,
+        sites: &[(StoreId, Object)],
+        work: impl Fn(Vec<(StoreId, Object)>) -> F,
+    ) -> Result<()> {
+        match work(sites.to_vec()).await {
+            Err(error) if is_mishap(&error) => {}
+            outcome => return outcome,
+        }
+        let (mut parts, work) = (BTreeMap::<_, Vec<_>>::new(), &work);
+        for &(store, object) in sites {
+            let whole = (object.blob().map(|name| name.blob), object.record());
+            parts.entry(whole).or_default().push((store, object));
+        }
+        let parts = Vec::from_iter(parts.into_values());
+        let steps = parts.into_iter().map(|part| self.persist(move || work(part.clone())));
+        try_concurrently(PARTS_AT_ONCE, steps).await.map(drop)
     }
 
     pub(super) fn staleness_on(&self, stores: &BTreeSet<StoreId>) -> Duration {

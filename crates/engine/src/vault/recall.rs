@@ -22,6 +22,7 @@ use super::{
     custody::Kept,
     lend::ABANDONED_SECONDS,
     places::{Item, is_batch_full, size_of, take_batch},
+    rounds::Backlog,
 };
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
@@ -374,36 +375,54 @@ impl Space {
     async fn vacate(&self, vault: &Kept, vacancies: Vacancies) -> Result<()> {
         let mut items = self.items(vacancies.keys().copied())?;
         items.retain(|(row, blob)| row.is_kept(blob.index) && !vacancies[blob].is_empty());
-        if !items.is_empty() {
-            let epoch = self.announce_shelving(vault, &items).await?;
-            let from = |blob: &BlobId| Vec::from_iter(vacancies[blob].iter().rev().copied());
-            let look = |items: Vec<Item>| async move {
-                let moves = self.for_each_blob(&items, |space, item| {
-                    let (vault, from) = (vault.clone(), from(&item.1));
-                    async move { space.move_within(&vault, &from, epoch, item).await }
-                });
-                // A thief can delete what it has borrowed.
-                let missing = Vec::from_iter(moves.await?.into_iter().flatten());
-                let (recipes, mut left) = (self.recipes_of(&missing).await?, Vec::new());
-                for item in missing {
-                    if let Some(plain) = self.rebuild(&recipes, &item.0, item.1).await {
-                        self.shelve_blob(vault, epoch, item.1, plain).await?;
-                    } else if !self.stays_vaulted(vault, &from(&item.1), &item).await? {
-                        left.push(item);
-                    }
-                }
-                Ok(left)
-            };
-            let stores = self.shelf_stores(vault, &items);
-            for (row, blob) in self.insist(look(items).await?, &stores, look).await? {
-                self.desk.lender.note_lost(blob);
-                self.note_lost(row.vaulted().map(|_| blob))?;
-            }
+        let sites = |blob: BlobId| {
+            Vec::from_iter(
+                vacancies[&blob].iter().flat_map(|it| self.vault_sites(vault, *it, blob)),
+            )
+        };
+        while !items.is_empty() {
+            let backlog = &Backlog::default();
+            self.move_all_within(vault, &vacancies, items.clone(), backlog).await?;
+            items = self.end_round(vault, (items, backlog), |(_, blob)| sites(*blob)).await?;
         }
-        let places =
-            vacancies.iter().flat_map(|(blob, all)| all.iter().map(move |it| (*it, *blob)));
-        let sites = places.flat_map(|(epoch, blob)| self.vault_sites(vault, epoch, blob));
-        self.destroy(vault, sites.collect()).await
+        // Those of the earlier rounds too, since a backup may have brought them back meanwhile.
+        self.destroy(vault, vacancies.keys().copied().flat_map(sites).collect()).await
+    }
+
+    #[boxed]
+    async fn move_all_within(
+        &self,
+        vault: &Kept,
+        vacancies: &Vacancies,
+        items: Vec<Item>,
+        backlog: &Backlog,
+    ) -> Result<()> {
+        let epoch = self.announce_shelving(vault, &items).await?;
+        let from = |blob: &BlobId| Vec::from_iter(vacancies[blob].iter().rev().copied());
+        let look = |items: Vec<Item>| async move {
+            let moves = self.for_blobs(&items, Some(backlog), |space, item| {
+                let (vault, from) = (vault.clone(), from(&item.1));
+                async move { space.move_within(&vault, &from, epoch, item).await }
+            });
+            // A thief can delete what it has borrowed.
+            let missing = Vec::from_iter(moves.await?.into_iter().flatten());
+            let (recipes, mut left) = (self.recipes_of(&missing).await?, Vec::new());
+            for item in missing {
+                let from = from(&item.1);
+                if let Some(plain) = self.rebuild(&recipes, &item.0, item.1).await {
+                    backlog.attempt(item.1, self.shelve_blob(vault, epoch, item.1, plain)).await?;
+                } else if !self.persist(|| self.stays_vaulted(vault, &from, &item)).await? {
+                    left.push(item);
+                }
+            }
+            Ok(left)
+        };
+        let stores = self.shelf_stores(vault, &items);
+        for (row, blob) in self.insist(look(items).await?, &stores, look).await? {
+            self.desk.lender.note_lost(blob);
+            self.note_lost(row.vaulted().map(|_| blob))?;
+        }
+        Ok(())
     }
 
     /// Copies a blob to its place in `to`. Returns it if none of `from` has it: it is lost, or has moved.

@@ -115,6 +115,11 @@ impl State {
         })
     }
 
+    /// Whether this lender may have blobs to move off a store, which it does after the common move.
+    pub(crate) fn lends_from(&self, store: StoreId) -> bool {
+        self.may_vault_use(store) && !self.live_kept_vaults().is_empty()
+    }
+
     /// [`Self::vault_exposure`], which is worse until a lender has swept a restored store, and until each
     /// has answered for its own loans.
     pub(crate) fn exposure_here(&self, device: DeviceId) -> Exposure {

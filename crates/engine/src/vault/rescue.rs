@@ -18,14 +18,15 @@ use super::{
     recall::{TURN, Vacancies},
 };
 use crate::{
-    Result, Space, Traffic,
+    Error, Result, Space, Traffic,
     logs::Draft,
     state::{State, uploads},
-    tasks::concurrently,
+    tasks::{concurrently, try_concurrently},
 };
 
 /// How long a move waits for a lender's word, beyond a turn and 3S.
 const WORD_PATIENCE: Duration = Duration::from_secs(10);
+const LOANS_AT_ONCE: usize = 8;
 
 impl Space {
     /// Makes uploads common again whose first copies a job would delete with no lender's word that the
@@ -220,6 +221,18 @@ impl Space {
             Some(vault) => self.stays_vaulted(&vault, &[], &item).await,
             None => Ok(false),
         }
+    }
+
+    /// Asks the vaults again for the blobs that are remembered as lost, as far as a lender answers.
+    #[boxed]
+    pub(crate) async fn review_vaulted_losses(&self) -> Result<()> {
+        let looks = self.items(self.lost_blobs()?)?.into_iter().map(|item| async move {
+            if item.0.vaulted().is_some() && self.get_vaulted(&item).await?.is_some() {
+                self.note_found(item.1)?;
+            }
+            Ok(())
+        });
+        try_concurrently(LOANS_AT_ONCE, looks).await.map(drop).or_else(Error::unless_transient)
     }
 
     /// Every store on which a vault may have these blobs.

@@ -21,6 +21,7 @@ use cranny_format::{
 use super::{
     custody::{Kept, Part},
     places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
+    room::Shortage,
 };
 use crate::{
     Batch, Error, Event, Result, Space, Traffic,
@@ -54,6 +55,7 @@ pub(super) struct Passes {
     pub inspect_at: Duration,
     /// The soonest that a store which has lost some of a vault is refilled.
     refill_at: Duration,
+    shortage: Option<Shortage>,
 }
 
 /// What one pass has found.
@@ -65,6 +67,7 @@ struct Survey {
     vaulted_blobs: usize,
     /// How many of those still have common copies.
     unswept_blobs: usize,
+    unswept_bytes: u64,
 }
 
 impl Space {
@@ -146,6 +149,12 @@ impl Space {
         }
         let heads = self.heads();
         self.delete_freed(&vault).await?;
+        // Places of this epoch may have been given back.
+        if self.with(|state| state.local.rotate_from == Some(state.standing.top.id())) {
+            return Ok(true);
+        }
+        passes.shortage.take_if(|it| it.until <= self.now());
+        let bytes_max = passes.shortage.as_ref().map_or(u64::MAX, |it| it.bytes_max);
         let mut survey = self.survey_for_vault(wall).await?;
         let mut due = survey.due.iter().peekable();
         while due.peek().is_some() {
@@ -154,11 +163,21 @@ impl Space {
                 && let Some(id) = due.next()
             {
                 let row = self.upload_row(*id)?;
+                if survey.unswept_bytes + bytes + kept_bytes(&row) > bytes_max {
+                    continue;
+                }
                 blobs += row.blobs().count();
-                bytes += row.complete.as_ref().map_or(0, |(size, _)| *size);
+                bytes += kept_bytes(&row);
                 rows.push(row);
             }
-            let whole = self.shelve_uploads(&vault, &rows).await?;
+            let before = (survey.unswept_bytes, self.now());
+            let whole = match self.shelve_uploads(&vault, &rows).await {
+                Err(full) if full.is_full() => {
+                    passes.shortage = Some(self.give_room_back(&vault, &rows, before, full).await?);
+                    return Ok(true);
+                }
+                whole => whole?,
+            };
             if whole.is_empty() {
                 continue;
             }
@@ -179,6 +198,7 @@ impl Space {
                 Batch::from_iter(blobs.map(|it| (Part::Shelved.key((vault.id, it)).0, None)));
             survey.vaulted_blobs += progress.len();
             survey.unswept_blobs += progress.len();
+            survey.unswept_bytes += bytes;
             self.db.write(progress, false)?;
             self.reach.announce_change();
         }
@@ -190,6 +210,7 @@ impl Space {
         let now = self.now();
         let waited = now - *passes.unswept_since.get_or_insert(now);
         let is_sweep_due = is_eager
+            || passes.shortage.is_some()
             || survey.unswept_blobs >= UNSWEPT_BLOBS_MAX.min(survey.vaulted_blobs.div_ceil(2))
             || waited >= UNSWEPT_TIME_MAX;
         if is_sweep_due && self.with(State::are_keys_at_rest) {
@@ -213,25 +234,29 @@ impl Space {
                         survey.vaulted_blobs += blobs;
                         let is_unswept = state.has_first_copy(&row, state.live_epochs());
                         survey.unswept_blobs += if is_unswept { blobs } else { 0 };
+                        survey.unswept_bytes += if is_unswept { kept_bytes(&row) } else { 0 };
                     }
                     None => common.extend((blobs > 0 && state.may_vault(&row)).then_some(row.id)),
                 });
             }
             // Only what a version names is vaulted. An archive's pages must stay within everyone's reach.
             common = &common - &space.with(State::archive_uploads);
-            let mut ages = BTreeMap::new();
+            let mut ages = BTreeMap::<_, BTreeMap<_, bool>>::new();
             for row in rows.take_while(|_| !common.is_empty()) {
                 let (_, row) = row?;
                 let Some((body, content)) = row.body.as_ref().zip(row.content()) else { continue };
                 for chunk in &content.chunks {
                     let upload = crate::state::bundles::relocate(&*space.db, chunk)?.upload;
                     if common.contains(&upload) {
-                        *ages.entry(upload).or_default() |= body.origin.seen_at <= cutoff;
+                        let is_old = ages.entry(upload).or_default().entry(chunk.upload);
+                        *is_old.or_default() |= body.origin.seen_at <= cutoff;
                     }
                 }
             }
-            survey.has_young = ages.values().any(|is_old: &bool| !is_old);
-            survey.due = ages.into_iter().filter_map(|(id, is_old)| is_old.then_some(id)).collect();
+            // A bundle is as young as its youngest member.
+            let old = ages.iter().filter(|(_, members)| members.values().all(|is_old| *is_old));
+            survey.due = old.map(|(id, _)| *id).collect();
+            survey.has_young = survey.due.len() < ages.len();
             Ok(survey)
         })
         .await
@@ -317,6 +342,11 @@ impl Space {
         self.mark_each_store(vault, sizes.fold(Size::Small, Size::max), true).await;
         Ok(())
     }
+}
+
+fn kept_bytes(row: &UploadRow) -> u64 {
+    let kept = row.blobs().filter(|blob| row.is_kept(blob.index));
+    kept.filter_map(|blob| row.blob_size(blob.index)).sum()
 }
 
 impl State {
