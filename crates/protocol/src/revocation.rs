@@ -385,7 +385,7 @@ impl fmt::Display for Blocker {
             Self::FullLook => "an admin to update Cranny and run `cranny sync` while the stores have room, because an earlier release checked only a sample of the old data",
             Self::OwnLook => "this device to check that old data was moved, since another admin's device finished that",
             Self::Lender => "a lender to be online, and move the older files that the device had borrowed; if `cranny status` names none, run `cranny lender on` with the recovery kit on an admin's device",
-            Self::Vault => "a lender to move all that the vault holds; if none is left, run `cranny lender on` with the recovery kit on an admin's device",
+            Self::Vault => "a lender to move all that the vault holds; if `cranny status` asks for it, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost; if it let in every admin that is left, run `cranny recover` with the recovery kit and revoke it there",

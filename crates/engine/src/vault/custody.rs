@@ -45,6 +45,8 @@ pub(crate) enum Part {
     Restores,
     /// Vault, upload: the upload. This lender heard of its places only once the vault was closed.
     Late,
+    /// Vault, blob: the blob, and the epoch in which this lender has put it. Its earlier places can go.
+    Surplus,
 }
 
 impl Part {

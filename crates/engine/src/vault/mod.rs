@@ -9,6 +9,7 @@
 //! | `recall` | moving what revoked devices borrowed |
 //! | `empty` | making everything common again |
 //! | `rounds`, `room` | going on where stores are short of room, or fail some requests |
+//! | `surplus` | deleting what an unfinished vaulting has left |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
 //! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
 //! | `rescue` | keeping the only copy from that sweep, and from a move |
@@ -34,6 +35,7 @@ mod restored;
 mod room;
 mod rounds;
 mod shelve;
+mod surplus;
 
 use std::time::Duration;
 

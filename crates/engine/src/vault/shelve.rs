@@ -149,6 +149,7 @@ impl Space {
         }
         let heads = self.heads();
         self.delete_freed(&vault).await?;
+        self.delete_surplus(&vault).await.or_else(Error::unless_transient)?;
         // Places of this epoch may have been given back.
         if self.with(|state| state.local.rotate_from == Some(state.standing.top.id())) {
             return Ok(true);
@@ -332,8 +333,9 @@ impl Space {
                     offload(&space.runtime(), move || key.receipt(id, &bytes).check()).await;
                 space.shelve_blob(&vault, epoch, *blob, plain).await?;
                 space.reach.emit(Event::Transferred { up: size_of(&item), down: 0, moved: 0 });
-                let row = (Part::Shelved.key((id, *blob)).0, Some(encode(&check)));
-                space.db.write(Batch::from([row]), false).map_err(Error::from)
+                let mut notes = Self::note_surplus(&vault, &item, epoch);
+                notes.insert(Part::Shelved.key((id, *blob)).0, Some(encode(&check)));
+                space.db.write(notes, false).map_err(Error::from)
             }
         };
         self.for_each_blob(batch, copy).await?;

@@ -256,11 +256,23 @@ fn a_link_that_waits_for_a_lender_holds_up_no_sync() {
 }
 
 #[test]
-fn losing_a_former_lender_asks_for_the_kit_although_another_lends() {
+fn losing_a_former_lender_needs_no_kit_while_another_lends() {
     play(setup(), async |cluster| {
         let (former, [admin]) = vaulted(cluster, [Role::Admin]).await;
         former.resign().await.unwrap();
         lend(&admin).await;
+        admin.revoke(&former).await.unwrap();
+        admin.reach(&former, Stage::Done).await;
+        assert!(!admin.vault().needs_kit);
+        reads_all(&admin).await;
+    });
+}
+
+#[test]
+fn losing_a_former_lender_asks_for_the_kit_if_no_other_lends() {
+    play(setup(), async |cluster| {
+        let (former, [admin]) = vaulted(cluster, [Role::Admin]).await;
+        former.resign().await.unwrap();
         assert!(!admin.vault().needs_kit);
         admin.revoke(&former).await.unwrap();
         cluster.world().sleep(secs(120)).await;
