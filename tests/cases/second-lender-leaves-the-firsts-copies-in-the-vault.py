@@ -4,13 +4,14 @@ Right: the stores end up holding the file once. What the first lender had put st
 With CONTROL=1 the first lender never begins.
 """
 
+import itertools
 import os
-import threading
+import time
 
 from folders import found, join, put, stop
 from rig import CONTROL, after, bar, expect, wait_until
 from vaults import fetches, lend, stored
-from world import World
+from world import ABSENT, State, World
 
 SIZE = 10_000_000
 
@@ -27,21 +28,19 @@ def check() -> str:
             lend(world, lender, "1h")
         stop(ana)
 
-        is_held = threading.Event()
+        apply, blobs = world.stores[0].apply, itertools.count(1)
 
-        def hold_the_last_blob(who: str, method: str, name: str, body: bytes) -> int:
-            if (who, method) != ("ana", "PUT") or not 300_000 < len(body) < 900_000:
-                return 0
-            is_held.set()
-            return 1
+        def take_five_blobs(who: str, method: str, name: str, body: bytes) -> tuple[int, State]:
+            is_refused = (who, method) == ("ana", "PUT") and len(body) > 300_000 and next(blobs) > 5
+            return (500, ABSENT) if is_refused else apply(who, method, name, body)
 
-        world.stores[0].retry_after = hold_the_last_blob
+        world.stores[0].apply = take_five_blobs
+        time.sleep(3)  # until the file is old enough
         lend(world, ana)
         if not CONTROL:
-            ana.command("sync")
-            wait_until(lambda: is_held.is_set() and stored(world) > 1.6 * SIZE, 90, "setting up: the first lender does not begin")
-            ana.kill()
-        world.stores[0].retry_after = lambda *_: 0
+            ana.attempt("sync", timeout=20)
+            expect(stored(world) > 1.3 * SIZE, f"setting up: the first lender does not begin: {stored(world)} bytes are stored")
+        world.stores[0].apply = apply
         join(world, ben, "cy", [], ["--names-only"])
         ben.do("role", ben.folder, "cy", "read-only")  # any change of keys
         ben.do("sync", timeout=120)
