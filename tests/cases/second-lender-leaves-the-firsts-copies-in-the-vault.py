@@ -22,6 +22,7 @@ def check() -> str:
         ana = found(world, "ana", world.stores)
         ana.start()
         ben = join(world, ana, "ben", ["--admin"], ["--names-only"])
+        join(world, ana, "cy", [], ["--names-only"])
         put(ana, "interview", data := os.urandom(SIZE))
         ana.do("sync")
         for lender in (ana, ben):
@@ -41,8 +42,7 @@ def check() -> str:
             ana.attempt("sync", timeout=20)
             expect(stored(world) > 1.3 * SIZE, f"setting up: the first lender does not begin: {stored(world)} bytes are stored")
         world.stores[0].apply = apply
-        join(world, ben, "cy", [], ["--names-only"])
-        ben.do("role", ben.folder, "cy", "read-only")  # any change of keys
+        ben.do("role", ben.folder, "cy", "admin")  # any change of keys
         ben.do("sync", timeout=120)
         expect(ben.do("status")[0]["vaulted_bytes"] >= SIZE, "setting up: the second lender does not vault")
         for lender in (ana, ben):
