@@ -106,9 +106,16 @@ impl Space {
     /// a bundle or a vault. A lender reports what its own vault has lost.
     async fn lost_unless_replaced(&self, blob: BlobId) -> Result<Option<BlobId>> {
         let row = self.upload_row(blob.upload)?;
-        let is_replaced = !row.is_kept(blob.index)
-            || self.is_in_anothers_vault(&row) && self.with(|it| it.vault_of(&row, blob).is_some())
-            || self.may_be_vaulted(&row, blob).await;
+        let vault = self.with(|state| state.vault_of(&row, blob));
+        let can_read = |id| {
+            row.vaulted().is_some()
+                && self.with(|it| it.is_vault_open(id) && it.serving_lenders(id).contains(&it.me))
+        };
+        let is_replaced = match vault {
+            _ if !row.is_kept(blob.index) => true,
+            Some(id) if can_read(id) => self.is_safe_in_vault(blob).await != Ok(false),
+            _ => vault.is_some(),
+        };
         Ok((!is_replaced).then_some(blob))
     }
 

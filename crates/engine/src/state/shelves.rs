@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cranny_format::{
-    VaultId,
+    StoreId, VaultId,
     document::BlobId,
     epoch::{EpochId, Stratum},
     layout::Layout,
@@ -55,6 +55,20 @@ impl State {
         let Some(stratum) = self.epochs.strata.get(&epoch) else { return false };
         let has_left = |below| epoch < below && must_leave(stratum, &self.epochs.strata[&below]);
         !self.moved_below(vault).is_some_and(has_left)
+    }
+
+    /// Whether a vault may still have blobs on a store, which no lender has said that it has left.
+    pub(crate) fn may_vault_use(&self, store: StoreId) -> bool {
+        self.live_vaults().any(|(_, vault)| {
+            let moved = vault.words().find(|it| it.recall == Recall::Moved).map(|it| it.below);
+            let mut since = self.epochs.strata.range(moved.unwrap_or_default()..);
+            since.any(|(id, stratum)| vault.predates(*id) && stratum.stores.contains(&store))
+        })
+    }
+
+    /// Whether this lender may have blobs to move off a store, which it does after the common move.
+    pub(crate) fn lends_from(&self, store: StoreId) -> bool {
+        self.may_vault_use(store) && !self.live_kept_vaults().is_empty()
     }
 
     /// The latest epoch whose recall a lender that is still in has finished.

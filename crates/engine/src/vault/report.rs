@@ -7,7 +7,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, DocPath, StoreId,
+    DeviceId, DocPath,
     document::{BlobId, Chunk},
     epoch::Stratum,
     vault::{LoanState, Recall},
@@ -104,20 +104,6 @@ impl State {
     pub(crate) fn awaits_recall(&self, device: DeviceId) -> bool {
         self.exposure_here(device) < Exposure::Fetched
             || !self.unheard_lenders(device, Recall::Done).is_empty()
-    }
-
-    /// Whether a vault may still have blobs on a store, which no lender has said that it has left.
-    pub(crate) fn may_vault_use(&self, store: StoreId) -> bool {
-        self.live_vaults().any(|(_, vault)| {
-            let moved = vault.words().find(|it| it.recall == Recall::Moved).map(|it| it.below);
-            let mut since = self.epochs.strata.range(moved.unwrap_or_default()..);
-            since.any(|(id, stratum)| vault.predates(*id) && stratum.stores.contains(&store))
-        })
-    }
-
-    /// Whether this lender may have blobs to move off a store, which it does after the common move.
-    pub(crate) fn lends_from(&self, store: StoreId) -> bool {
-        self.may_vault_use(store) && !self.live_kept_vaults().is_empty()
     }
 
     /// [`Self::vault_exposure`], which is worse until a lender has swept a restored store, and until each
