@@ -133,9 +133,22 @@ impl Space {
         let count = hashes.len();
         let edition =
             Edition { number, version: version.id, parts: content.is_some().then_some(hashes) };
-        self.put_head(ticket, &edition, !is_first).await?;
+        let sweep = || self.delete_other_parts(ticket, number, count, sole.as_ref());
+        // A link that is to show nothing must stop even if its store takes no head.
+        let mut swept = if content.is_none() && !is_first { Some(sweep().await?) } else { None };
+        match self.put_head(ticket, &edition, !is_first).await {
+            Err(error) if error.is_full() && !is_first && swept.is_none() => {
+                // The new parts have taken the last room.
+                swept = Some(sweep().await?);
+                self.put_head(ticket, &edition, true).await?;
+            }
+            put => put?,
+        }
         if !is_first {
-            let is_sole = self.delete_other_parts(ticket, number, count, sole.as_ref()).await?;
+            let is_sole = match swept {
+                Some(is_sole) => is_sole,
+                None => sweep().await?,
+            };
             // The keeper of the edition before may still have been deleting this set of parts.
             if sole.is_none() && self.lacks_a_part(ticket, &edition).await {
                 return Err(OVERTAKEN);

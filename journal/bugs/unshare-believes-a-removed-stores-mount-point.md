@@ -1,0 +1,11 @@
+# `unshare` believes a removed store's mount point
+
+**Found by.** A tester of the earlier fixes, a model.
+
+**How it showed.** A link's store is removed while its disk is not mounted. `unshare` says `done`, and the link opens once the disk is back.
+
+**Cause.** The removal ends the link. `require_own_contents` does not look at a store that the newest epoch lacks, and a suspicion that comes later does not reopen the ending.
+
+**Still open.** It needs the same sign as [the clearing](removed-store-is-cleared-on-an-empty-mount-point.md). That was not tried.
+
+**Tests.** The case of this name, which is expected to fail.
