@@ -14,7 +14,7 @@ use cranny_format::{
 
 use super::{abandoned::ABANDONED, audit::Unaudited, resave::only_saves_again, unheard::is_claim};
 use crate::{
-    Error, Result, Safeguard, Space,
+    Error, Result, Safeguard, Space, Urgency,
     logs::is_loud,
     reach::Need,
     state::{
@@ -203,6 +203,11 @@ impl Space {
     /// [`Self::flush`], for a caller that knows where its log ends.
     #[boxed]
     pub(super) async fn put_outbox(&self) -> Result<()> {
+        // Saves queue behind this, so its looks must not wait for upkeep's turns.
+        Urgency::current().min(Urgency::Move).over(self.put_each_queued()).await
+    }
+
+    async fn put_each_queued(&self) -> Result<()> {
         let goal = self.with(|state| state.chains.get(self.me).head.sequence);
         let _alone = self.writer.putting.lock().await;
         while self.with(|state| state.chains.saved) < goal {

@@ -170,6 +170,7 @@ impl Reach {
         let discounted = if need == Need::Intact { BTreeSet::new() } else { self.forgetful() };
         let call = |store| Call::new(store, self.trouble(store).is_none(), !self.is_shunned(store));
         let mut calls = Vec::from_iter(self.order(homes, need, &discounted).into_iter().map(call));
+        let refusals = Vec::from_iter(calls.iter().map(|call| self.refusals(call.store)));
         let quorum = read_quorum(homes.len()).min(calls.len());
         let mut needed = match need {
             Need::One | Need::Peek(_) => quorum.min(1),
@@ -225,7 +226,9 @@ impl Reach {
                     for (place, call) in calls.iter_mut().enumerate() {
                         let store = call.store;
                         let takes = |it: &mut Health| call.takes_repeat(it, now, pause, is_renewal);
-                        if !self.is_short(store) && self.with_health(store, takes) {
+                        // One that was turned away is not lost, and a copy would take its next turn.
+                        let was_refused = self.refusals(store) != refusals[place];
+                        if !self.is_short(store) && !was_refused && self.with_health(store, takes) {
                             flight.push(send(call, place));
                         }
                     }

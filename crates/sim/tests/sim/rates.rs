@@ -124,6 +124,12 @@ fn eight_devices_save_and_cut_off_on_ten_requests_a_second() {
     save_and_cut_off(1..=4, 165);
 }
 
+#[test]
+fn upkeep_makes_no_news_late_on_ten_requests_a_second() {
+    let seeds = seeds(12);
+    save_and_cut_off(seeds.start + 5..=seeds.end + 4, 165);
+}
+
 /// A known issue, which `journal/bugs/revocation-on-a-rationed-store-makes-news-late.md` describes.
 #[test]
 #[should_panic(expected = "Delivery is broken")]

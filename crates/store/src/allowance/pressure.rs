@@ -46,6 +46,15 @@ const HALF_LIFE: Duration = Duration::from_secs(5);
 /// So many requests go together, and share one renewal of the read lease.
 const BURST: u32 = 4;
 
+/// What each of upkeep's looks at a control object costs once a store rations, and the time in which that
+/// halves. Every device has dozens to make, so they cannot each find the limit anew.
+const CHECK_SPACING: Duration = Duration::from_secs(8);
+const CHECK_HALF_LIFE: Duration = Duration::from_secs(20);
+/// Refusals are rare while all devices are thrifty. So any that comes this soon shows that the limit stands.
+const LIMIT_STANDS_FOR: Duration = Duration::from_secs(90);
+/// A store that has served nothing for this long is out, and the checks are wanted as soon as it is back.
+const OUT_AFTER: Duration = Duration::from_secs(30);
+
 pub(crate) struct Pressure {
     rng: StdRng,
     /// The end of the pause that the store asked for.
@@ -59,8 +68,10 @@ pub(crate) struct Pressure {
     shortages: u64,
     /// What each request that can wait cost, and when that was doubled.
     spacing: Option<(Duration, Instant)>,
-    /// When the latest burst of those began, and how many it has had.
-    burst: Option<(Instant, u32)>,
+    /// When the latest burst of those began, and how many it has had. Upkeep's checks have the second.
+    bursts: [Option<(Instant, u32)>; 2],
+    /// When the store last showed a limit, by refusing requests while it served others.
+    limited_at: Option<Instant>,
 }
 
 /// A run of refusals, with the answers between them.
@@ -104,10 +115,21 @@ impl Default for Pressure {
 
 impl Pressure {
     pub fn new(seed: u64) -> Self {
-        let (resume_at, step, answered_at, refused_at, episode, shortages, spacing, burst) =
+        let (resume_at, step, answered_at, refused_at, episode, shortages, spacing) =
             Default::default();
         let rng = StdRng::seed_from_u64(seed);
-        Self { rng, resume_at, step, answered_at, refused_at, episode, shortages, spacing, burst }
+        Self {
+            rng,
+            resume_at,
+            step,
+            answered_at,
+            refused_at,
+            episode,
+            shortages,
+            spacing,
+            bursts: [None; 2],
+            limited_at: None,
+        }
     }
 
     /// A random time up to `most`.
@@ -163,6 +185,13 @@ impl Pressure {
             || matches!(episode.kind, Kind::ServingSince(at) if now >= at + CROSSING_TIME)
         {
             episode.kind = Kind::Rationing;
+        }
+        if self.answered_at.is_none_or(|at| now >= at + OUT_AFTER) {
+            self.limited_at = None;
+        } else if episode.kind == Kind::Rationing && !episode.is_chance()
+            || self.limited_at.is_some_and(|at| now < at + LIMIT_STANDS_FOR)
+        {
+            self.limited_at = Some(now);
         }
         if !episode.is_chance() {
             if episode.kind == Kind::Rationing {
@@ -223,19 +252,22 @@ impl Pressure {
             _ if self.pause_left() > BRIEF_PAUSE_MAX => None,
             // A renewal is as urgent as the work that it is for.
             Traffic::Lease => self.hold_off(Urgency::current()),
-            Traffic::Move | Traffic::Repair => self.trickle(SPACINGS[1]),
+            Traffic::Move | Traffic::Repair => self.trickle(false, self.spacing()),
             Traffic::Control if Urgency::current() >= Urgency::Move => {
-                self.trickle(CONTROL_SPACING_MAX)
+                let since = self.limited_at.filter(|_| Urgency::current() == Urgency::Upkeep);
+                let least = since.map(|at| faded(CHECK_SPACING, at, CHECK_HALF_LIFE));
+                let spacing = self.spacing().max(least.unwrap_or_default());
+                self.trickle(since.is_some(), spacing.min(CONTROL_SPACING_MAX))
             }
             Traffic::Control | Traffic::Content => None,
         }
     }
 
-    fn trickle(&mut self, spacing_max: Duration) -> Option<Duration> {
-        let now = Instant::now();
-        let (began, count) = self.burst.unwrap_or((now, 0));
-        let left = time_until(began + self.spacing().min(spacing_max) * count);
-        self.burst = Some(match left.is_zero() {
+    fn trickle(&mut self, is_check: bool, spacing: Duration) -> Option<Duration> {
+        let (now, burst) = (Instant::now(), &mut self.bursts[usize::from(is_check)]);
+        let (began, count) = burst.unwrap_or((now, 0));
+        let left = time_until(began + spacing * count);
+        *burst = Some(match left.is_zero() {
             true => (now, 1),
             false if count < BURST => (began, count + 1),
             // The spacing falls meanwhile.
@@ -245,11 +277,14 @@ impl Pressure {
     }
 
     fn spacing(&self) -> Duration {
-        let left = |(spacing, at): (Duration, Instant)| {
-            spacing.mul_f64(0.5f64.powf(at.elapsed().div_duration_f64(HALF_LIFE)))
-        };
-        self.spacing.map(left).filter(|spacing| *spacing >= SPACINGS[0] / 8).unwrap_or_default()
+        self.spacing.map(|(spacing, at)| faded(spacing, at, HALF_LIFE)).unwrap_or_default()
     }
+}
+
+/// What is left of a spacing that has been halving `since` some moment.
+fn faded(spacing: Duration, since: Instant, half_life: Duration) -> Duration {
+    let left = spacing.mul_f64(0.5f64.powf(since.elapsed().div_duration_f64(half_life)));
+    if left >= SPACINGS[0] / 8 { left } else { Duration::ZERO }
 }
 
 fn time_until(moment: Instant) -> Duration {
@@ -295,6 +330,18 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_store_that_refuses_everything_for_a_while_slows_no_move_afterwards() {
         assert_eq!(turns(&mut after_refusals(0).await), 100);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn checks_come_back_slowly_after_a_limit_and_at_once_after_an_outage() {
+        for (answers, after, expected) in [(1, 80, BURST as usize), (1, 300, 100), (0, 20, 100)] {
+            let mut pressure = after_refusals(answers).await;
+            advance(10 * SECOND).await;
+            pressure.note_refusal(Some(SECOND));
+            advance(after * SECOND).await;
+            let checks = (0..100).take_while(|_| pressure.take_turn(Traffic::Control).is_none());
+            assert_eq!(Urgency::Upkeep.over(async { checks.count() }).await, expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]
