@@ -14,3 +14,7 @@ archive names this as a fork, so a sleeper that has the missing entries still pu
 The checker now takes a fork in a chain with no two sides for a passed gap, and goes on excusing the erased entry.
 
 **Tests.** The case `kit-lacks-saves-behind-a-gap-for-good`, and the last three scripts in `crates/sim/tests/sim/traced.rs`.
+
+**A script that this outdated.** One in `vandals.rs` demanded the warning of lost history from an admin that showed every file, since their writer had published them again. Only the thief's
+closing, stuck behind the gap, had raised it. The script now accepts silence only after a passed gap, with every file shown and the cluster settled.
+`going_past_a_gap_hides_no_save_that_only_the_erased_archive_held` adds files of revoked authors. There the admin warned in 8 of 8 seeds, 7 of them with a passed gap.

@@ -60,8 +60,13 @@ fn a_thiefs_request_to_join_lets_nobody_in_when_a_reader_forwards_it() {
 
 /// A stolen admin erases its own rotation and closing, which only a writer has read, and is revoked.
 async fn sleep_through_an_erased_rotation(cluster: &Cluster) -> [Node; 2] {
-    let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+    let (sleeper, others) = team(cluster, [Admin, Writer, Writer]).await;
     sleeper.crash();
+    erase_a_rotation(cluster, sleeper, others).await
+}
+
+async fn erase_a_rotation(cluster: &Cluster, sleeper: Node, others: [Node; 3]) -> [Node; 2] {
+    let [laptop, writer, other] = others;
     writer.write("archived", "").await.unwrap();
     revoke(&laptop, &other).await;
     writer.write("later", "").await.unwrap();
@@ -95,7 +100,25 @@ fn a_stolen_admins_branch_stays_given_up_when_a_later_admin_rotates() {
 fn a_writer_that_is_made_an_admin_brings_back_an_archive_that_no_admin_has_read() {
     play(setup(), async |cluster| {
         let [sleeper, writer] = sleep_through_an_erased_rotation(cluster).await;
-        assert_promotion_mends(cluster, &sleeper, &writer).await;
+        assert_asks_or_shows(cluster, &sleeper, &["archived", "later"]).await;
+        promote_and_repair(cluster, &sleeper, &writer).await;
+    });
+}
+
+#[test]
+fn going_past_a_gap_hides_no_save_that_only_the_erased_archive_held() {
+    play(setup(), async |cluster| {
+        let (sleeper, [laptop, writer, other]) = team(cluster, [Admin, Writer, Writer]).await;
+        sleeper.crash();
+        for (author, path) in [(&laptop, "laptop's"), (&other, "other's")] {
+            author.write(path, path).await.unwrap();
+            sees(cluster, &writer, path).await;
+        }
+        let [sleeper, writer] = erase_a_rotation(cluster, sleeper, [laptop, writer, other]).await;
+        assert_asks_or_shows(cluster, &sleeper, &["laptop's", "other's"]).await;
+        promote_and_repair(cluster, &sleeper, &writer).await;
+        sees(cluster, &sleeper, "laptop's").await;
+        sees(cluster, &sleeper, "other's").await;
     });
 }
 
@@ -145,15 +168,32 @@ fn the_last_admin_does_not_wait_for_one_that_only_the_destroyed_archive_names() 
 
 /// Demands that an admin asks for lost history, and gets it by doing as it says.
 async fn assert_promotion_mends(cluster: &Cluster, sleeper: &Node, writer: &Node) {
-    let asks = || sleeper.space().status().warnings.contains(&Warning::LostHistory);
-    until(cluster, "the admin says what to do", asks).await;
+    until(cluster, "the admin says what to do", || asks_for_history(sleeper)).await;
+    promote_and_repair(cluster, sleeper, writer).await;
+}
 
+fn asks_for_history(admin: &Node) -> bool {
+    admin.space().status().warnings.contains(&Warning::LostHistory)
+}
+
+/// Demands that an admin asks for lost history, unless its user had it pass the gap and it lacks nothing.
+async fn assert_asks_or_shows(cluster: &Cluster, admin: &Node, paths: &[&str]) {
+    if !cluster.world().until(secs(600), || asks_for_history(admin)).await {
+        assert!(took(cluster, "an admin went on past a gap in a lost device's log"));
+        for path in paths {
+            assert!(admin.entry(path).is_some(), "{path} is missing with no warning");
+        }
+        cluster.settle().await;
+    }
+}
+
+async fn promote_and_repair(cluster: &Cluster, sleeper: &Node, writer: &Node) {
     sleeper.space().set_role(writer.id(), Admin).unwrap();
     cluster.world().sleep(secs(60)).await;
     writer.insist(async |space| space.check(true).await).await.unwrap();
     sees(cluster, sleeper, "archived").await;
     sees(cluster, sleeper, "later").await;
-    assert!(!asks());
+    assert!(!asks_for_history(sleeper));
 }
 
 #[test]
