@@ -1,0 +1,12 @@
+# A restore with a long ignored part lifts a rule (open)
+
+**Found by.** A model that tested the fix for [lifting the last rule](lifting-the-last-rule-takes-two-saves.md). That fix brought it in.
+
+**How it showed.** A backup with no marker was copied over the folder with no pause. A colleague got a file that only the newer rules named.
+
+**Cause.** `came_alone` looks for signs of a restore only in files that sync, and were written within 11 s of the rule file.
+A copy that spends that long on an ignored folder leaves none.
+
+**Attempt.** None yet. Every file that was rewritten since the rule file could count, and so could ignored ones.
+
+**Tests.** The case of this name, which is expected to fail.
