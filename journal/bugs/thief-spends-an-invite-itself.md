@@ -6,7 +6,7 @@
 
 **Cause.** An invite counted as spent once its joiner was revoked.
 
-**Fix.** An invite from before `--since` stays open if its joiner goes with the lost device.
+**Fix.** An invite from before `--since` stays open if its joiner came in after that time, and is revoked.
 
 **Cost.** `done` waits for its expiry, or for `--without`.
 

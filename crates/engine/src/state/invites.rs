@@ -92,17 +92,17 @@ impl State {
         // An answer can be replaced until its joiner has collected it.
         let has_entered = |id: &DeviceId| self.chains.get(*id).head.sequence > 0;
         let is_revoked = |id: &DeviceId| self.standing.revoked.contains(id);
-        let lost_since = self.local.intents.get(&by).and_then(|intent| intent.since);
+        let intent = self.local.intents.get(&by);
+        let lost_since = intent.and_then(|intent| intent.since);
         let is_spent = |id: &InviteId| {
-            // The thief may have used a code that is in honest hands too.
+            // The thief may have used a code that is in honest hands too. That a revocation does not spare
+            // the joiner says nothing: it spares none that was out already.
             let is_misused = |joiner: &DeviceId| {
                 let mut made = self.remarks.about::<UnusedInvite>(&by);
-                made.any(|it| it.value.id == *id && lost_since.is_some_and(|since| it.time < since))
-                    && self
-                        .standing
-                        .revocations
-                        .get(&by)
-                        .is_some_and(|spared| !spared.contains(joiner))
+                intent.zip(lost_since).is_some_and(|(intent, since)| {
+                    made.any(|it| it.value.id == *id && it.time < since)
+                        && self.roster.enrolled_at(*joiner, intent.asked_at) >= since
+                })
             };
             let mut words = self.remarks.about::<Spent>(id).filter(|said| said.author == by);
             words.any(|said| match &said.value.1 {
