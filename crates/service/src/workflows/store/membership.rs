@@ -96,7 +96,12 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
         cx.confirm(Confirmation::RemoveStore(Text::of(&store.url))).await?;
     }
     let state = store.state.max(StoreState::Retired);
-    restate(&session, Some(&store), StoreSpec { state, ..store.clone() }, cx).await?;
+    let is_planned = session.space.planned_stores().iter().any(|it| it.id == store.id);
+    match state == store.state && !is_planned {
+        // Asking again would change the keys again, and use up the time for what is left.
+        true => carry_out(&session, cx).await?,
+        false => restate(&session, Some(&store), StoreSpec { state, ..store.clone() }, cx).await?,
+    }
     let is_due = || is_in_use(&session, &store.url) && session.space.status().vault.is_moving;
     let moved = cx.retry(|| await_lender(&session, is_due, NOT_MOVED));
     cx.showing(|| Progress::MovingVaultOff, moved).await?;
