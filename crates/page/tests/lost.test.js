@@ -164,7 +164,11 @@ test("the buttons of a held card act on that card alone", async (t) => {
   await tab.press("Cards");
   await tab.press("Use it…");
   await cutOff(tab);
-  await tab.finish("Spaces that are not listed");
+  // The card cannot tell the later namesake from the same laptop with a new home.
+  await tab.sees("another of its names, has joined again");
+  await tab.sees("Spaces that are not listed");
+  await tab.press("Close");
+  await tab.page.keyboard.press("Escape");
   await until("the first is out", async () => !(await active(ana, "laptop")).includes(laptops[0]));
   assert.deepEqual(new Set(await active(ana, "laptop")), new Set(laptops.slice(1)));
 
