@@ -7,6 +7,8 @@ in the mount could save nothing more. What root saved during the gap lay in the 
 
 **Cause.** `run` starts afresh as soon as no file is open in a mount. That unmounts every space, and their keys are in the stores.
 
-**Fix.** Open. Waiting until no space is mounted would end it, and keep the departed space in memory for longer.
+**Fix.** `run` waits until no space is mounted.
+
+**Cost.** The departed space stays in memory meanwhile, which `travel` says. That is open again: `run-keeps-a-departed-space-beside-a-mount`.
 
 **Tests.** The case of this name, and `travel-breaks-work-in-another-spaces-mount`.

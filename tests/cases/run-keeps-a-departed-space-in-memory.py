@@ -1,6 +1,6 @@
 """After `travel` from one space, `cranny run` keeps its titles and keys in memory, because another space is mounted and the device has a passphrase.
 
-Right: they go as soon as no file of the mount is open, and the other space goes on, with no passphrase asked. A lock still holds afterwards.
+Right: they go as soon as that is unmounted, and the other space goes on, with no passphrase asked. A lock still holds afterwards.
 """
 
 from folders import found, put, settle
@@ -31,8 +31,10 @@ def check() -> str:
                 expect(status == 0, f"set-up: {said}")
                 settle(ana, ben)
                 draft.write(b"a draft")
+            ben.do("unmount", place)
             wait_until(lambda: not count_in(pid, TITLE.encode()), 30, "the title stays in memory")
-            expect("in memory" in said, f"`travel` did not name the open file: {said!r}")
+            expect("in memory" in said, f"`travel` did not name the mount: {said!r}")
+            wait_until(lambda: ben.attempt("mount", ben.folder, place)[0] == 0, 60, "the device stays locked")
             put(ana, "later.txt", b"later")
             ana.do("sync")
             wait_until(lambda: error_of((place / "later.txt").read_bytes) is None, 60, "the other space has stopped")

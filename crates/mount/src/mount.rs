@@ -208,7 +208,7 @@ impl Mount {
     }
 
     /// Whether a program has one of its files open.
-    pub fn is_busy(&self) -> bool {
+    fn is_busy(&self) -> bool {
         let Ok(Some(volume)) = self.0.volume.lock().clone() else { return false };
         !volume.tree.lock().open_files().is_empty()
     }

@@ -101,7 +101,7 @@ pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()>
 
 /// Rids the daemon of all that it remembers of a space that has gone from the device.
 ///
-/// It starts afresh for that, once no program has a file open in another space's mount.
+/// It starts afresh for that, once no other space is mounted.
 pub async fn forget_departed_space(cx: &Context) {
     // Whoever follows the events must hear of it first.
     tokio::time::sleep(PATIENCE).await;
@@ -124,10 +124,9 @@ pub async fn forget_departed_space(cx: &Context) {
     purge.arm().once_all_is_said(cx).await
 }
 
-/// A mount in which a program has a file open, which a fresh start would take from it.
+/// A mount, which a fresh start would take from its users for as long as the stores are out of reach.
 pub fn busy_mount(cx: &Context) -> Result<Option<PathBuf>> {
-    let open = cx.device().slots()?.into_iter().filter_map(|it| cx.device().open_session(it.id));
-    Ok(open.filter(|it| it.mount.is_busy()).find_map(|it| it.mount.dir()))
+    Ok(cx.device().slots()?.iter().find_map(|it| cx.device().open_session(it.id)?.mount.dir()))
 }
 
 /// The way to rid the computer of this process's memory.

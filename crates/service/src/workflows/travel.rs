@@ -101,9 +101,8 @@ pub async fn run(args: Travel, cx: &Context) -> Result<()> {
     cx.reply(Reply::Travelled);
     if let Some(mount) = crate::latch::busy_mount(cx)? {
         let mount = words::path(&mount);
-        let why =
-            format!("`cranny run` keeps keys and titles in memory while a file in {mount} is open");
-        cx.reply(Reply::Overridden(Failure::error(why).hint("Close it, or run `cranny lock`.").0));
+        let why = format!("`cranny run` keeps keys and titles in memory while {mount} is mounted");
+        cx.reply(Reply::Overridden(Failure::error(why).hint("Unmount, or run `cranny lock`.").0));
     }
     super::card::own::see_off(had_card, cx).await?;
     if unclear.is_empty() {
