@@ -38,6 +38,5 @@ the log as `database-log`. An earlier release still shows conflicts of databases
 
 ## What is left
 
-A device that is killed in mid-replacement, does not follow the database and gets a version with no log
-has to `get` it again. `restore` knows an earlier release's log only if its name ends with `-wal`.
+`restore` knows an earlier release's log only if its name ends with `-wal`.
 A link shares the main file alone.

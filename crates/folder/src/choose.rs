@@ -301,6 +301,7 @@ impl Folder {
         let before = self.selection();
         self.select(|selection| selection.set(path, false))?;
         let after = self.selection();
+        self.0.index.waive(|owed| path.is_none_or(|path| owed.is_within(path)))?;
         self.0.state.lock().withdraw_gets(path);
         self.0.state.lock().surveys.insert(path.cloned());
         if let Err(error) = self.settle().await {

@@ -39,6 +39,7 @@ const BRAKES: u8 = 0x8c;
 const WITNESSES: u8 = 0x8d;
 const RESTORE: u8 = 0x8e;
 const STAGED: u8 = 0xa0;
+const OWED: [u8; 2] = [SELECTION, 3];
 
 /// How many rows are read at a time.
 const PAGE_ROWS: usize = 2048;
@@ -188,6 +189,11 @@ impl Index {
     /// disk](crate::age).
     pub fn commit(&self, edits: &[Edit], intent: Option<u64>) -> Result<()> {
         let mut batch = Self::writes(edits);
+        if !edits.is_empty() {
+            let has_come =
+                |path: &DocPath| edits.iter().any(|it| it.path == *path && it.new.is_some());
+            batch.extend(self.owed_rows(has_come)?);
+        }
         for table in [INTENTS, WITNESSES, STAGED] {
             batch.extend(intent.map(|intent| (key(table, intent.to_be_bytes()), None)));
         }
@@ -248,6 +254,27 @@ impl Index {
     pub fn set_revived(&self, path: &DocPath, version: Option<VersionRef>) -> Result<()> {
         let batch = [(key(REVIVED, path.as_str()), version.as_ref().map(encode))];
         Ok(self.0.write(batch.into(), true)?)
+    }
+
+    /// The databases that are not followed, and have left the disk for a version that has yet to arrive.
+    pub fn owed(&self) -> Result<Vec<DocPath>> {
+        let mut owed = Vec::new();
+        self.scan(&OWED, |(_, value)| parse(&value).map(|path| owed.push(path)))?;
+        Ok(owed)
+    }
+
+    pub fn owe(&self, path: &DocPath) -> Result<()> {
+        Ok(self.0.write([(owed_key(path), Some(encode(path)))].into(), true)?)
+    }
+
+    pub fn waive(&self, is_meant: impl Fn(&DocPath) -> bool) -> Result<()> {
+        let batch = self.owed_rows(is_meant)?;
+        if batch.is_empty() { Ok(()) } else { Ok(self.0.write(batch, true)?) }
+    }
+
+    /// Deletes the rows of these owed paths.
+    fn owed_rows(&self, is_meant: impl Fn(&DocPath) -> bool) -> Result<Batch> {
+        Ok(self.owed()?.into_iter().filter(is_meant).map(|path| (owed_key(&path), None)).collect())
     }
 
     /// The versions that could not be fetched or placed at the last try, and why.
@@ -482,6 +509,10 @@ impl Index {
 
 fn key(table: u8, rest: impl AsRef<[u8]>) -> Vec<u8> {
     [&[table], rest.as_ref()].concat()
+}
+
+fn owed_key(path: &DocPath) -> Vec<u8> {
+    [&OWED, path.as_str().as_bytes()].concat()
 }
 
 /// The row outlives the document, so it holds no title.

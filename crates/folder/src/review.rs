@@ -23,6 +23,7 @@ use crate::{
     intent,
     job::Report,
     limits::{GRACE, QUICK_SURVEY},
+    plan::Wish,
     state::State,
     survey::{Differences, Survey},
     tally,
@@ -221,6 +222,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
     differences.stale.extend(shared.due_for_reading(tree, acting)?);
+    differences.lacking.extend(wish_for_owed(shared)?);
     differences.stale.extend(shared.mapped_files(tree)?);
     recall_changed(shared, tree, &differences);
     // No watcher tells when a deleted rule file stops counting.
@@ -239,6 +241,19 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     mark(&mut state, vec![(None, differences)], shared.runtime.now());
     brakes.into_iter().for_each(|brakes| state.load_brakes(brakes));
     Ok(())
+}
+
+/// Asks again for the databases whose replacement was cut short.
+fn wish_for_owed(shared: &Shared) -> Result<Vec<DocPath>> {
+    let is_gone = |path: &DocPath| shared.space.entry(path).is_ok_and(|it| it.is_none());
+    // A full disk must not stop the look.
+    let _ = shared.index.waive(is_gone);
+    let mut owed = shared.index.owed()?;
+    owed.retain(|path| shared.index.record(path).is_ok_and(|it| it.is_none()));
+    let mut state = shared.state.lock();
+    owed.retain(|path| !state.queue.is_claimed(path));
+    state.wishes.extend(owed.iter().map(|path| (path.clone(), Wish::Get)));
+    Ok(owed)
 }
 
 /// Holds the deletion of the files that have moved under a new rule. Ignoring a file deletes nothing,

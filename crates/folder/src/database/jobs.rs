@@ -110,7 +110,11 @@ pub fn place(
     shared.state.lock().unsettled_folders.insert(turn, coming.iter().flat_map(ancestors).collect());
 
     let mut failed = HashMap::new();
-    let mut error = None;
+    // Between the stages no record says that this device keeps them.
+    let selection = shared.state.lock().selection.clone();
+    let mut unfollowed =
+        coming.iter().filter(|it| !stages[0].is_empty() && !selection.contains(it));
+    let mut error = unfollowed.try_for_each(|path| shared.index.owe(path)).err();
     for (at, mut stage) in stages.into_iter().enumerate() {
         stage.retain(|(change, _)| {
             match (&error, change.case.main().and_then(|main| failed.get(main))) {
