@@ -1,4 +1,4 @@
-# Lifting the last rule took two saves
+# Lifting the last rule takes two saves (open)
 
 **Found by.** The project's own journal, as the cost of [an earlier fix](rules-restored-beside-run-publish-ignored-files.md).
 
@@ -6,10 +6,7 @@
 
 **Cause.** Rules that return to an earlier text were taken for a backup's until they were saved again.
 
-**Fix.** A restore writes more than one file. Such rules now count once they are 11 s old, nothing in the folder has been written for 3 s, and no file was
-written within 11 s of them with a size that its path has had before. An older marker stops them as before.
+**Attempt.** Such rules counted once they were 11 s old, nothing had been written for 3 s, and no other file seemed to have been restored with them.
+That [published an ignored file](restore-with-a-long-ignored-part-lifts-a-rule.md) during a real restore. A leak is worse than a second save, so it was undone.
 
-**Cost.** A `sync` without `run` waits those 11 s. One beside `run` lists the file, and says when it counts. A restore that writes the rule file first, with no
-time, and then stalls for 11 s is [taken for an edit](stalled-copy-publishes-files-before-their-rules.md). The second save had stopped that too.
-
-**Tests.** The case of this name.
+**Tests.** The case of this name, which is expected to fail.

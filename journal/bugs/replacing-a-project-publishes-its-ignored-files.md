@@ -1,4 +1,4 @@
-# Replacing a project publishes its ignored files (open)
+# Replacing a project publishes its ignored files
 
 **Found by.** A model that tested the fix for [deleted rule files in busy folders](deleted-rule-file-counts-on-in-a-busy-folder.md). That fix brought it in.
 
@@ -7,6 +7,6 @@
 **Cause.** `keep_lingering` drops a deleted rule file as soon as a survey finds nothing that it covers, though the folder is being filled again.
 Nor does the folder count as new, since the space still has files in it.
 
-**Attempt.** None yet. Such rules could stay until the folder is still, as they did before, with no wait for `sync`.
+**Fix.** Beside `run`, such rules stay until the folder has been still for 11 s. `sync` does not wait for that.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name.

@@ -1,4 +1,4 @@
-# A restore with a long ignored part lifts a rule (open)
+# A restore with a long ignored part lifts a rule
 
 **Found by.** A model that tested the fix for [lifting the last rule](lifting-the-last-rule-takes-two-saves.md). That fix brought it in.
 
@@ -7,6 +7,6 @@
 **Cause.** `came_alone` looks for signs of a restore only in files that sync, and were written within 11 s of the rule file.
 A copy that spends that long on an ignored folder leaves none.
 
-**Attempt.** None yet. Every file that was rewritten since the rule file could count, and so could ignored ones.
+**Fix.** That change was undone. No sign tells every restore from an edit, so returned rules need a second save again.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name.

@@ -151,10 +151,15 @@ fn survey_with_rules(
         }
         paths.append(&mut found);
         let mut ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
-        let mut vigil =
-            Vigil { before: &lingered, after: Lingering::default(), now: shared.runtime.now() };
+        let is_watching = shared.state.lock().hindsight.is_watching;
+        let mut vigil = Vigil {
+            is_watching,
+            before: &lingered,
+            after: Lingering::default(),
+            now: shared.runtime.now(),
+        };
         let lingering = ignores.keep_lingering(&shared.index, &shared.root, &mut vigil)?;
-        let returned = ignores.keep_outgoing(shared, tree, &mut vigil)?;
+        let returned = ignores.keep_outgoing(&shared.index, tree, &shared.root)?;
         ignores.check_whole(&shared.index, tree, &shared.root)?;
         let mut differences = survey(&ignores)?;
         differences.bad_names.extend(lingering.into_iter().chain(returned));

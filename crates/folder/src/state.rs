@@ -424,10 +424,9 @@ impl State {
             && self.transfers.is_empty()
     }
 
-    /// Whether a pass has to outwait lingering rules. `run` judges returned ones by itself.
+    /// Whether a pass has to outwait lingering rules.
     pub fn awaits_rules(&self) -> bool {
-        self.rules_due.is_some()
-            && (self.lingering.has_deleted_file() || !self.hindsight.is_watching)
+        self.rules_due.is_some() && self.lingering.has_deleted_file()
     }
 
     pub fn skip(&mut self, skipped: Skipped) {

@@ -262,7 +262,7 @@ pub(super) fn locate(root: &Path, path: &str) -> PathBuf {
     })
 }
 
-pub(super) fn modified_ns(file: &fs::Metadata) -> i64 {
+fn modified_ns(file: &fs::Metadata) -> i64 {
     file.mtime().saturating_mul(1_000_000_000).saturating_add(file.mtime_nsec())
 }
 

@@ -1,38 +1,26 @@
 //! Rule files that return to earlier bytes.
 //!
 //! A backup that is copied with no times looks just like an edit that takes a rule out again, and its
-//! marker may come much later. So if such a file would publish something that was never synced, it counts
-//! only once some seconds have brought no other sign of a restore, or it has been saved a second time.
+//! marker may come much later. So such a file counts only once it has been saved a second time, if it
+//! would publish something that was never synced.
 
 use std::{
     collections::BTreeMap,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
 };
 
-use cranny_format::{DocPath, Hash, encode};
+use cranny_format::{Hash, encode};
 use serde::{Deserialize, Serialize};
 
-use super::{
-    Ignores, Vigil,
-    files::{last_text, locate, modified_ns},
-    lingering::{STILL, age, visit_all},
-    sections,
-};
+use super::{Ignores, files::last_text, sections};
 use crate::{
     Result, SkipReason, Skipped,
-    disk::{Local, Stamp, Tree},
-    folder::Shared,
+    disk::{Local, Tree},
     index::Index,
 };
 
 const REMEMBERED_MAX: usize = 256;
-
-/// A copy that is under way has written something within this time.
-const COPY_PAUSE: Duration = Duration::from_secs(3);
-
-const JUST_RETURNED: &str = "it is as it was before, and counts after 11 seconds unless a backup is being restored; wait, or save it again";
 
 pub(super) const RETURNED: &str = "it is as it was before, perhaps from an older copy, and would send files that were kept back; check it, and save it again";
 
@@ -50,12 +38,6 @@ impl FormerRules {
         }
         all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
         index.set_former_rules(&Self(all))
-    }
-
-    fn forget(index: &Index, file: (&str, &str)) -> Result<()> {
-        let mut all = index.former_rules()?;
-        all.0.retain(|(other, _)| *other != digest(file));
-        index.set_former_rules(&all)
     }
 
     /// Whether a file's path and text are a former one's, and it has not been saved since it came back.
@@ -77,20 +59,16 @@ impl Ignores {
     /// need not stop. It lists those.
     pub fn keep_outgoing(
         &mut self,
-        shared: &Shared,
+        index: &Index,
         tree: &Tree,
-        vigil: &mut Vigil,
+        root: &Path,
     ) -> Result<Vec<Skipped>> {
-        let (index, root) = (&shared.index, &*shared.root);
         let (last, mut kept) = (last_text(index)?, BTreeMap::new());
         for (name, old) in sections(&last) {
-            if let Some(new) = self.text_at(name).filter(|new| only_lifts(old, new))
+            if self.text_at(name).is_some_and(|new| only_lifts(old, new))
                 && self.flaw(name, old, index, tree, root)? == Some(RETURNED)
             {
-                match self.came_alone(name, shared, tree, vigil)? {
-                    true => FormerRules::forget(index, (name, new))?,
-                    false => drop(kept.insert(name, old)),
-                }
+                kept.insert(name, old);
             }
         }
         if !kept.is_empty() {
@@ -101,47 +79,9 @@ impl Ignores {
             }
             self.foreign = written.foreign;
         }
-        let list = |name: &str| {
-            let why = if vigil.after.has(name) { JUST_RETURNED } else { RETURNED };
-            Skipped { path: name.into(), reason: SkipReason::Failed(why.into()) }
-        };
+        let list =
+            |name: &str| Skipped { path: name.into(), reason: SkipReason::Failed(RETURNED.into()) };
         Ok(kept.into_keys().map(list).collect())
-    }
-
-    /// Whether a rule file is by now known to be no part of a restore: no file got bytes that it
-    /// may have had before at about that time, and nothing is being written.
-    fn came_alone(
-        &self,
-        name: &str,
-        shared: &Shared,
-        tree: &Tree,
-        vigil: &mut Vigil,
-    ) -> Result<bool> {
-        let Ok(file) = locate(&shared.root, name).metadata() else { return Ok(false) };
-        if vigil.waits_for(name, age(&file)) {
-            return Ok(false);
-        }
-        let is_rewritten = |path: &DocPath, now: Stamp| -> Result<bool> {
-            let synced = shared.index.record(path)?.and_then(|it| it.file).map(|it| it.stamp);
-            Ok(synced.is_some_and(|it| it.size == now.size && it.modified_ns != now.modified_ns)
-                || shared.space.has_had_size(path, now.size)?)
-        };
-        let has_company = AtomicBool::new(false);
-        tree.walk(None, self, &|path, local| {
-            if let Local::File(stamp) = local
-                && Duration::from_nanos(stamp.modified_ns.abs_diff(modified_ns(&file))) < STILL
-                && is_rewritten(path, stamp).unwrap_or(true)
-            {
-                has_company.store(true, Relaxed);
-            }
-        })?;
-        let mut is_alone = !has_company.into_inner();
-        if is_alone {
-            visit_all(&shared.root, "", |path, it| {
-                is_alone &= path == name || age(it) > COPY_PAUSE
-            });
-        }
-        Ok(is_alone)
     }
 
     /// Whether these rules may send a file that the `last` ones kept back, and that was never synced.

@@ -21,7 +21,7 @@ use super::{
 use crate::{Result, SkipReason, Skipped, disk::CLIENT_DIRECTORY, index::Index};
 
 /// A rule that was lifted on purpose still takes well under 30 s.
-pub(super) const STILL: Duration = Duration::from_secs(11);
+const STILL: Duration = Duration::from_secs(11);
 
 const WHY: &str =
     "it has just been deleted, and counts until nothing has left its folder for 11 seconds";
@@ -42,10 +42,6 @@ impl Lingering {
         self.0.values().map(|it| it.until).min()
     }
 
-    pub(super) fn has(&self, name: &str) -> bool {
-        self.0.contains_key(name)
-    }
-
     pub fn has_deleted_file(&self) -> bool {
         self.0.values().any(|it| !it.remaining.is_empty())
     }
@@ -56,14 +52,10 @@ pub struct Vigil<'a> {
     pub before: &'a Lingering,
     pub after: Lingering,
     pub now: Duration,
+    pub is_watching: bool,
 }
 
 impl Vigil<'_> {
-    /// Whether it is too early to judge a rule file that was written so long ago.
-    pub(super) fn waits_for(&mut self, name: &str, age: Duration) -> bool {
-        self.stays(name, self.end_of(name, age), HashSet::new())
-    }
-
     fn end_of(&self, name: &str, age: Duration) -> Duration {
         self.before.0.get(name).map_or(self.now + STILL.saturating_sub(age), |it| it.until)
     }
@@ -104,26 +96,39 @@ impl Ignores {
                 let digest = Hash::of(path.as_bytes());
                 remaining.extend(earlier.is_none_or(|it| it.contains(&digest)).then_some(digest));
             });
+            let was_bare = vigil.before.0.get(name).is_some_and(|it| it.remaining.is_empty());
+            if vigil.is_watching && !folder.is_empty() && (was_bare || !matters) {
+                // A copy may be filling the folder again.
+                if vigil.stays(name, vigil.now + STILL.saturating_sub(quiet), HashSet::new()) {
+                    self.add(name, text, root);
+                    listed.extend(matters.then(|| skipped(name)));
+                }
+                continue;
+            }
             let until = match earlier.is_some_and(|it| remaining.len() < it.len()) {
                 true => vigil.now + STILL,
                 false => vigil.end_of(name, quiet),
             };
             if matters && vigil.stays(name, until, remaining) {
                 self.add(name, text, root);
-                listed.push(Skipped { path: name.into(), reason: SkipReason::Failed(WHY.into()) });
+                listed.push(skipped(name));
             }
         }
         Ok(listed)
     }
 }
 
+fn skipped(name: &str) -> Skipped {
+    Skipped { path: name.into(), reason: SkipReason::Failed(WHY.into()) }
+}
+
 /// How far from now something was last written.
-pub(super) fn age(found: &Metadata) -> Duration {
+fn age(found: &Metadata) -> Duration {
     found.modified().map_or(STILL, |it| it.elapsed().unwrap_or_else(|ahead| ahead.duration()))
 }
 
 /// Shows a folder and all that is in it, ignored or not. No watcher tells of ignored folders.
-pub(super) fn visit_all(root: &Path, folder: &str, mut see: impl FnMut(&str, &Metadata)) {
+fn visit_all(root: &Path, folder: &str, mut see: impl FnMut(&str, &Metadata)) {
     let folder = folder.trim_end_matches('/');
     let mut next = vec![(folder.to_owned(), locate(root, folder))];
     while let Some((path, place)) = next.pop() {
