@@ -6,6 +6,8 @@
 
 **Cause.** By the code, nobody holds the home while `run` starts afresh. A command then opens it by itself, and has no key.
 
-**Fix.** Open. A command could wait briefly while the home says that `run` is restarting.
+**Fix.** No other command takes the home while the file that says so is under 10 s old. It waits for `run` instead.
 
-**Tests.** The case of this name.
+**Cost.** If `run` is killed in that moment, commands wait for up to 10 s.
+
+**Tests.** The case of this name, which failed before the fix. It used to race for the moment, and now holds the start up.

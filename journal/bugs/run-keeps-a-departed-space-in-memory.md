@@ -9,7 +9,6 @@
 **Fix.** `run` starts afresh once no file is open in a mount, and `travel` says if one is. The passphrase's key goes to the next program in a pipe. It
 counts only with a file in the home that every lock removes, so a lock in between holds.
 
-**Cost.** Mounts are made anew, so a shell must enter its directory again. With `--timeout` the next program is started by another process, which gets
-no key, so such a `run` with a passphrase still needs a lock.
+**Cost.** Mounts are made anew, so a shell must enter its directory again.
 
 **Tests.** The case of this name, which failed before the fix.

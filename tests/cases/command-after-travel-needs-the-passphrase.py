@@ -1,37 +1,42 @@
 """An unlocked `cranny run` starts afresh after a `travel` from one space. A command that comes in that moment exits 1, for want of the passphrase.
 
-Right: no command needs it while `run` is unlocked. CONTROL=1 leaves out the `travel`.
+Right: no command needs it while `run` is unlocked. `strace` only holds up the start, so that the command comes in that moment.
 """
 
-import time
+import os
+import subprocess
 
-from folders import found
-from rig import CONTROL, bar, expect, wait_until
-from world import World, thread
+from rig import Rig, bar, expect, need, present, wait_until
 
 
 @bar
 def check() -> str:
-    with World(1) as world:
-        ana, spaces = found(world, "ana", world.stores), [world.root / f"leads{it}" for it in range(8)]
-        for space in spaces:
-            ana.do("create", space, "--store", world.stores[0].url, "--staleness", "0s")
-        ana.start()
-        wait_until(ana.status, 30, "set-up: `run`")
+    with Rig() as rig:
+        ana = rig.found("ana")
+        leads = ana.folder.with_name("leads")
+        ana.do("create", leads, "--store", rig.store.url, "--staleness", "0s")
+        log = ana.folder.with_name("starts")
+        slow = [
+            need("strace"),
+            "-D",
+            "-f",
+            "--seccomp-bpf",
+            "-o",
+            os.fspath(log),
+            "-e",
+            "trace=execve",
+            "-e",
+            "inject=execve:delay_exit=2s",
+        ]
+        ana.daemon = subprocess.Popen([*slow, *ana.argv("run")], env=ana.env, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        present(ana.daemon.stdout).readline()
         ana.env["CRANNY_NEW_PASSPHRASE"] = "five or more random words"
         ana.do("passphrase")
         del ana.env["CRANNY_NEW_PASSPHRASE"]
-        said: list[str] = []
-
-        def list_files() -> None:
-            end = time.monotonic() + 4
-            while time.monotonic() < end:
-                said.append(ana.attempt("ls", ana.folder)[2])
-
-        for space in spaces:
-            if not CONTROL:
-                ana.do("travel", space, "--force")
-            for lister in [thread(list_files) for _ in range(3)]:
-                lister.join()
-            expect(not any("needs its passphrase" in it for it in said), "`ls` needs the passphrase")
+        starts = log.read_text().count("execve(")
+        ana.do("travel", leads, "--force")
+        wait_until(lambda: log.read_text().count("execve(") > starts, 60, "set-up: `run` starts afresh")
+        for _ in range(10):
+            status, _ = ana.attempt("ls", ana.folder)
+            expect(status == 0, f"`ls` exits {status}: {ana.stderr!r}")
         return "no command needed it"

@@ -22,7 +22,9 @@ use std::{
 use rustix::process::{Pid, Signal, WaitOptions, getpid, getppid, kill_process, setsid, waitpid};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// The one byte that the front is sent is an exit status, or this.
+use crate::heirloom;
+
+/// The one byte that the front is sent is an exit status, or this. The [heirloom] may follow this.
 const RESTART: u8 = u8::MAX;
 
 /// The working process's side.
@@ -52,7 +54,8 @@ pub fn split() -> io::Result<Side> {
     }
     let mut inherited = numbers_in("/proc/self/fd");
     inherited.retain(|fd| fs::symlink_metadata(format!("/proc/self/fd/{fd}")).is_ok());
-    let ((front, worker), front_id) = (UnixStream::pair()?, getpid());
+    inherited.retain(|fd| Some(*fd) != heirloom::descriptor());
+    let ((front, mut worker), front_id) = (UnixStream::pair()?, getpid());
     // SAFETY: no handler is set. An inherited `SIG_IGN` would discard the worker's exit status.
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
     // SAFETY: there is one thread, so the copy has no lock that is held.
@@ -68,15 +71,17 @@ pub fn split() -> io::Result<Side> {
         LINE.get_or_init(|| Line { front, inherited, is_released: false.into() });
         return Ok(Side::Worker);
     };
-    drop(front);
+    drop((front, heirloom::take()));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-    let word = runtime.block_on(hear(worker, child))?;
+    let word = runtime.block_on(hear(worker.try_clone()?, child))?;
     if let Some(status) = word.filter(|word| *word != RESTART) {
         exit(status.into());
     }
     let ended = rustix::io::retry_on_intr(|| waitpid(Some(child), WaitOptions::empty()));
     let ended = ended?.map(|(_, status)| status);
     if word.is_some() {
+        // The worker has ended, so all that it sent is there.
+        heirloom::receive(&mut worker);
         return Ok(Side::Restart);
     }
     if let Some(signal) = ended.and_then(|status| status.terminating_signal()) {
@@ -114,6 +119,7 @@ pub fn release(status: u8) {
 pub fn ask_for_restart() {
     if let Some(line) = LINE.get().filter(|_| is_there()) {
         let _ = (&line.front).write_all(&[RESTART]);
+        let _ = heirloom::take().map(|mut pipe| io::copy(&mut pipe, &mut &line.front));
         exit(0);
     }
 }

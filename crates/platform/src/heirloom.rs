@@ -6,7 +6,7 @@
 
 use std::{
     env,
-    io::{self, PipeReader, Write},
+    io::{self, PipeReader, Read, Write},
     os::fd::{AsRawFd, FromRawFd, RawFd},
     process::{self, Command},
     sync::LazyLock,
@@ -34,15 +34,25 @@ pub fn claim() {
     LazyLock::force(&PIPE);
 }
 
-/// Sets a secret aside. It fails where the [front](crate::front) would start the next program.
+/// Sets a secret aside.
 pub fn leave(secret: &[u8; 32]) -> io::Result<()> {
-    if crate::front::is_there() {
-        return Err(io::ErrorKind::Unsupported.into());
-    }
     let (reader, mut writer) = io::pipe()?;
     writer.write_all(secret)?;
     *PIPE.lock() = Some(reader);
     Ok(())
+}
+
+/// Sets aside the secret that another process has sent, if it has. The caller must be about to restart.
+pub(crate) fn receive(from: &mut impl Read) {
+    let mut secret = [0; 32];
+    if from.read_exact(&mut secret).is_ok() {
+        let _ = leave(&secret);
+    }
+}
+
+/// The descriptor of the pipe, if there is one.
+pub(crate) fn descriptor() -> Option<RawFd> {
+    PIPE.lock().as_ref().map(AsRawFd::as_raw_fd)
 }
 
 /// What was set aside or inherited. Dropping it destroys it.

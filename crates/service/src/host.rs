@@ -165,14 +165,20 @@ impl Drop for Stay {
 }
 
 impl Host {
-    /// Takes hold of a home, and listens for other processes' requests. `None` if another holds it.
+    /// Takes hold of a home, and listens for other processes' requests. `None` if another holds it,
+    /// or `cranny run` is just starting afresh there.
     pub fn open(home: &Path, settings: &Settings) -> Result<Option<Self>, cranny_api::Failure> {
         handover::drop_if_called_off(home);
+        let must_give_way = || !settings.is_daemon && handover::is_under_way(home);
+        if must_give_way() {
+            return Ok(None);
+        }
         let connector =
             Arc::new(if settings.is_daemon { Connector::new() } else { Connector::hurried() });
         let options = Options::new(Arc::new(SystemRuntime::new()), connector.clone());
         let device = match Device::open(home, options) {
             Err(Error::Busy) => return Ok(None),
+            Ok(_) if must_give_way() => return Ok(None),
             device => device.map_err(|error| Failure::from(error).0)?,
         };
         // Before any request can be served.

@@ -24,6 +24,7 @@ mod workflows;
 pub use cranny_device::start_log;
 
 pub use self::{
+    handover::RESTART_PATIENCE,
     host::{Host, PageSwitch, Settings},
     latch::lock_marks,
     workflows::open::open_link,

@@ -15,7 +15,7 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use cranny_api::{Failure, Manner, Request};
 use cranny_platform::{front, heirloom, memory, process, socket};
-use cranny_service::{Host, Settings, lock_marks};
+use cranny_service::{Host, RESTART_PATIENCE, Settings, lock_marks};
 use tokio::sync::Notify;
 
 use self::{client::Client, ending::Purge, stall::Vigil};
@@ -28,9 +28,6 @@ use crate::{
 
 /// The wait while a host is starting or leaving.
 const HANDOVER_POLL: Duration = Duration::from_millis(20);
-
-/// How long `cranny run` may take to start afresh after a lock, before it counts as gone.
-const RESTART_PATIENCE: Duration = Duration::from_secs(10);
 
 /// How long the front may take to pass a signal on.
 const SIGNAL_ECHO: Duration = Duration::from_millis(500);
