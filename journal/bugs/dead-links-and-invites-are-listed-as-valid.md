@@ -9,6 +9,7 @@ ended its links with no word. Recover and Join then pointed to an Overview that 
 
 **Fix.** A `MadeWith` remark records that. Warnings go by the link's own stores. A new hint drops the cure.
 
-**Cost.** One more manifest for each link for a browser. Links and invites from earlier releases have no such remark.
+**Cost.** One more manifest for each link for a browser. Links and invites from earlier releases have no such remark, so `store credential` makes it for them first.
+Those whose key an earlier release replaced are still listed with their dates.
 
 **Tests.** `crates/page/tests/keys.test.js`: those on a change of key and on the removal of a store.

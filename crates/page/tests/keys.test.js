@@ -236,6 +236,26 @@ test("links and invites that rest on a replaced key say so, and one link ends al
   await tab.sees("Opens in a browser until");
 });
 
+test("links and invites of release 0.3.0 say so too when their key is replaced", async (t) => {
+  const [ana, store] = [new Computer(t), await startStore(t)];
+  const present = ana.program;
+  const host = await listen(t, (_, answer) => answer.end());
+  Object.assign(ana, { program: "cranny-0.3.0" }).write({ "leads.txt": "one\n" });
+  await ana.json("init", "desk", "--member", "ana");
+  await create(ana, store, "Newsroom");
+  await ana.json("sync");
+  await ana.json("page", `${host.origin}/Open.html`);
+  await ana.json("share", `${ana.space}/leads.txt`, "--web", "--with-key");
+  await ana.json("invite", ana.space);
+  ana.program = present;
+  await replaceKey(ana, store);
+  const tab = await open(t, await ana.url());
+  await tab.press("People");
+  await tab.sees("It holds a store’s old key");
+  await tab.press("Links");
+  await tab.sees("It was made with a store’s old key");
+});
+
 test("ending a link in an outage shows, and leaves the other link to its file", async (t) => {
   const { ana, store } = await newsroom(t, { "leads.txt": "one\n" });
   const [{ link: fixed }] = await ana.json("share", `${ana.space}/leads.txt`);

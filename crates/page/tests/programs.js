@@ -69,6 +69,8 @@ export class Computer {
   /** @type {string[]} The command that starts the program, if any. */
   launcher = [];
 
+  program = path.join(BIN, "cranny");
+
   /** @param {Scope} scope */
   constructor(scope) {
     scope.after(async () => {
@@ -84,7 +86,7 @@ export class Computer {
   async command(...words) {
     const env = words.includes("create") ? { ...this.env, CRANNY_STORE_TOKEN: STORE_TOKEN } : this.env;
     const options = { env, cwd: this.dir, maxBuffer: 1 << 30 };
-    const [program, ...rest] = [...this.launcher, path.join(BIN, "cranny"), "--home", this.home, ...words];
+    const [program, ...rest] = [...this.launcher, this.program, "--home", this.home, ...words];
     return (await promisify(execFile)(program, rest, options)).stdout;
   }
 

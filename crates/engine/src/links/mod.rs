@@ -139,6 +139,23 @@ impl Space {
         self.with(|state| state.has_old_credential(link.sharer, Handout::Link(link.id)))
     }
 
+    /// Says which links and invites of earlier releases rest on a store's credential, before it is replaced.
+    #[boxed]
+    pub async fn note_handouts_on(&self, store: StoreId) -> Result<()> {
+        let (links, homes) = (self.links_on(store), self.top().stratum.homes.clone());
+        let links = links.iter().filter(|(it, _)| it.snapshot.is_some());
+        let links = links.map(|(it, _)| (Handout::Link(it.id), vec![store]));
+        let invites = self.unused_invites()?.into_iter().filter(|_| homes.contains(&store));
+        let all = links.chain(invites.map(|it| (Handout::Invite(it.id), homes.clone())));
+        let facts = self.with(|state| {
+            Vec::from_iter(all.filter_map(|(what, on)| state.made_with_if_unsaid(what, &on)))
+        });
+        if facts.is_empty() || self.format() < cranny_format::Format::Three {
+            return Ok(());
+        }
+        self.publish(facts).await
+    }
+
     /// The open links that this device keeps on a store, each with whether another store has it too.
     pub fn links_on(&self, store: StoreId) -> Vec<(LinkInfo, bool)> {
         let open = self.kept_links().into_iter().filter(|kept| kept.stage == LinkStage::Open);

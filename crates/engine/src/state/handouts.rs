@@ -18,7 +18,8 @@ pub enum Handout {
     Invite(InviteId),
 }
 
-/// Its maker's word on the credentials of that time. Two bytes of each are too few to test a guess by.
+/// Its maker's word on the credentials of that time, or else that of an admin about to replace one.
+/// Two bytes of each are too few to test a guess by.
 #[derive(Serialize, Deserialize)]
 struct MadeWith(Handout, Vec<(StoreId, [u8; 2])>);
 
@@ -40,9 +41,17 @@ impl State {
 
     /// Whether the space has replaced a credential that something rests on.
     pub(crate) fn has_old_credential(&self, maker: DeviceId, what: Handout) -> bool {
-        let said = self.remarks.about::<MadeWith>(&what).filter(|it| it.author == maker);
-        said.flat_map(|it| it.value.1)
+        let said = || self.remarks.about::<MadeWith>(&what);
+        let by_maker = said().any(|it| it.author == maker);
+        said()
+            .filter(|it| it.author == maker || !by_maker)
+            .flat_map(|it| it.value.1)
             .any(|(id, hint)| self.credential_hint(what, id) != Some(hint))
+    }
+
+    /// [`Self::made_with`], unless somebody has said that.
+    pub(crate) fn made_with_if_unsaid(&self, what: Handout, stores: &[StoreId]) -> Option<Fact> {
+        self.remarks.about::<MadeWith>(&what).next().is_none().then(|| self.made_with(what, stores))
     }
 
     fn credential_hint(&self, what: Handout, store: StoreId) -> Option<[u8; 2]> {

@@ -20,6 +20,9 @@ use crate::{
     workflows::{card, store::place::open_spaces},
 };
 
+/// How long a change of credential waits to record what rests on the old one.
+const NOTING_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
+
 pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
     let (session, old) = locate(&args.folder, &args.url, cx).await?;
     let typed = cranny_store::spec_without_credential(&args.url)?;
@@ -54,6 +57,9 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
     if new.credential != old.credential {
         crate::workflows::web::name_those_to_share_again(&session, &old, cx);
         card::own::name_those_to_print_again(&old, cx).await?;
+        // The old credential may be refused already, and the new one must not wait for it.
+        cx.within(tokio::time::timeout(NOTING_PATIENCE, session.space.note_handouts_on(old.id)))
+            .await;
     }
     session.space.note_strong_logins(old.id)?;
     restate(&session, Some(&old), new, cx).await?;
