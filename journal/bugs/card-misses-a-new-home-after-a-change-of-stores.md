@@ -6,6 +6,9 @@
 
 **Cause.** The new home leaves its word on the present homes, and the card reads it on those of the last pickup that it was told of.
 
-**Still open.** The word would have to go to former homes too, which may be off. That was not tried.
+**Fix.** It also leaves the word on each removed store and each home of an earlier epoch, unless that is declared destroyed. One that does not take it is tried
+again at each `sync`, until the card's own device has answered.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** While such a store is silent, each `sync` of that later device waits 4 s for it. A store that is out for the new home and back for the card has no word until the next `sync`.
+
+**Tests.** The case of this name, which failed before the fix.

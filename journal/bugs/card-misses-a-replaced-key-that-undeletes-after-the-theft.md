@@ -6,6 +6,11 @@
 
 **Cause.** The card tries only the credentials in its sheet. A replaced one is tried only by the device.
 
-**Still open.** The sheet would have to carry the replaced credentials that are narrow. That was not tried.
+**Fix.** A sheet describes a store again with each of its replaced credentials that still works, and can neither list nor undelete. The card tries them all.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A card's holder learns those credentials until they are cancelled. A device with a card tries each of them hourly, and at each `sync` without `run`.
+
+**Still open.** A credential that can list is given to no card, so none sees it begin to undelete. Saying `pending` for that would end cards for every space
+whose first key was its owner's main one. `revoke` tries it, and `done` waits for its cancellation.
+
+**Tests.** The case of this name, which failed before the fix. `card-misses-a-listing-key-that-undeletes-after-the-theft` is expected to fail.

@@ -6,6 +6,14 @@
 
 **Cause.** A new home knows its predecessor only by the names or by the folder's marker.
 
-**Still open.** Nothing in the new home tells it from another computer of the same person. No fix was tried.
+**Fix.** Nothing in the new home tells it from another computer of the same person, so the card no longer vouches for either. A device's first entry in a space
+leaves the word for every card of its member's earlier entries, except its sponsor's. The card's own device takes it back when it next runs.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** If another device of the owner's joins and the card's device never runs again, the card says `pending`, although it has destroyed the keys that it knows.
+Release 0.3.0 takes no word back, so a device needs a later one for that. Entries that 0.3.0 made leave no such word.
+
+**Still open.** A new home that is invited as another member, into another folder, sends the very bytes that a new colleague would. A card that doubted those would
+say `pending` whenever anyone had joined since its device last ran.
+
+**Tests.** The case of this name, and `card-waits-for-its-device-after-its-owner-adds-another`. Both failed before the fix.
+`card-says-cut-off-of-another-members-new-home` is expected to fail.

@@ -18,8 +18,11 @@ pub(crate) const UNTRACEABLE: u16 = 0;
 /// Keeps the marker that a folder has, before attaching replaces it.
 pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
     let marker = Folder::owner_of(root).filter(|_| !is_marked_by(root, space.device()));
-    let Some(marker) = marker else { return Ok(()) };
-    let row = (vec![Note::FormerMarker as u8], Some(encode(&marker)));
+    let key = vec![Note::FormerMarker as u8];
+    if marker.is_none() && space.db().get(&key)?.is_some() {
+        return Ok(());
+    }
+    let row = (key, Some(encode(&marker.unwrap_or_default())));
     Ok(space.db().write([row].into(), true)?)
 }
 
@@ -85,9 +88,20 @@ impl Session {
 
     /// The cards of earlier entries that nothing has ended.
     pub(crate) fn earlier_cards(&self) -> Result<Vec<Identity>> {
-        let (suspects, mut others) = (self.predecessors()?, self.space.devices());
+        Ok(self.cards_of_silent(self.predecessors()?))
+    }
+
+    /// Those, and the cards of any entry that this device may have had under another name.
+    pub(crate) fn cards_that_may_be_its(&self) -> Result<Vec<Identity>> {
+        let mut suspects = self.predecessors()?;
+        suspects.extend(self.note::<BTreeMap<DeviceId, u64>>(Note::Elders)?.unwrap_or_default());
+        Ok(self.cards_of_silent(suspects))
+    }
+
+    fn cards_of_silent(&self, suspects: BTreeMap<DeviceId, u64>) -> Vec<Identity> {
+        let mut others = self.space.devices();
         others.retain(|it| suspects.get(&it.id).is_some_and(|then| it.sequence <= *then));
-        Ok(self.space.earlier_cards(&Vec::from_iter(others.iter().map(|it| it.id))))
+        self.space.earlier_cards(&Vec::from_iter(others.iter().map(|it| it.id)))
     }
 
     fn predecessors(&self) -> Result<BTreeMap<DeviceId, u64>> {
@@ -102,16 +116,22 @@ impl Session {
             return Ok(());
         }
         let Some(me) = self.me() else { return Ok(()) };
-        let marker = self.note::<String>(Note::FormerMarker)?.unwrap_or_default();
-        let mut suspects = BTreeMap::new();
-        for other in self.space.devices() {
+        let marker = self.note::<String>(Note::FormerMarker)?;
+        let devices = self.space.devices();
+        let is_new = marker.is_some()
+            && devices.iter().all(|it| it.id == me.id || it.profile.tag != me.profile.tag);
+        let (mut suspects, mut elders) = (BTreeMap::new(), BTreeMap::new());
+        for other in devices {
             let (own, its) = (&me.profile, &other.profile);
             let is_like = (&own.device, &own.member) == (&its.device, &its.member)
-                || marker.contains(&other.id.to_string());
+                || marker.as_ref().is_some_and(|it| it.contains(&other.id.to_string()));
             let has_met = me.sponsor == Some(other.id) || other.sponsor == Some(me.id);
-            if is_like && own.tag != its.tag && !has_met {
-                suspects.insert(other.id, other.sequence);
-            }
+            let entry = (own.tag != its.tag && !has_met).then_some((other.id, other.sequence));
+            suspects.extend(entry.filter(|_| is_like));
+            elders.extend(entry.filter(|_| is_new && own.member == its.member));
+        }
+        if !elders.is_empty() {
+            self.set_note(Note::Elders, &elders, true)?;
         }
         self.set_note(Note::Predecessors, &suspects, true)
     }

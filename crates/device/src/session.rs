@@ -24,6 +24,8 @@ const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
+    /// As [`Self::Predecessors`], for all its owner's entries that came before this one and never met it.
+    Elders = 0xEF,
     /// The latest count of held garbage.
     HeldGarbage = 0xF0,
     /// The ties to paired devices that this space carries.
@@ -36,7 +38,7 @@ pub(crate) enum Note {
     Checked = 0xF4,
     /// What the recovery kit depended on when the user was last handed a way to it.
     Signposted = 0xF5,
-    /// The marker that the folder had when this entry took it over.
+    /// The marker that the folder had when this entry took it over, or an empty text. Release 0.3.0 kept none.
     FormerMarker = 0xF6,
     /// The entries that may be this device's from before `init`, each with its sequence at that time.
     Predecessors = 0xF7,

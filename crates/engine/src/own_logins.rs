@@ -33,6 +33,8 @@ pub(crate) enum Finding {
     SpareTold,
     /// Of a store: this disk has a credential beside the one in use, which can undelete there.
     UnusedUndeletes,
+    /// Of a replaced credential: its store still lets it in, and it can neither list nor undelete.
+    WorksNarrowly,
 }
 
 /// The row that every database has whose logins are checked.

@@ -208,6 +208,7 @@ pub enum Table {
     /// and its epoch, of a record that this device put although it had found the epoch empty.
     Sweeps = 0x55,
     /// No key: what other devices' cards have asked for, and when each cancellation was first read.
+    /// Name of a card's succession, former home: nothing, once this device has put that there.
     Pleas = 0x5a,
     /// Id of a key that was drawn for an invite: the existing member whom that invite names.
     NamedMember = 0x5b,

@@ -165,7 +165,7 @@ test("the buttons of a held card act on that card alone", async (t) => {
   await tab.press("Use it…");
   await cutOff(tab);
   // The card cannot tell the later namesake from the same laptop with a new home.
-  await tab.sees("another of its names, has joined again");
+  await tab.sees("may be the same one set up anew");
   await tab.sees("Spaces that are not listed");
   await tab.press("Close");
   await tab.page.keyboard.press("Escape");

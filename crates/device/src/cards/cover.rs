@@ -50,7 +50,7 @@ impl Device {
     async fn tell_earlier_cards(&self) -> Result<()> {
         let own = self.wallet().stubs()?.live.map(|it| it.card);
         let told = self.open_sessions().into_iter().map(|session| async move {
-            let mut cards = session.earlier_cards()?;
+            let mut cards = session.cards_that_may_be_its()?;
             cards.retain(|card| Some(*card) != own);
             Ok(session.space.succeed_cards(cards).await?)
         });

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::{
     CardLog,
     outside::{Homes, Outside, STRAGGLER_TIME},
-    sheet::{id_as_shared, is_withheld},
+    sheet::{further_ids, is_withheld},
 };
 use crate::{
     Error, Power, Result, StoreError, StoreErrorKind, Traffic,
@@ -65,7 +65,8 @@ pub enum Doubt {
     Unreached,
     /// An entry that knows nothing of the card may be the same machine's.
     #[error(
-        "the device, or another of its names, has joined again since it last told the card anything"
+        "a device of its owner's has joined since it last ran, and may be the same one set up anew; an \
+         admin sees that in `cranny devices`"
     )]
     Succeeded,
     /// The device told the card something new meanwhile.
@@ -439,8 +440,8 @@ impl Outside {
 }
 
 async fn can_undelete(reach: &Reach, stores: BTreeSet<StoreId>) -> Result<bool> {
-    let shared = stores.iter().copied().map(id_as_shared);
-    let all = Vec::from_iter(stores.iter().copied().chain(shared).filter_map(|id| reach.spec(id)));
+    let further = stores.iter().copied().flat_map(further_ids);
+    let all = Vec::from_iter(stores.iter().copied().chain(further).filter_map(|id| reach.spec(id)));
     let stores = &stores;
     let trials = all.iter().map(|store| async move {
         match reach.grants(store, Power::Undelete, Traffic::Control).await {

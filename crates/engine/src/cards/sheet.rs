@@ -24,10 +24,10 @@ pub(super) fn is_withheld(ticket: &Ticket, is_described: impl Fn(StoreId) -> boo
     withheld.count() >= read_quorum(ticket.homes.len())
 }
 
-/// The id under which a sheet describes a store once more, with the shared credential that the device's disk
-/// has beside its own login. The card only tries that.
-pub(super) fn id_as_shared(store: StoreId) -> StoreId {
-    StoreId(store.0.map(|byte| !byte))
+/// The ids under which a sheet describes a store again, with the other credentials that the device's disk has
+/// for it. The card only tries those.
+pub(super) fn further_ids(store: StoreId) -> impl Iterator<Item = StoreId> {
+    (0..=u8::MAX).map(move |number| StoreId(store.0.map(|byte| !byte ^ number)))
 }
 
 /// The sheet of a device that has made its first pickup, and knows no more of the space.
@@ -62,8 +62,11 @@ impl Space {
             self.stores_for_card(tickets().flat_map(|it| &it.homes).chain(&top.stratum.homes));
         for own in stores.clone().iter().filter(|it| it.state != StoreState::Destroyed) {
             let is_unused = |it: &StoreSpec| ![&*own.credential, ""].contains(&&*it.credential);
-            let shared = self.reach.spec(own.id).filter(is_unused).filter(suits_cards);
-            stores.extend(shared.map(|it| StoreSpec { id: id_as_shared(it.id), ..it }));
+            let Some(shared) = self.reach.spec(own.id) else { continue };
+            let replaced = self.working_narrow_credentials(&shared)?;
+            let further = [shared].into_iter().chain(replaced).zip(further_ids(own.id));
+            let further = further.filter(|(it, _)| is_unused(it) && suits_cards(it));
+            stores.extend(further.map(|(it, id)| StoreSpec { id, ..it }));
         }
         let (is_announced, is_delayed) = self.with(|state| {
             let strong = state.outstanding_credentials(&[self.me]);

@@ -4,27 +4,62 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{
-    card::{Alarm, Succession, Withdrawn},
+    card::{Alarm, Issued, Succession, Withdrawn},
+    encode,
     envelope::Place,
+    epoch::StoreState,
     keys::Identity,
     manifest::Fact,
 };
+use futures::future::join_all;
 
 use super::outside::Homes;
-use crate::{Result, Space, Traffic};
+use crate::{Result, Space, Traffic, credentials::holders::RETRIAL_PATIENCE, tables::Table};
 
 impl Space {
     /// Keeps these cards of earlier entries, which know nothing of this one, from saying `cut off`.
     #[boxed]
     pub async fn succeed_cards(&self, cards: Vec<Identity>) -> Result<()> {
-        for card in cards {
+        for card in cards.iter().copied() {
             if self.remarks_about::<Succession>(&card).iter().all(|it| it.value.heir != self.me) {
                 let homes = Homes::new(&self.reach, &self.top().stratum.homes);
                 homes.write(&self.succession_of(&card), &()).await?;
                 self.remark(&Succession { card, heir: self.me }).await?;
             }
         }
-        Ok(())
+        join_all(cards.iter().map(|card| self.tell_former_homes(card))).await.into_iter().collect()
+    }
+
+    /// A card looks on the homes that its device knew last, which may be any stores that have been homes.
+    /// One that does not take the word is tried again at the next call.
+    async fn tell_former_homes(&self, card: &Identity) -> Result<()> {
+        let (present, place) = (self.top().stratum.homes.clone(), &self.succession_of(card));
+        let homes = self.with(|state| {
+            let is_owner = |id| {
+                state.remarks.all::<Issued>().any(|it| (it.author, it.value.card) == (id, *card))
+            };
+            let mut said = state.remarks.about::<Succession>(card);
+            if said.any(|it| it.value.heir == self.me && is_owner(it.author)) {
+                return BTreeSet::new();
+            }
+            let retired =
+                state.standing.stores.values().filter(|it| it.state == StoreState::Retired);
+            let homes = state.epochs.strata.values().flat_map(|it| it.homes.iter().copied());
+            BTreeSet::from_iter(homes.chain(retired.map(|it| it.id)))
+        });
+        let homes = Vec::from_iter(homes.into_iter().filter(|it| !present.contains(it)));
+        let puts = self.reach.existing(&homes).into_iter().map(|home| async move {
+            let (key, there) =
+                (Table::Pleas.key((place.name, home)), Homes::new(&self.reach, &[home]));
+            if self.db.get(&key.0)?.is_none()
+                && self.clock().timeout(RETRIAL_PATIENCE, there.write(place, &())).await
+                    == Some(Ok(()))
+            {
+                self.db.write([(key.0, Some(encode(&())))].into(), false)?;
+            }
+            Ok(())
+        });
+        join_all(Vec::from_iter(puts)).await.into_iter().collect()
     }
 
     /// Answers the entries that have taken this device's card for their predecessor's.

@@ -12,6 +12,7 @@ use futures::future::join_all;
 
 use crate::{
     Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, own_logins::Finding,
+    suits_cards,
 };
 
 /// How long a trial of this device's credentials stands.
@@ -96,8 +97,53 @@ impl Space {
         all.into_iter().filter(opens).map(there).collect()
     }
 
+    /// A store under each of its replaced credentials that a card is to try, as of their last trial.
+    pub(crate) fn working_narrow_credentials(&self, store: &StoreSpec) -> Result<Vec<StoreSpec>> {
+        let mut working = Vec::new();
+        for old in self.replaced_narrow_credentials(store) {
+            if self.has_found(Finding::WorksNarrowly, &old)? {
+                working.push(old);
+            }
+        }
+        Ok(working)
+    }
+
+    /// Those that no store is known to grant more than put, get and delete.
+    fn replaced_narrow_credentials(&self, store: &StoreSpec) -> Vec<StoreSpec> {
+        self.with(|state| {
+            let (stores, mut strong) = (&state.standing.stores, state.strong_credentials());
+            strong.retain(|it| stores.contains_key(&it.store));
+            let is_strong = |secret: &str| {
+                strong.iter().any(|it| it.secret == secret)
+                    || stores.values().any(|it| it.credential == secret && !suits_cards(it))
+            };
+            let mut all = state.dormant_credentials();
+            all.retain(|old| {
+                old.id == store.id
+                    && ![&*store.credential, ""].contains(&&*old.credential)
+                    && !is_strong(&old.credential)
+            });
+            let there = |old: StoreSpec| StoreSpec { credential: old.credential, ..store.clone() };
+            all.into_iter().map(there).collect()
+        })
+    }
+
+    async fn try_narrow_credentials(&self, store: &StoreSpec) -> Result<()> {
+        for old in self.replaced_narrow_credentials(store) {
+            let works = !self.is_turned_away(&old).await?
+                && !self.allows(&old, Power::List).await?
+                && !self.allows(&old, Power::Undelete).await?;
+            self.require_working(store).await?;
+            match works {
+                true => self.record_finding(Finding::WorksNarrowly, &old)?,
+                false => self.forget_finding(Finding::WorksNarrowly, &old)?,
+            }
+        }
+        Ok(())
+    }
+
     /// Tries the credentials that this disk has for these stores beside the one that it uses, unless this
-    /// run has lately. A card is not given those, so it cannot try them itself.
+    /// run has lately. A card is given only the narrow ones, so it cannot try the rest itself.
     #[boxed]
     pub(crate) async fn try_unused_credentials(&self, stores: &[StoreSpec]) -> Result<()> {
         let trials = stores.iter().map(async |store| {
@@ -116,11 +162,15 @@ impl Space {
                         || self.can_former_undelete(store).await?,
                 )
             };
-            let Some(Ok::<_, Error>(can)) = self.clock().timeout(RETRIAL_PATIENCE, trial).await
-            else {
-                return Ok(());
-            };
-            due.lock().insert(store.id, (epoch, now + RETRIAL_PERIOD));
+            let (can, sorted) = tokio::join!(
+                biased;
+                self.clock().timeout(RETRIAL_PATIENCE, trial),
+                self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store))
+            );
+            let Some(Ok::<_, Error>(can)) = can else { return Ok(()) };
+            if sorted == Some(Ok(())) {
+                due.lock().insert(store.id, (epoch, now + RETRIAL_PERIOD));
+            }
             match can {
                 true => self.record_finding(Finding::UnusedUndeletes, store),
                 false => self.forget_finding(Finding::UnusedUndeletes, store),
