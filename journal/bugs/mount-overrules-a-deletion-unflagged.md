@@ -6,6 +6,8 @@
 
 **Cause.** A mount lists only conflict copies.
 
-**Open.** No fix was built. It needs a record of such saves, as the folder keeps.
+**Fix.** For the paths that were read or written in it, the mount asks the history what the folder asks: whether this device's version stands beside a colleague's deletion.
+
+**Cost.** `status` reads the history of each such file once, and again when it changes.
 
 **Test.** [`mount-overrules-a-deletion-unflagged`](../../tests/cases/mount-overrules-a-deletion-unflagged.py).

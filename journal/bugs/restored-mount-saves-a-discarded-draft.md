@@ -6,6 +6,11 @@
 
 **Cause.** No manifest names its path, so it looks like work that only the backup has.
 
-**Open.** No fix was built. Holding every draft once the device has later manifests would ask about all unsaved work, and still miss a deletion that no save followed.
+**Fix.** The device would have saved a draft that it still had. So once a restored home has read later manifests of its own, each draft that those lack is held
+until `deletions` is answered. The folder's index keeps the last manifest that the backup knew of. Ignored files are not held.
+
+**Cost.** A question after such a restore, also about work that only the backup has. `restored-mount-revives-deleted-file` expected just such a deleted draft to be saved unasked, and now confirms it.
+
+**No fix is possible** if the device saved nothing at all after the backup. The disk and the stores are then exactly as they were at the backup, when the draft was wanted.
 
 **Test.** [`restored-mount-saves-a-discarded-draft`](../../tests/cases/restored-mount-saves-a-discarded-draft.py).

@@ -7,7 +7,7 @@
 **Cause.** A draft that matched no later version was taken for unsaved work.
 
 **Fix.** The spool records this device's last manifest. A draft at whose path a later one has saved something else is held, until `deletions` is answered.
-A draft that was deleted or renamed before any save has left no trace, and is saved like other work that only the backup has.
+A draft that was deleted or renamed before any save took [another fix](restored-mount-saves-a-discarded-draft.md).
 
 **Cost.** Two new kinds of row in the spool, and a question after such a restore.
 

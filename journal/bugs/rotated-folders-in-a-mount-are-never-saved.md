@@ -4,8 +4,10 @@
 
 **How it showed.** Ten folders with 10,000 long paths each took the next one's name. Three `sync`s exited 75, with all changes still queued.
 
-**Cause.** As read from the code, moves into one another's places are tied into one save, which has a limit.
+**Cause.** A save took the first 5,000 changes by path, and then dropped those whose place was not free yet. All of them could wait for later ones.
 
-**Open.** No fix was built. The mount has to split the chain, as the folder does.
+**Fix.** All such moves are looked at. A chain is saved in parts from its free end, and a ring whole.
 
-**Test.** [`rotated-folders-never-saved@ana`](../../tests/cases/rotated-folders-never-saved.py).
+**Cost.** Colleagues may see a rotation in parts.
+
+**Tests.** [`rotated-folders-never-saved@ana`](../../tests/cases/rotated-folders-never-saved.py) and [`swapped-large-folders-in-a-mount-are-never-saved`](../../tests/cases/swapped-large-folders-in-a-mount-are-never-saved.py).

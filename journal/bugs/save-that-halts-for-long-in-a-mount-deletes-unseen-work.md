@@ -6,6 +6,9 @@
 
 **Cause.** The removal is saved as a deletion of what the path showed.
 
-**Open.** No fix was built. Sparing every unseen version would keep `rm` from removing an unread file. The mount would have to remember the deletion, and bring the version back at the rewrite.
+**Fix.** The spool remembers the last 64 files that were moved or removed by a program that knew only an older version. If a new file comes to such a path
+within a minute, or within an hour from the same process, the unseen version comes back under a conflict copy's name. The new file keeps the history.
+
+**Cost.** One new kind of row in the spool. Such a copy is a document of its own, so `status` lists no conflict. A file that was never read, or that Git removes, still goes for good.
 
 **Test.** [`save-that-halts-for-long-in-a-mount-deletes-unseen-work`](../../tests/cases/save-that-halts-for-long-in-a-mount-deletes-unseen-work.py).

@@ -1,6 +1,6 @@
 """A home is backed up while its mount has unsaved changes, which are then saved, and deleted or changed. The restored home saves them again.
 
-Right: nothing comes back, and what only the backup has is saved. CONTROL=1: the changes are saved before the backup.
+Right: nothing comes back, and what only the backup has is saved once its user confirms that. CONTROL=1: the changes are saved before the backup.
 """
 
 import os
@@ -46,7 +46,12 @@ def check() -> str:
 
             ben.restore(backup)
             restart(ben, place)
-            ben.do("resume")
+            ben.attempt("resume")
+            if not rig.CONTROL:
+                ben.attempt("sync")
+                held = [it["path"] for it in ben.do("status")[0]["waiting"]]
+                expect(held == ["never saved"], f"{held} are held")
+                ben.do("deletions", ben.folder, "--confirm")
             now = agree(ben, place, ana)
             expect(now.pop("never saved", None) or rig.CONTROL, "what only the backup had is lost")
             expect(now == left, f"everyone now has {list(now)}")

@@ -67,6 +67,7 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     if forgotten_after.is_none() && !queued.values().any(|held_file| *held_file) {
         return Ok(false);
     }
+    forgotten_after.map(|sequence| shared.index.set_forgotten_after(sequence)).transpose()?;
     if shared.index.adopting()?.is_some_and(Grounds::are_of_age) {
         // The disk is no witness of what this index has forgotten.
         return Ok(shared.space.clear_forgotten().map(|()| false)?);
@@ -90,6 +91,15 @@ pub fn mend(shared: &Shared, tree: &Arc<Tree>) -> Result<bool> {
     let has_changed = !edits.is_empty();
     shared.state.lock().finish(Report { edits, ..Report::default() }, shared.runtime.now());
     Ok(has_changed)
+}
+
+impl crate::Folder {
+    /// If this home was ever restored from a backup, and had saved more since that, the last of its
+    /// manifests that the backup knew of.
+    pub fn restored_to(&self) -> Result<Option<u64>> {
+        // In this order, since the index takes over from the space.
+        Ok(self.0.space.forgotten_after()?.or(self.0.index.forgotten_after()?))
+    }
 }
 
 impl Mending<'_> {

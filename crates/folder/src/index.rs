@@ -39,6 +39,7 @@ const BRAKES: u8 = 0x8c;
 const WITNESSES: u8 = 0x8d;
 const RESTORE: u8 = 0x8e;
 const STAGED: u8 = 0xa0;
+const FORGOTTEN: [u8; 2] = [RESTORE, 5];
 const OWED: [u8; 2] = [SELECTION, 3];
 
 /// How many rows are read at a time.
@@ -435,6 +436,15 @@ impl Index {
             let _ = self.0.write([(vec![RULES, 3], Some(encode(&true)))].into(), false);
         }
         Ok(())
+    }
+
+    /// The last of its own manifests that this home knew of when it was last restored.
+    pub fn forgotten_after(&self) -> Result<Option<u64>> {
+        self.get(&FORGOTTEN)
+    }
+
+    pub fn set_forgotten_after(&self, sequence: u64) -> Result<()> {
+        Ok(self.0.write([(FORGOTTEN.into(), Some(encode(&sequence)))].into(), true)?)
     }
 
     /// Notes how far each device's chain had come when the user chose to follow a path.

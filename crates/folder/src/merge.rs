@@ -205,6 +205,14 @@ pub fn survivor<'a>(
     )
 }
 
+/// Whether a version by `device` is such a survivor, for a caller that keeps no record of arrivals.
+pub fn has_survived(history: &[Revision], device: DeviceId, version: VersionRef) -> bool {
+    let saved_at = history.iter().find(|one| one.version == version).map_or(0, |one| one.time);
+    let later = history.iter().filter(|one| one.seen_at > saved_at).map(|one| one.version.id);
+    survivor(history, device, &Vec::from_iter(later)).is_some_and(|one| one.version == version)
+        && !belated(history, device).contains(&version)
+}
+
 /// Live versions that have merged so far.
 struct Group<'a> {
     parents: Vec<&'a Revision>,

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use cranny_folder::{Conflict, ConflictKind};
+use cranny_engine::{Entry, databases::database_of};
+use cranny_folder::{Conflict, ConflictKind, has_survived};
 use cranny_format::DocPath;
 
 use crate::{error::Result, volume::Volume};
@@ -29,12 +30,24 @@ impl Volume {
         let mut left = BTreeSet::new();
         for path in &contested.paths {
             for entry in self.space.entries_at(path)? {
-                let Some(original) = entry.conflict_of.filter(|it| it == path) else { continue };
+                let kind = match &entry.conflict_of {
+                    Some(original) if original == path => ConflictKind::CopyOf(path.clone()),
+                    None if self.has_met_deletion(&entry)? => ConflictKind::DeletedElsewhere,
+                    _ => continue,
+                };
                 left.insert(path.clone());
-                conflicts.push(Conflict { path: entry.path, kind: ConflictKind::CopyOf(original) });
+                conflicts.push(Conflict { path: entry.path, kind });
             }
         }
         contested.paths = left;
         Ok(conflicts)
+    }
+
+    /// Whether this device's change has kept a file that a colleague deleted. A log goes by its database.
+    fn has_met_deletion(&self, entry: &Entry) -> Result<bool> {
+        let (me, version) = (self.space.device(), entry.version);
+        Ok(entry.author == me
+            && has_survived(&self.space.history(version.doc)?, me, version)
+            && (database_of(&entry.path).is_none() || self.space.partners(version)?.is_empty()))
     }
 }

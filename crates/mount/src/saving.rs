@@ -263,19 +263,21 @@ impl Volume {
             return Ok(());
         }
         self.space.recall_own_saves().await?;
-        let settled = self.offload(move |Self { space, folder, tree, inheriting, .. }| {
-            let (_turn, _alone, mut receipts) = (turn, inheriting.lock(), Vec::new());
-            let (inherited, mut outdated) = (tree.lock().inherited(lane), Vec::new());
-            for draft in inherited {
-                match draft.look_up(folder)? {
-                    Finding::Saved(receipt) => receipts.push(receipt),
-                    Finding::Outdated(path) => outdated.push(path),
-                    Finding::Unsaved => {}
+        let settled =
+            self.offload(move |volume @ Self { space, folder, tree, inheriting, .. }| {
+                volume.ask_rules(false)?;
+                let (_turn, _alone, mut receipts) = (turn, inheriting.lock(), Vec::new());
+                let (inherited, mut outdated) = (tree.lock().inherited(lane), Vec::new());
+                for draft in inherited {
+                    match draft.look_up(folder)? {
+                        Finding::Saved(receipt) => receipts.push(receipt),
+                        Finding::Outdated(path) => outdated.push(path),
+                        Finding::Unsaved => {}
+                    }
                 }
-            }
-            let judged = judge(space, receipts)?;
-            tree.lock().accept_inherited(lane, &judged, &outdated)
-        });
+                let judged = judge(space, receipts)?;
+                tree.lock().accept_inherited(lane, &judged, &outdated)
+            });
         settled.await
     }
 

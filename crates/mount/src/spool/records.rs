@@ -35,6 +35,21 @@ pub enum Key {
     Outdated(DocPath),
     /// This device's last manifest, as far as the drafts have been compared with those.
     Written,
+    /// The latest of each [`Departure`].
+    Departures,
+}
+
+/// A version that a program has moved or removed unseen, perhaps as the first step of a save.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Departure {
+    pub from: DocPath,
+    pub victim: Base,
+    pub by: Program,
+    /// When the last step was, by the wall clock.
+    pub at: Duration,
+    pub is_removed: bool,
+    /// Whether another file has come to its path.
+    pub is_replaced: bool,
 }
 
 /// What an unsaved file has from those whose place it took.

@@ -71,6 +71,7 @@ impl Tree {
     /// Takes up what an earlier run left in the spool.
     pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
         self.passed = self.spool.get(&Key::Passed)?.unwrap_or_default();
+        self.departures = self.spool.get(&Key::Departures)?.unwrap_or_default();
         self.written = self.spool.get(&Key::Written)?.unwrap_or_default();
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {

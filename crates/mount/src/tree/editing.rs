@@ -6,7 +6,9 @@ use cranny_engine::{databases::logs_of, without_conflict_mark};
 use cranny_folder::{holds_rules, is_backup};
 use cranny_format::DocPath;
 
-use super::{Draft, FOLDER_MODE, Fate, File, Ino, Node, Sending, Stat, Tree, join};
+use super::{
+    Draft, FOLDER_MODE, Fate, File, Ino, Node, Sending, Stat, Tree, departures::Resumed, join,
+};
 use crate::{
     error::{Error, Result, errno},
     programs::Program,
@@ -52,9 +54,10 @@ impl Tree {
         if self.find(&path)?.is_some() {
             return Err(errno(libc::EEXIST));
         }
-        let is_stranger = self.is_long_gone(&path);
+        let resumed = program.map_or(Ok(Resumed::No), |it| self.resume_save(&path, it))?;
+        let is_stranger = resumed == Resumed::No && self.is_long_gone(&path);
         self.begin_change(&path)?;
-        self.make_way(&path, program.filter(|_| !is_stranger))?;
+        self.make_way(&path, program.filter(|_| !is_stranger && !resumed.is_late()))?;
         let mut file = mode.map(|_| File { body: Some(self.spool.new_body()), ..File::default() });
         file.iter_mut()
             .for_each(|it| (it.extras.is_stranger, it.is_first_writing) = (is_stranger, true));
@@ -65,6 +68,7 @@ impl Tree {
         if !is_stranger {
             self.overtake(&path);
             program.inspect(|program| self.inherit(&path, *program));
+            self.go_on_from(&path, &resumed);
         }
         match program {
             Some(program) => self.note_known(ino, program, true)?,
@@ -88,7 +92,7 @@ impl Tree {
 
     /// Whether a file that is moved is a document of its own, and neither a temporary file nor a side of a
     /// conflict of the one at its new path.
-    fn is_stranger(&self, old: &DocPath, new: &DocPath) -> bool {
+    fn is_stranger(&self, old: &DocPath, new: &DocPath, is_long_gone: bool) -> bool {
         let doc = |base: &Base| base.versions.first().map(|version| version.doc);
         let hidden = self.drafts.get(new).map(|draft| &draft.lineage.shown);
         let replaced = hidden.or(self.node_at(new).map(|node| &node.origin)).and_then(doc);
@@ -98,7 +102,7 @@ impl Tree {
         };
         without_conflict_mark(old.as_str()).is_none_or(|it| it != new.as_str())
             && match self.node_at(old).and_then(|it| doc(it.document())) {
-                None => self.is_long_gone(new) || self.drafts.get(old).is_some_and(has_settled),
+                None => is_long_gone || self.drafts.get(old).is_some_and(has_settled),
                 moved => moved != replaced,
             }
     }
@@ -277,8 +281,11 @@ impl Tree {
         }
         self.check_empty(&new)?;
         let moves = self.moves(old.clone(), new.clone())?;
-        let is_long_gone = self.is_long_gone(&new);
-        let strangers = moves.iter().map(|(old, new)| self.is_stranger(old, new));
+        let is_file = self.node(ino)?.file.is_some();
+        let resumed = if is_file { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
+        let is_gone = |path| resumed == Resumed::No && self.is_long_gone(path);
+        let is_long_gone = is_gone(&new);
+        let strangers = moves.iter().map(|(old, new)| self.is_stranger(old, new, is_gone(new)));
         let strangers = Vec::from_iter(strangers);
         // What is known of a saved version goes with it.
         let mut sights = Vec::new();
@@ -287,15 +294,17 @@ impl Tree {
         {
             sights.push((new.clone(), Some(self.sight(old)?)));
         }
-        let is_file = self.node(ino)?.file.is_some();
-        let is_unseen = is_file && !sights.is_empty() && self.start_for(program, &old)?.is_some();
+        let start = (is_file && !sights.is_empty()).then(|| self.start_for(program, &old));
+        let start = start.transpose()?.flatten();
+        let is_unseen = start.is_some();
         self.keep_folder(from.0)?;
         let paths = || moves.iter().flat_map(|(old, new)| [old, new]);
         paths().try_for_each(|path| self.begin_change(path))?;
         for (old, new) in &moves {
             let replaces = !is_long_gone && self.node_at(old).is_some_and(|it| it.file.is_some());
-            self.make_way(new, replaces.then_some(program))?;
+            self.make_way(new, (replaces && !resumed.is_late()).then_some(program))?;
         }
+        start.inspect(|start| self.note_departure(&old, start, program, false));
         let mut note = Note::default();
         for ((old, new), is_stranger) in moves.iter().zip(strangers) {
             if !is_stranger {
@@ -314,6 +323,7 @@ impl Tree {
             }
             if !is_stranger && node.file.is_some() && node.document().hash.is_none() {
                 self.inherit(new, program);
+                self.go_on_from(new, &resumed);
             }
             self.draft(new).waits_for = self.draft(old).waits_for.take();
         }

@@ -2,7 +2,7 @@
 //!
 //! A home that is restored from a backup has the spool of that day, and lacks the receipts that came
 //! later. Saving such a draft again would bring back what has been deleted or moved since. One that was
-//! changed again before it was saved matches no version, and is held, since only its user can tell.
+//! changed, renamed or deleted before it was saved matches no version, and is held, since only its user can tell.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use cranny_engine::{Revision, databases::logs_of};
 use cranny_folder::{Folder, WaitReason};
 use cranny_format::{DocPath, Hash, document::Attributes};
 
-use super::{File, Lane, Receipt, Tree, receipts::Claim};
+use super::{Draft, File, Lane, Receipt, Tree, receipts::Claim};
 use crate::{
     error::Result,
     spool::{
@@ -34,7 +34,7 @@ pub struct Inherited {
 pub enum Finding {
     Unsaved,
     Saved(Receipt),
-    /// They have something else at this path.
+    /// They have something else at this path, or have passed it over.
     Outdated(DocPath),
 }
 
@@ -95,7 +95,9 @@ impl Tree {
             let mut parts = Vec::from_iter(logs.chain([path.clone()]));
             parts.retain(|it| self.drafts.contains_key(it) && self.names.contains_key(it));
             // One that has been worked on in this run is meant.
-            if parts.iter().all(|it| self.drafts[it].last_at == self.drafts[it].first_at) {
+            let is_old = |it: &DocPath| self.drafts[it].last_at == self.drafts[it].first_at;
+            // An answer must not discard an ignored file, which no question lists.
+            if parts.iter().all(is_old) && !self.drafts.get(path).is_some_and(Draft::stays_here) {
                 parts.iter().for_each(|it| self.draft(it).waits_for = Some(WaitReason::OldCopy));
                 self.note(Note::default(), &parts)?;
             }
@@ -139,8 +141,11 @@ impl Inherited {
             (it.time >= self.began || self.written == 0)
                 && folder.root().join(path.as_str()).exists()
         };
+        // The device went on after the backup, and would have saved a draft that it still had.
+        let is_restored = folder.restored_to()? >= Some(self.written.max(self.lineage.after));
         let is_outdated = !matches!(self.held, Held::Folder)
-            && later.iter().any(|it| it.sequence > self.written && !may_be_folders(it));
+            && (is_restored
+                || later.iter().any(|it| it.sequence > self.written && !may_be_folders(it)));
         let unmatched =
             if is_outdated { Finding::Outdated(path.clone()) } else { Finding::Unsaved };
         later.retain(|it| {

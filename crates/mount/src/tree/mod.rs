@@ -7,6 +7,7 @@
 mod aside;
 mod brake;
 mod databases;
+mod departures;
 mod drafts;
 mod editing;
 mod heirs;
@@ -47,7 +48,7 @@ use crate::{
     reading::{Reader, Stored},
     spool::{
         Body, Spool,
-        records::{Base, Extras, Heritage, Key, OwnModes, Passed, Sight},
+        records::{Base, Departure, Extras, Heritage, Key, OwnModes, Passed, Sight},
     },
 };
 
@@ -86,6 +87,7 @@ pub struct Tree {
     /// The files that programs have open.
     open: BTreeSet<Ino>,
     passed: Vec<Passed>,
+    departures: Vec<Departure>,
     /// The one moment by which a plan goes, so that nothing comes to rest behind the brakes.
     planned_at: Duration,
     /// Whether some draft may be worth saving.
@@ -218,6 +220,7 @@ impl Tree {
             outset,
             open,
             passed,
+            departures: Vec::new(),
             planned_at,
             is_due,
             is_closed,

@@ -14,6 +14,29 @@ fn is_object(path: &DocPath) -> bool {
     repository(path).is_some_and(|it| cranny_folder::is_object(path, it))
 }
 
+/// Cuts the changes down to about `most`. A chain of moves goes from its free end, and a ring whole.
+pub fn shorten(taken: &mut Vec<Vec<DocPath>>, shuffles: &Shuffles, most: usize) {
+    let targets = HashMap::<_, _>::from_iter(shuffles.iter().map(|(path, source)| (source, path)));
+    let mut kept = HashSet::new();
+    for first in taken.iter().flatten() {
+        let (mut chain, mut next) = (Vec::new(), Some(first));
+        while let Some(path) = next.filter(|it| !kept.contains(*it)) {
+            chain.push(path);
+            next = targets.get(path).copied();
+            if next == Some(first) {
+                break;
+            }
+        }
+        let is_ring = next == Some(first) && !chain.is_empty();
+        let room = if is_ring { usize::MAX } else { most - kept.len() };
+        kept.extend(chain.into_iter().rev().take(room).cloned());
+        if kept.len() >= most {
+            break;
+        }
+    }
+    taken.retain(|parts| parts.iter().any(|it| kept.contains(it)));
+}
+
 impl Tree {
     pub(super) fn shuffles(&self) -> Shuffles {
         let taken_over = self.drafts.iter().filter_map(|(path, draft)| {

@@ -11,7 +11,7 @@ use cranny_folder::{is_backup, repository};
 use cranny_format::{Bond, DocId, DocPath, Hash, document::Attributes};
 
 use super::{
-    File, Ino, Node, Sending, Tree, databases::Logs, editing::REWRITE_GAP_MAX, plain,
+    File, Ino, Node, Sending, Tree, databases::Logs, editing::REWRITE_GAP_MAX, order, plain,
     receipts::Claim,
 };
 use crate::{
@@ -158,6 +158,11 @@ impl Tree {
         let shrinking = deleted.iter().filter(|path| !self.has_rested(path, hurry));
         let mut restless = HashSet::<&str>::from_iter(shrinking.filter_map(repository));
 
+        let left = HashSet::<&DocPath>::from_iter(shuffles.values());
+        // The first of these in the order of paths may all wait for later ones.
+        let is_shuffled =
+            |path: &DocPath| shuffles.contains_key(path) && bytes_to_send(self.outgoing(path)) == 0;
+
         let (mut plan, mut taken, mut bytes) = (Plan::default(), Vec::new(), 0);
         // Deletions wait for the versions and the repositories of the drafts that are left for later.
         let (mut needed, mut is_due) = (HashSet::new(), false);
@@ -198,8 +203,8 @@ impl Tree {
             if !(waits || lacks_bytes)
                 && parts.iter().all(is_ready)
                 && Lane::of(size) == lane
-                && taken.len() < SAVE_CHANGES_MAX
-                && bytes < lane.save_bytes()
+                && (is_shuffled(path)
+                    || taken.len() < SAVE_CHANGES_MAX && bytes < lane.save_bytes())
             {
                 taken.push(Vec::from_iter(parts.iter().copied().cloned()));
                 bytes += size;
@@ -210,6 +215,10 @@ impl Tree {
             is_due |= !waits;
         }
         self.keep_order(&mut taken, &shuffles);
+        if taken.len() > SAVE_CHANGES_MAX {
+            order::shorten(&mut taken, &shuffles, SAVE_CHANGES_MAX);
+            self.keep_order(&mut taken, &shuffles);
+        }
         self.is_due = is_due || !taken.is_empty();
 
         let unnoted = taken.iter().flatten().filter(|path| !self.drafts[*path].is_noted);
@@ -217,7 +226,7 @@ impl Tree {
         let mut note = Note::default();
         plan.has_work = !taken.is_empty() || !plan.need_bodies.is_empty();
         let all = HashSet::<&DocPath>::from_iter(taken.iter().flatten());
-        let (left, mut shuffled) = (HashSet::<&DocPath>::from_iter(shuffles.values()), Vec::new());
+        let mut shuffled = Vec::new();
         for parts in &taken {
             let (first, bond) = (plan.jobs.len(), self.bond_for(parts));
             for path in parts {
@@ -273,12 +282,17 @@ impl Tree {
         for (path, draft) in &mut self.drafts {
             let place = draft.lineage.shown.versions.iter().find_map(|it| kept.get(it));
             let place = place.filter(|it| *it == path || !is_backup(path, it));
-            if draft.lineage.seen.take_if(|_| place.is_some()).is_some() {
-                ousted.extend(place.filter(|it| *it != path));
+            if let Some(seen) = draft.lineage.seen.take_if(|_| place.is_some()) {
+                ousted.extend(place.filter(|it| *it != path).map(|it| (it, path.clone(), seen)));
             }
         }
-        for path in ousted {
-            self.file_at(path).into_iter().for_each(|file| file.is_ousted = true);
+        for (place, path, seen) in ousted {
+            self.file_at(place).into_iter().for_each(|file| file.is_ousted = true);
+            // Whoever knew the new file still does, though that now goes on from another version.
+            if let Ok(mut sight) = self.sight(&path) {
+                sight.advance(&seen, &self.drafts[&path].lineage.shown);
+                self.sights.insert(path, Some(sight));
+            }
         }
     }
 

@@ -253,17 +253,11 @@ impl Tree {
         let basis = self.basis(path);
         let Some(start) = self.start_for(program, path)? else { return Ok(()) };
         self.draft(path).awaits_rewrite = true;
-        let is_ousted = self.file_at(path).is_some_and(|file| file.is_ousted);
-        if is_ousted {
-            // It stays under its new name if that is saved already, and else under its old one.
-            let hiding = self.drafts.iter().filter(|(_, it)| it.lineage.shown == basis);
-            let hiding = Vec::from_iter(hiding.map(|(path, _)| path.clone()));
-            for other in &hiding {
-                self.draft(other).lineage.restart().seen = Some(start.clone());
-            }
-            self.draft(path).lineage.restart();
-            self.note(Note::default(), &hiding)?;
-        } else if self.drafts[path].lineage.shown != basis && start.hash.is_some() {
+        if self.keep_ousted(path, program)? {
+            return Ok(());
+        }
+        self.note_departure(path, &start, program, true);
+        if self.drafts[path].lineage.shown != basis && start.hash.is_some() {
             self.spare_moved(&basis, &start)?;
         }
         Ok(())
