@@ -1,4 +1,4 @@
-# A copy that passes through an ignored folder counts as paused (open)
+# A copy that passes through an ignored folder counts as paused
 
 **Found by.** A model that tested the fix for [copying a project](copying-a-project-publishes-its-ignored-files.md). It is older than that fix.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only the watcher prolongs a new folder's wait, and ignored folders have no watch. A second spent in `build` ends the wait.
 
-**Attempt.** None yet. A look at the times of all that is in the folder could come before the wait ends.
+**Fix.** Before the wait ends, the times of all that is in the folder are read, ignored or not. A change within the last second prolongs it.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** One more walk of each new folder.
+
+**Tests.** The case of this name.

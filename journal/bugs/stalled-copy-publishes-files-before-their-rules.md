@@ -1,4 +1,4 @@
-# A stalled copy publishes files before their rules come (open)
+# A stalled copy publishes files before their rules come
 
 **Found by.** The model that fixed [the ordinary case](copying-a-project-publishes-its-ignored-files.md).
 
@@ -8,7 +8,8 @@
 A device that saves the first within any bound saves the second too, for a T above that bound. The same holds for a rule file that is deleted or
 taken back, by its user or by a program that then stalls.
 
-**Attempt.** Waits of 1 to 15 s for a new folder beside `run`, and of 11 s for rules that go. Without `run`, `sync` does not wait to see whether a new folder
-still grows. That could be done, at a second for each such `sync`, and was not tried.
+**Attempt.** A new folder waits for up to 15 s while it grows, [also in its ignored parts](copy-through-an-ignored-folder-counts-as-paused.md) and
+[with no `run`](sync-during-a-copy-publishes-ignored-files.md). Rules that go count for 11 s. What is left is the case above: in the test, `sync` has returned before the rule is written,
+and a `sync` that saved nothing would fail the first story.
 
 **Tests.** The case of this name, which is expected to fail.

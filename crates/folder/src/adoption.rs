@@ -158,12 +158,13 @@ impl Shared {
             (self.index.ages()?, tree.dating().map_err(|trouble| self.disk_error(trouble))?)
         };
         let is_of_one_age = ages.contains(&dating.age);
-        if is_of_one_age && dating.copied_at_ns.is_none() {
-            return Ok(());
+        let is_same = is_of_one_age && dating.copied_at_ns.is_none();
+        let mut state = self.state.lock();
+        state.is_replaced = !is_same && !state.transfers.is_empty();
+        if is_same || state.is_replaced {
+            return if is_same { Ok(()) } else { Err(age::replaced()) };
         }
-        if !self.state.lock().transfers.is_empty() {
-            return Err(age::replaced());
-        }
+        drop(state);
         ignores::put_back(&self.index, &self.root)?;
         if !is_of_one_age {
             self.state.lock().doubt_saved_deletions(self.runtime.wall());

@@ -68,5 +68,5 @@ pub fn draw(old: Age) -> Age {
 
 /// Why work that was planned for the folder as it was cannot go on.
 pub fn replaced() -> Error {
-    Error::Paused("the folder was replaced by a copy; it resumes once running transfers end".into())
+    Error::Paused("the folder was replaced by a copy; it resumes in a moment".into())
 }

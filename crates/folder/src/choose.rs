@@ -83,10 +83,10 @@ impl Folder {
         self.0.space.refresh().await?;
         let _driver = self.0.driver();
         self.0.state.lock().surveys.insert(scope.cloned());
-        self.settle().await?;
+        self.settle_within(scope).await?;
         // An upload that began while the file was being written has failed since, and would now wait.
         let is_put_off = !self.0.state.lock().restless.paths.is_empty();
-        if is_put_off { self.settle().await } else { Ok(()) }
+        if is_put_off { self.settle_within(scope).await } else { Ok(()) }
     }
 
     /// [`Self::sync_within`] for one file. If that is surely as it was synced, it surveys nothing.
@@ -207,7 +207,7 @@ impl Folder {
         }
         self.select(|selection| selection.set(path, true))?;
         self.0.state.lock().surveys.insert(path.cloned());
-        self.settle().await?;
+        self.settle_within(path).await?;
         let is_owed = |it: &Waiting| {
             it.reason == WaitReason::Lender && path.is_none_or(|path| it.path.is_within(path))
         };
@@ -304,7 +304,7 @@ impl Folder {
         self.0.index.waive(|owed| path.is_none_or(|path| owed.is_within(path)))?;
         self.0.state.lock().withdraw_gets(path);
         self.0.state.lock().surveys.insert(path.cloned());
-        if let Err(error) = self.settle().await {
+        if let Err(error) = self.settle_within(path).await {
             // Nothing is removed, so it stays followed, unless another choice has been made since.
             return self
                 .select(|now| *now = if *now == after { before } else { now.clone() })
@@ -326,7 +326,7 @@ impl Folder {
                 false => self.replaceable(slice).await?,
             };
             self.wish(&paths, Wish::Evict);
-            let settled = self.settle().await;
+            let settled = self.settle_within(path).await;
             self.0.state.lock().wishes.retain(|_, wish| *wish != Wish::Evict);
             settled?;
         }
@@ -360,7 +360,7 @@ impl Folder {
     #[boxed]
     pub(crate) async fn confirm_deletions_in(&self, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
-        self.settle().await?;
+        self.settle_asked(asked).await?;
         let count = {
             let state = &mut *self.0.state.lock();
             let is_meant = |path: &DocPath| asked.covers(path, None);
@@ -376,7 +376,7 @@ impl Folder {
             saved + state.vanished.confirm(is_meant)
         };
         self.0.store_hindsight()?;
-        self.settle().await.map(|()| count)
+        self.settle_asked(asked).await.map(|()| count)
     }
 
     /// Brings back the files whose deletion is held, and counts them.
@@ -388,7 +388,7 @@ impl Folder {
     #[boxed]
     pub(crate) async fn undo_deletions_in(&self, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
-        self.settle().await?;
+        self.settle_asked(asked).await?;
         let (paths, count) = {
             let state = self.0.state.lock();
             let is_meant = |path: &&DocPath| asked.covers(path, None);
@@ -399,7 +399,7 @@ impl Folder {
         // These first, since they are remembered only while the others are held.
         let (passed, done) = self.undo_saved_deletions(asked).await?;
         self.wish(&paths, Wish::Get);
-        self.settle().await?;
+        self.settle_asked(asked).await?;
         done.check().map(|()| count + passed)
     }
 

@@ -260,6 +260,7 @@ fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
     let live = live.filter(|live| {
         has_strays || !shared.shows_conflict(doc, live) || sides::has_old_draft(history)
     });
+    let has_gap = live.is_some() && shared.has_gap(doc, history, now)?;
     let mut state = shared.state.lock();
     Ok(match live {
         None => {
@@ -267,13 +268,18 @@ fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
             state.merges.patience.remove(&doc);
             Verdict::Show
         }
-        Some(_) if merge::has_gap(history, now) => Verdict::Await,
+        Some(_) if has_gap => Verdict::Await,
         Some(live) if state.merges.tried.get(&doc) == Some(&ids(&live)) => Verdict::Show,
         Some(_) => Verdict::Merge,
     })
 }
 
 impl Shared {
+    /// Whether a version has just come ahead of its parent, and no compaction has dropped that.
+    pub fn has_gap(&self, doc: DocId, history: &[Revision], now: u64) -> Result<bool> {
+        Ok(merge::has_gap(history, now) && self.space.lacks_versions(doc)?)
+    }
+
     /// Whether the user has seen these versions conflict, which is then theirs to settle.
     pub fn shows_conflict(&self, doc: DocId, live: &[&Revision]) -> bool {
         let state = self.state.lock();

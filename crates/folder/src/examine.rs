@@ -1,6 +1,6 @@
 //! Gathering the facts about one path.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use cranny_engine::{Entry, VersionRef};
 use cranny_format::{DocPath, Hash};
@@ -16,7 +16,7 @@ use crate::{
     ignores::Ignores,
     index::{Edit, Record},
     job::Meter,
-    limits::SMALL_FILE_BYTES_MAX,
+    limits::{DEEP_LEVELS, SMALL_FILE_BYTES_MAX},
     lookup::{Known, Lookup},
     plan::{Facts, Step, plan},
     remnant::{self, Verdict},
@@ -70,6 +70,22 @@ impl Case {
         Box::new(Self { step, ..self.clone() })
     }
 
+    /// Whether it is a change to save, at once or as soon as its record is put right.
+    pub fn will_be_saved(&self) -> bool {
+        let Facts { local, hash, ignored, writable, .. } = &self.facts;
+        match &self.step {
+            Step::Recognise(record) => {
+                record.file.is_some_and(|it| !it.trusted && *hash != Some(it.info.hash))
+            }
+            Step::Forget => {
+                *writable
+                    && !ignored
+                    && matches!(local, Local::File(_) | Local::Folder { empty: true })
+            }
+            step => *step == Step::Save,
+        }
+    }
+
     /// The edit that gives this path a new record.
     pub fn edit(&self, new: Option<Record>) -> Edit {
         Edit { path: self.path.clone(), old: self.facts.record.clone(), new }
@@ -86,13 +102,33 @@ pub enum Finding {
     /// It may be the beginning of a version, and has to be compared first.
     Uncompared(Comparison),
     Trouble(DocPath, Trouble),
+    /// It is only on the way to another path, and needs nothing.
+    Passage(DocPath),
 }
 
 impl Examiner<'_> {
     /// Examines claimed paths.
     pub fn examine(&self, paths: &[DocPath]) -> Result<Vec<Finding>> {
         let lookup = Lookup::new(self.shared, paths)?;
-        map_all(paths, |path| self.examine_one(path, &lookup)).into_iter().collect()
+        let deep = paths.iter().filter(|it| it.as_str().split('/').nth(DEEP_LEVELS).is_some());
+        let inner = HashMap::<_, _>::from_iter(deep.filter_map(|it| Some((it.parent()?, it))));
+        let examine = |path: &DocPath| match inner.get(path) {
+            Some(inner) if self.is_passage(path, inner, &lookup)? => {
+                Ok(Finding::Passage(path.clone()))
+            }
+            _ => self.examine_one(path, &lookup),
+        };
+        map_all(paths, examine).into_iter().collect()
+    }
+
+    /// News of a path names each folder above it, and a full look at one takes as long as it is deep.
+    fn is_passage(&self, path: &DocPath, inner: &DocPath, lookup: &Lookup) -> Result<bool> {
+        let Known { record, entry, copies } = lookup.known(path)?;
+        Ok(record.is_none()
+            && entry.is_none()
+            && copies.is_empty()
+            && !self.shared.state.lock().wishes.contains_key(path)
+            && self.tree.is_absent_or_holds(path, inner))
     }
 
     fn examine_one(&self, path: &DocPath, lookup: &Lookup) -> Result<Finding> {

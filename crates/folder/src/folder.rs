@@ -7,7 +7,7 @@ use std::{
     time::SystemTime,
 };
 
-use cranny_engine::{Runtime, Space};
+use cranny_engine::{Runtime, Space, databases::database_of};
 use cranny_format::{DeviceId, DocPath, SpaceId};
 use futures::future::{Either, select};
 use parking_lot::Mutex;
@@ -17,14 +17,14 @@ use tokio::sync::{
 };
 
 use crate::{
-    Error, Event, FolderStatus, Progress, Result, Selection, Watch,
+    Error, Event, FolderStatus, Progress, Question, Result, Selection, Watch,
     adoption::{self, Grounds},
     disk::{self, Tree},
     hindsight::Hindsight,
     ignores,
     index::Index,
     job::Meter,
-    state::State,
+    state::{Need, State},
     tally,
     turns::Turns,
     watch::Watching,
@@ -151,6 +151,7 @@ impl Folder {
     /// deletions and files that keep changing are not errors: the status lists them.
     #[boxed]
     pub async fn sync(&self) -> Result<FolderStatus> {
+        self.0.state.lock().begin_unwatched();
         if let Err(error) = self.0.space.read_saved().await {
             self.scan().await?;
             return Err(error.into());
@@ -218,6 +219,7 @@ impl Folder {
     #[boxed]
     pub async fn run(&self, watch: Watch) -> Error {
         let _driver = self.0.driver();
+        self.0.state.lock().begin_unwatched();
         self.0.state.lock().hindsight.is_watching = true;
         let mut watching = Watching::new(watch);
         loop {
@@ -270,8 +272,23 @@ impl Folder {
     }
 
     /// Tries everything that is pending once, and waits for it. The caller holds a driver.
-    #[boxed]
     pub(crate) async fn settle(&self) -> Result<()> {
+        self.settle_for(&|_, _| true).await
+    }
+
+    /// The same for a command that concerns only a subtree. `None` is the whole folder.
+    pub(crate) async fn settle_within(&self, scope: Option<&DocPath>) -> Result<()> {
+        self.settle_for(&|_, path| scope.is_none_or(|it| is_near(path, it))).await
+    }
+
+    /// The same for an answer to a question. It needs no download of a file that it does not name.
+    pub(crate) async fn settle_asked(&self, asked: &Question) -> Result<()> {
+        self.settle_for(&|state, path| asked.names(path) || !state.is_fetching(path)).await
+    }
+
+    /// The same, but it leaves to [`Self::run`] the long transfers of files that are not needed.
+    #[boxed]
+    pub(crate) async fn settle_for(&self, is_needed: &Need<'_>) -> Result<()> {
         if !self.0.space.is_caught_up() {
             self.0.space.refresh().await?;
         }
@@ -281,7 +298,7 @@ impl Folder {
             if let Some((reason, _)) = state.paused.as_ref().filter(|_| state.round.is_none()) {
                 return Some(Err(Error::Paused(reason.clone())));
             }
-            let is_done = state.is_idle()
+            let is_done = (state.is_idle() || state.only_transfers_others(is_needed))
                 && state.only_looked.is_none()
                 && state.disputed.is_empty()
                 && !state.awaits_rules()
@@ -355,6 +372,13 @@ impl Shared {
         }
         self.wake.notify_waiters();
     }
+}
+
+/// Whether a path is in a subtree, in its way, or a log of the database there.
+fn is_near(path: &DocPath, scope: &DocPath) -> bool {
+    path.is_within(scope)
+        || scope.is_within(path)
+        || database_of(path).is_some_and(|(main, _)| main == *scope)
 }
 
 /// What the folder's marker says.

@@ -159,6 +159,23 @@ impl Folder {
         .await
     }
 
+    /// Whether `run` is busy with a long transfer, for which a whole pass would wait.
+    pub fn is_busy(&self) -> bool {
+        let state = self.0.state.lock();
+        state.hindsight.is_watching && state.transfers.has_heavy()
+    }
+
+    /// Waits until the stores have what an answer has changed, and gives the status.
+    #[boxed]
+    pub async fn save_answer(&self, asked: &Question) -> Result<FolderStatus> {
+        let driver = self.0.driver();
+        self.settle_asked(asked).await?;
+        self.0.space.flush().await?;
+        self.0.space.vouch_for_queue().await?;
+        drop(driver);
+        self.look_again().await
+    }
+
     /// Settles all that is held.
     pub async fn answer(&self, answer: Answer) -> Result<Answered> {
         self.answer_to(&self.question().await?.1, answer).await

@@ -73,5 +73,8 @@ pub const MERGE_BYTES_MAX: u64 = 1 << 20;
 /// The most unsaved files that the index notes. A larger change is an import, and would pay for it.
 pub const SIGHTED_PATHS_MAX: usize = 1_000;
 
+/// Below so many folders, opening each on the way to every path would keep other files waiting.
+pub const DEEP_LEVELS: usize = 64;
+
 /// The most queued paths that a status names.
 pub const LISTED_PATHS_MAX: usize = 100;

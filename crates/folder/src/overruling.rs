@@ -86,7 +86,7 @@ impl Planned {
     /// So do rules that cannot be read. It does not call the space.
     pub fn is_overruled(&self, shared: &Shared) -> bool {
         let counted = shared.state.lock().ignores.clone();
-        if self.yields_to(&counted) || shared.state.lock().transfers.is_paused {
+        if self.yields_to(&counted) || shared.state.lock().is_halted() {
             return true;
         }
         let written = self.rules.changed_for(&shared.root, self.paths.iter().map(|(path, _)| path));
@@ -106,8 +106,8 @@ impl Planned {
             let mut woken = pin!(shared.wake.notified());
             woken.as_mut().enable();
             let now = shared.state.lock().ignores.clone();
-            let is_paused = shared.state.lock().transfers.is_paused;
-            if is_paused || !Arc::ptr_eq(&now, &seen) && self.yields_to(&now) {
+            let is_halted = shared.state.lock().is_halted();
+            if is_halted || !Arc::ptr_eq(&now, &seen) && self.yields_to(&now) {
                 return;
             }
             seen = now;

@@ -234,7 +234,7 @@ impl Folder {
     #[boxed]
     pub(crate) async fn answer_overwrites(&self, answer: Answer, asked: &Question) -> Result<u64> {
         let _driver = self.0.driver();
-        self.settle().await?;
+        self.settle_asked(asked).await?;
         let (mut held, mut old, burst) = {
             let state = self.0.state.lock();
             let held = state.held_overwrites(|it| it.held_change() == Some(HeldChange::Overwrite));
@@ -269,6 +269,6 @@ impl Folder {
                 Answer::Undo => overwrites.undone.extend(held),
             }
         }
-        self.settle().await.map(|()| count)
+        self.settle_asked(asked).await.map(|()| count)
     }
 }

@@ -119,6 +119,10 @@ impl Queue {
         }
     }
 
+    pub fn claimed(&self) -> impl Iterator<Item = &DocPath> {
+        self.claimed.keys()
+    }
+
     pub fn is_claimed(&self, path: &DocPath) -> bool {
         self.claimed.contains_key(path)
     }

@@ -58,7 +58,8 @@ impl Pending {
             return Ok(());
         }
         let live = merge::contenders(&history, shared.device, now);
-        let Some(live) = live.filter(|_| !merge::has_gap(&history, now)) else { return Ok(()) };
+        let has_gap = shared.has_gap(doc, &history, now)?;
+        let Some(live) = live.filter(|_| !has_gap) else { return Ok(()) };
         let mut strays = shared.own_strays(&history)?;
         // A change that crossed the parting would take the log, and leave the offshoot without it.
         strays.retain(|one| shared.is_in_database(one.version) == Ok(false));

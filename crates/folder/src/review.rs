@@ -87,6 +87,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
             shared.state.lock().is_mended = true;
         }
     }
+    shared.end_fillings();
     list_unsaved(shared, scopes.contains(&None))?;
     let mut state = shared.state.lock();
     if state.paused.take().is_some() {
@@ -224,6 +225,9 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     shared.adopt_if_uncovered(&ignores)?;
     if differences.changed.is_empty() && differences.new.is_empty() {
         copied::end_if_over(&shared.index)?;
+    }
+    if acting {
+        shared.find_fillings(&differences.new);
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
     differences.stale.extend(shared.due_for_reading(tree, acting)?);

@@ -180,6 +180,7 @@ impl Round<'_> {
             match finding {
                 Finding::Case(case) => cases.push(case),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
+                Finding::Passage(path) => self.report.settled.push(path),
                 Finding::Unhashed(path, stamp) => {
                     self.read_first(path.clone(), stamp.size, Work::Hash(path, stamp));
                 }
@@ -212,11 +213,16 @@ impl Round<'_> {
             }
             match &case.step {
                 Step::Vanish => self.note_vanished(&case),
-                Step::Save => self.shared.state.lock().queue_change(&case),
+                _ if case.will_be_saved() => self.shared.state.lock().queue_change(&case),
                 Step::Skip(reason) => self.report.troubles.push((case.path, reason.clone().into())),
                 Step::Wait(reason) => self.report.troubles.push((case.path, (*reason).into())),
                 Step::Fetch if let Some(reason) = self.would_fail(&case) => {
                     self.report.troubles.push((case.path, reason.into()));
+                }
+                step if step.displaces()
+                    && let Some(trouble) = self.last_obstacle(&case.path) =>
+                {
+                    self.report.troubles.push((case.path, trouble));
                 }
                 // A fetch that was put off is still owed by the pass that tried it.
                 Step::Fetch if self.shared.state.lock().restless.paths.contains(&case.path) => {
@@ -236,6 +242,17 @@ impl Round<'_> {
             state.vanished.foresee(|stamp| state.shuffles.place_of(stamp).is_some());
             state.hold_left_out(self.shared.runtime.now(), self.shared.runtime.wall());
         }
+    }
+
+    /// What a pass of this run has found in a change's way, and a mere look cannot see.
+    fn last_obstacle(&self, path: &DocPath) -> Option<Trouble> {
+        let state = self.shared.state.lock();
+        let wait = state.waiting.get(path).copied().filter(|it| {
+            matches!(it, WaitReason::Lender | WaitReason::Merge | WaitReason::Replacement)
+        });
+        let failure =
+            state.skipped.get(path.as_str()).filter(|it| matches!(it, SkipReason::Failed(_)));
+        wait.map(Trouble::from).or(failure.cloned().map(Trouble::from))
     }
 
     /// Why a fetch failed when it was last tried, or cannot succeed now.

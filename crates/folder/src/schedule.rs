@@ -146,6 +146,7 @@ impl Shared {
             || state.paused.is_some()
             || state.has_unlisted
             || state.looks_again
+            || state.filling.deadline.is_some_and(|at| is_due(&at))
             || state.displaced.front().is_some_and(|(due, ..)| is_due(due))
             || acting && !state.disputed.is_empty()
             || acting && !state.transfers.news.is_empty()
@@ -253,7 +254,6 @@ fn run_timers(state: &mut State, now: Duration, acting: bool) {
     if state.rules_due.take_if(|due| *due <= now).is_some() {
         state.surveys.insert(None);
     }
-    state.queue.mark(state.filling.take_due(now));
     if acting && state.only_looked.is_some() && state.round.is_none() {
         state.surveys.insert(None);
     }

@@ -5,7 +5,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque},
     sync::Arc,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use cranny_engine::VersionRef;
@@ -51,6 +51,9 @@ const SKIPPED_WAIT_MAX: Duration = Duration::from_secs(30);
 /// The longest wait before another look at a file that a program has open. It costs no request.
 const PATIENT_WAIT_MAX: Duration = Duration::from_secs(2);
 
+/// Whether a command depends on the work at a path.
+pub type Need<'a> = dyn Fn(&State, &DocPath) -> bool + Sync + 'a;
+
 /// A folder's working state.
 pub struct State {
     pub selection: Arc<Selection>,
@@ -83,6 +86,8 @@ pub struct State {
     /// The folders in which each intent is changing names, and which it may leave empty for a moment.
     pub unsettled_folders: HashMap<u64, BTreeSet<DocPath>>,
     pub adoption: Adoption,
+    /// Whether the folder has turned out to be a copy, and is to be adopted once no job runs.
+    pub is_replaced: bool,
     /// Whether this run has made the index fit a disk that may be a backup.
     pub is_mended: bool,
     pub sighted: Sighted,
@@ -177,6 +182,7 @@ impl State {
             obstructed: BTreeMap::new(),
             unsettled_folders: HashMap::new(),
             adoption: Adoption::default(),
+            is_replaced: false,
             is_mended: false,
             sighted: Sighted::new(),
             former: HashSet::new(),
@@ -422,6 +428,40 @@ impl State {
             && !self.looks_again
             && self.queue.len() == 0
             && self.transfers.is_empty()
+    }
+
+    /// Whether only long transfers are under way, which `run` will finish, and which no needed path waits for.
+    pub fn only_transfers_others(&self, is_needed: &Need) -> bool {
+        let is_listed = |path: &&DocPath| {
+            self.vanished.held().contains(*path) || self.waiting.contains_key(*path)
+        };
+        let unsaved = self.queued.keys().filter(|it| !is_listed(it));
+        let replaced = self.waiting.iter().filter(|it| *it.1 == WaitReason::Replacement);
+        let pending = self.queue.claimed().chain(self.transfers.cargo.followers());
+        let mut pending = pending.chain(unsaved).chain(replaced.map(|(path, _)| path));
+        self.hindsight.is_watching
+            && self.drivers > 1
+            && self.round.is_none()
+            && self.surveys.is_empty()
+            && !self.looks_again
+            && self.queue.waiting() == 0
+            && self.transfers.are_heavy()
+            && !pending.any(|path| is_needed(self, path))
+    }
+
+    /// Whether a job has a path, and it holds no change of this device's.
+    pub fn is_fetching(&self, path: &DocPath) -> bool {
+        self.transfers.loans.expected(path).is_some() && !self.queued.contains_key(path)
+    }
+
+    /// Whether the jobs are to end, and leave their work for later.
+    pub fn is_halted(&self) -> bool {
+        self.transfers.is_paused || self.is_replaced
+    }
+
+    /// Has the next full survey look for folders that are being filled, unless a watcher tells of those.
+    pub fn begin_unwatched(&mut self) {
+        self.filling.unwatched_at = (!self.hindsight.is_watching).then(SystemTime::now);
     }
 
     /// Whether a pass has to outwait lingering rules.

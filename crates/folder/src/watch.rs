@@ -2,6 +2,7 @@
 
 use std::{
     fs,
+    mem::take,
     path::{Path, PathBuf},
     sync::{Arc, Weak, mpsc},
     thread,
@@ -138,11 +139,14 @@ struct Watches {
 impl Watches {
     /// Watches a directory, and then those that are in it.
     fn add(&self, top: PathBuf) -> notify::Result<()> {
-        let mut next = vec![top];
+        let (mut next, mut is_top) = (vec![top], true);
         while let Some(directory) = next.pop() {
             let path =
                 as_text(directory.strip_prefix(&self.root).unwrap_or(&directory).as_os_str());
-            if path == CLIENT_DIRECTORY || !path.is_empty() && self.rules.covers(&path, true) {
+            // The folders above any other have been asked about.
+            let leaves_out = if take(&mut is_top) { Ignores::covers } else { Ignores::names };
+            if path == CLIENT_DIRECTORY || !path.is_empty() && leaves_out(&self.rules, &path, true)
+            {
                 continue;
             }
             let watched = self.watcher.lock().watch(&directory, RecursiveMode::NonRecursive);
@@ -236,10 +240,8 @@ pub fn handle(shared: &Shared, root: &Path, event: notify::Result<notify::Event>
     if let [from, to] = &touched[..] {
         shared.state.lock().touches.tie(from.clone(), to.clone());
     }
-    // A download makes folders too, and so does Git, whose own hold no rules.
     if let ([folder], EventKind::Create(CreateKind::Folder)) = (&touched[..], event.kind)
-        && !folder.as_str().split('/').any(|name| name == ".git")
-        && shared.space.entries(Some(folder)).next().is_none()
+        && shared.is_new_folder(folder)
     {
         shared.state.lock().filling.note_made(folder, shared.runtime.now());
     }

@@ -108,6 +108,15 @@ impl Tree {
         }
     }
 
+    /// Whether a path surely has nothing, or else leads to an `inner` one. It opens no folder.
+    pub fn is_absent_or_holds(&self, path: &DocPath, inner: &DocPath) -> bool {
+        match self.root.stat(path.as_str()) {
+            Ok(node) => node.kind == Kind::Directory && self.root.stat(inner.as_str()).is_ok(),
+            // The disk may spell other names in its own way.
+            Err(error) => error.kind() == ErrorKind::NotFound && path.as_str().is_ascii(),
+        }
+    }
+
     /// The deepest folder above a path that is there.
     pub fn nearest_folder(&self, path: &DocPath) -> Option<DocPath> {
         let (text, mut directory, mut end) = (path.as_str(), Parent::Root(&self.root), None);
@@ -216,10 +225,18 @@ impl Tree {
         for path in paths {
             ancestors(path).map(Some).chain([None]).all(|folder| folders.insert(folder));
         }
+        let mut last: Option<(Option<DocPath>, Parent)> = None;
         for folder in folders {
+            let opened = match (&folder, last.take()) {
+                (Some(path), Some((above, directory))) if path.parent() == above => {
+                    self.enter(&directory, path.file_name()).map(Parent::Below)
+                }
+                _ => self.descend(folder.as_ref(), false),
+            };
             // One that is gone has no names.
-            if let Ok(directory) = self.descend(folder.as_ref(), false) {
+            if let Ok(directory) = opened {
                 directory.flush()?;
+                last = Some((folder, directory));
             }
         }
         Ok(())
@@ -236,16 +253,16 @@ impl Tree {
         make: bool,
     ) -> Result<Parent<'_>, Trouble> {
         let mut directory = Parent::Root(&self.root);
-        let names =
-            path.into_iter().flat_map(|path| path.as_str().split('/').map(move |it| (path, it)));
-        for (depth, (path, name)) in names.enumerate() {
+        let (text, mut start) = (path.map_or("", DocPath::as_str), 0_usize);
+        for name in text.split_terminator('/') {
             directory = Parent::Below(match self.enter(&directory, name) {
                 Err(Trouble::Changed) if make => {
-                    let above = ancestors(path).find(|it| it.as_str().split('/').count() == depth);
+                    let above = DocPath::new(&text[..start.saturating_sub(1)]).ok();
                     self.make(&directory, above.as_ref(), name)?
                 }
                 entered => entered?,
             });
+            start += name.len() + 1;
         }
         Ok(directory)
     }
@@ -294,7 +311,7 @@ impl Tree {
         })
     }
 
-    fn enter(&self, directory: &Directory, name: &str) -> Result<Directory, Trouble> {
+    pub(super) fn enter(&self, directory: &Directory, name: &str) -> Result<Directory, Trouble> {
         let entered = match directory.enter(name) {
             Err(error) if error.kind() == ErrorKind::NotADirectory => {
                 let is_link = directory.stat(name)?.kind == Kind::Link;

@@ -1,18 +1,26 @@
 //! Visiting everything in the folder.
 
+use std::sync::Arc;
+
 use cranny_engine::databases::database_of;
 use cranny_format::DocPath;
 use cranny_platform::directory::{Directory, Kind, Node, as_text, stood_for};
 
 use super::{
-    CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble, tree::describe, undone::UNDONE_DIRECTORY,
+    CLIENT_DIRECTORY, Local, Stamp, Tree, Trouble,
+    tree::{Parent, describe},
+    undone::UNDONE_DIRECTORY,
 };
 use crate::{
     Error, Result, SkipReason, Skipped,
     ignores::{Ignores, holds_rules},
+    limits::DEEP_LEVELS,
     policy::Ruling,
     workers::map_all,
 };
+
+/// Deep folders stay open for their subfolders, but no more of one level than this.
+const KEPT_OPEN_MAX: usize = 32;
 
 /// What a walk found beside what it visited.
 #[derive(Default)]
@@ -30,7 +38,8 @@ pub struct Oddities {
 /// What one directory held, beside what was visited.
 #[derive(Default)]
 struct Listing {
-    folders: Vec<DocPath>,
+    /// Each with the directory that holds it, if that was kept open.
+    folders: Vec<(DocPath, Option<Arc<Directory>>)>,
     oddities: Oddities,
     empty: bool,
 }
@@ -86,14 +95,17 @@ impl Tree {
         visit: &(impl Fn(&DocPath, Local) + Sync),
     ) -> Result<Oddities> {
         let Listing { mut folders, mut oddities, .. } = match scope {
-            None => self.list(None, ignores, visit).map_err(|trouble| {
+            None => self.list(None, None, false, ignores, visit).map_err(|trouble| {
                 Error::Paused(format!("the folder cannot be read: {trouble}"))
             })?,
             Some(path) => self.list_only(path, ignores, visit),
         };
         while !folders.is_empty() {
-            let listings = map_all(&folders, |folder| {
-                let listing = self.list(Some(folder), ignores, visit);
+            let (are_few, levels) =
+                (folders.len() <= KEPT_OPEN_MAX, folders[0].0.as_str().split('/'));
+            let keeps = are_few && levels.count() > DEEP_LEVELS;
+            let listings = map_all(&folders, |(folder, above)| {
+                let listing = self.list(Some(folder), above.as_deref(), keeps, ignores, visit);
                 match &listing {
                     Ok(listing) => visit(folder, Local::Folder { empty: listing.empty }),
                     Err(Trouble::Skip(reason)) => visit(folder, Local::Blocked(reason.clone())),
@@ -138,7 +150,7 @@ impl Tree {
                 let doubt = ignores.doubt(path.as_str(), is_folder);
                 doubt.into_iter().for_each(|doubt| listing.leave_out(path.as_str(), doubt));
             }
-            _ if is_folder => listing.folders.push(path.clone()),
+            _ if is_folder => listing.folders.push((path.clone(), None)),
             (false, file) => {
                 listing.oddities.has_hard_links = file.is_some_and(|(node, _)| node.is_linked);
                 visit(path, local);
@@ -150,10 +162,15 @@ impl Tree {
     fn list(
         &self,
         folder: Option<&DocPath>,
+        above: Option<&Directory>,
+        stays_open: bool,
         ignores: &Ignores,
         visit: &impl Fn(&DocPath, Local),
     ) -> Result<Listing, Trouble> {
-        let directory = self.descend(folder, false)?;
+        let directory = match folder.zip(above) {
+            Some((folder, above)) => Parent::Below(self.enter(above, folder.file_name())?),
+            None => self.descend(folder, false)?,
+        };
         let mut listing = Listing { empty: true, ..Listing::default() };
         for entry in directory.entries()? {
             let entry = entry?;
@@ -185,9 +202,13 @@ impl Tree {
                 (Err(rule), _) => listing.leave_out(&text, SkipReason::BadName(rule.to_string())),
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
                 (Ok(_), Err(_)) => {}
-                (Ok(path), Ok(_)) if is_folder => listing.folders.push(path),
+                (Ok(path), Ok(_)) if is_folder => listing.folders.push((path, None)),
                 (Ok(path), Ok(node)) => visit(&path, describe(node)),
             }
+        }
+        if let (true, Parent::Below(directory)) = (stays_open, directory) {
+            let directory = Arc::new(directory);
+            listing.folders.iter_mut().for_each(|(_, above)| *above = Some(directory.clone()));
         }
         Ok(listing)
     }

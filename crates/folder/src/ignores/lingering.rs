@@ -6,8 +6,9 @@
 use std::{
     collections::{BTreeMap, HashSet},
     fs::{self, Metadata},
+    os::unix::fs::MetadataExt,
     path::Path,
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 
 use cranny_format::Hash;
@@ -125,6 +126,15 @@ fn skipped(name: &str) -> Skipped {
 /// How far from now something was last written.
 fn age(found: &Metadata) -> Duration {
     found.modified().map_or(STILL, |it| it.elapsed().unwrap_or_else(|ahead| ahead.duration()))
+}
+
+/// When anything in a folder last changed, ignored or not.
+pub fn last_change(root: &Path, folder: &str) -> SystemTime {
+    let mut last = Duration::ZERO;
+    visit_all(root, folder, |_, found| {
+        last = last.max(Duration::new(found.ctime().max(0) as u64, found.ctime_nsec() as u32));
+    });
+    SystemTime::UNIX_EPOCH + last
 }
 
 /// Shows a folder and all that is in it, ignored or not. No watcher tells of ignored folders.

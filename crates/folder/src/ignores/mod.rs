@@ -23,7 +23,7 @@ pub use self::{
     files::{keep_changing, last_paths, put_back},
     foreign::Foreign,
     former::FormerRules,
-    lingering::{Lingering, Vigil},
+    lingering::{Lingering, Vigil, last_change},
     naming::{IGNORE_FILE, holds_rules},
 };
 use crate::{
@@ -233,13 +233,21 @@ impl Ignores {
                 (true, false, true) => Verdict::Doubted,
             });
         }
-        let by_default = || DEFAULTS[usize::from(is_folder)].word(path, is_folder).leaves_out;
+        let by_default =
+            || DEFAULTS[usize::from(is_folder)].word(for_defaults(path), is_folder).leaves_out;
         if own == Verdict::Ignored || !is_allowed && by_default() == Some(true) {
             return Verdict::Ignored;
         }
         let original = without_conflict_mark(path).filter(|_| !is_folder);
         original.map_or(own, |original| own.max(self.verdict(&original, false)))
     }
+}
+
+/// As much of a path as the default rules go by: outside `.git`, its name and whether that is at the
+/// top. Matching all of a deep one would take long.
+fn for_defaults(path: &str) -> &str {
+    let parent = path.rmatch_indices('/').nth(1).filter(|_| !path.contains(".git"));
+    parent.map_or(path, |(slash, _)| &path[slash + 1..])
 }
 
 /// The path and text of each rule file in an [`Ignores::text`].

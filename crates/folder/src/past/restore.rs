@@ -122,7 +122,7 @@ impl Folder {
         let held = Vec::from_iter(held.into_iter().filter(is_inside));
         if !held.is_empty() {
             self.wish(&held, Wish::Get);
-            self.settle().await?;
+            self.settle_within(scope).await?;
         }
         let mut done = Restored::default();
         for path in held {

@@ -1,6 +1,9 @@
 //! Saving earlier states as new versions.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use cranny_engine::{Change, Revision, Space, Target, VersionRef};
 use cranny_format::{DocPath, VersionId};
@@ -11,6 +14,7 @@ use crate::{
     Folder, Result, SkipReason, Skipped, Tampered, content,
     knots::{pack, tie},
     limits::ROUND_PATHS_MAX,
+    state::State,
     workers::offload,
 };
 
@@ -154,7 +158,9 @@ impl Folder {
         done.removed.sort();
         done.removed.dedup();
         done.removed.retain(|path| done.restored.binary_search(path).is_err());
-        self.settle().await.map(|()| done)
+        let changed = HashSet::<&DocPath>::from_iter(done.restored.iter().chain(&done.removed));
+        let is_changed = |_: &State, path: &DocPath| changed.contains(path);
+        self.settle_for(&is_changed).await.map(|()| done)
     }
 
     /// The names under which these versions show, conflict names included.

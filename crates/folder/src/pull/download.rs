@@ -121,7 +121,7 @@ impl Site {
         loop {
             let mut woken = pin!(self.shared.wake.notified());
             woken.as_mut().enable();
-            if self.shared.state.lock().transfers.is_paused {
+            if self.shared.state.lock().is_halted() {
                 return;
             }
             woken.await;

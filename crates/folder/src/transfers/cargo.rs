@@ -39,6 +39,10 @@ impl Cargo {
         }
     }
 
+    pub fn followers(&self) -> impl Iterator<Item = &DocPath> {
+        self.followers.values().flatten()
+    }
+
     /// Ends these paths' transfers. It gives those that others have waited for, and those others.
     pub fn land<'a>(&mut self, paths: impl IntoIterator<Item = &'a DocPath>) -> Vec<DocPath> {
         let mut due = Vec::new();

@@ -124,6 +124,15 @@ impl Transfers {
         self.ready.is_empty() && self.running.is_empty()
     }
 
+    pub fn has_heavy(&self) -> bool {
+        self.running.iter().any(|it| !it.is_light)
+    }
+
+    /// Whether no job is light.
+    pub fn are_heavy(&self) -> bool {
+        self.ready.iter().map(|(place, _)| place).chain(&self.running).all(|it| !it.is_light)
+    }
+
     /// Notes that a file was saved, as an edit or for the first time.
     pub fn note_saved(&mut self, path: &DocPath, is_edit: bool, now: Duration) {
         self.setbacks.end(path);

@@ -3,7 +3,8 @@ use cranny_api::{
     Text,
     files::{Deletions, Hold, Reply, Verdict},
 };
-use cranny_folder::{Answer, Answered, HeldChange};
+use cranny_device::Session;
+use cranny_folder::{Answer, Answered, FolderStatus, HeldChange, Question};
 
 use crate::{
     context::Context,
@@ -31,7 +32,7 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
         let mounted = session.mount.answer(&in_mount, Answer::Confirm)?;
         let (deleted, overwritten) =
             (deleted + mounted.deletions, overwritten + mounted.overwrites);
-        passes::pass(cx, &session).await?;
+        save(cx, &session, &asked).await?;
         cx.reply(Reply::Confirmed { deleted, overwritten });
     } else if args.verdict == Some(Verdict::Undo) {
         let undone = cx.retry(|| folder.answer_to(&asked, Answer::Undo)).await?;
@@ -39,7 +40,7 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
         let files = both.iter().map(|it| it.deletions + it.overwrites).sum();
         let others =
             Vec::from_iter(status.waiting.iter().filter(|it| it.reason.held_change().is_none()));
-        let after = passes::pass(cx, &session).await?;
+        let after = save(cx, &session, &asked).await?;
         check_placed(&session, &after, |path| others.iter().all(|it| it.path != *path))?;
         cx.reply(Reply::BroughtBack { files });
     } else {
@@ -51,4 +52,13 @@ pub async fn run(args: Deletions, cx: &Context) -> Result<()> {
         cx.reply(Reply::Held { deletions, overwrites, holds: holds.collect(), digest });
     }
     Ok(())
+}
+
+/// Saves what an answer has changed. Long downloads are left to `run`.
+async fn save(cx: &Context, session: &Session, asked: &Question) -> Result<FolderStatus> {
+    if !session.folder.is_busy() {
+        return Ok(passes::pass(cx, session).await?);
+    }
+    cx.retry(|| session.mount.sync()).await?;
+    Ok(cx.retry(|| session.folder.save_answer(asked)).await?)
 }
