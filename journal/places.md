@@ -40,5 +40,24 @@ A card can read none of that. So a blank place is given a *caveat* before any sh
 
 So `done` goes by secret tags, and only a card believes the caveat. A thief with live keys can make a card say anything in any case.
 
-**Not covered.** A `travel` that is stopped while it deletes its last pickup, and finds a blank place when it is run again: it has no keys by then, and an empty folder
-answers as a store does whose share it has deleted. A card's earlier pickups on former homes, from which the device deletes shares itself.
+In format 2, which has no remarks, `done` believes it too: a delay that `upgrade` ends is better than a false `done`.
+
+**Not covered.** A card's earlier pickups on former homes, from which the device deletes shares itself.
+
+## Removed stores
+
+The move deletes a removed store's markers, yet devices go on deleting shares and links there.
+
+| sign | why not |
+|---|---|
+| the share itself | It is gone after the deletion, and an earlier release or a failed put may have left none. |
+| an admin's count | Only that admin can name it. It serves admins, in any format. |
+| the last marker, kept | A marker of an emptied epoch is what shows a restored store. |
+
+**Chosen.** Whoever finishes the move puts a *keepsake* under the content key, after the look that it makes anyway, and says so with `Cleared`. Without that word none is
+expected, so a full store or an earlier release holds nobody up. It is put again after a restore. A thief can erase it, which delays retirements until `store restored`.
+
+## A device with no keys
+
+A `travel` that is run again can name nothing but its ticket. So the first run turns its departure flag into a *farewell* in each place that passes the look, and the last
+deletions count only where that shows. Keeping markers' names beside the anchor was considered: markers go at the next change of keys.

@@ -6,6 +6,8 @@
 
 **Cause.** The place is looked at only before a put, and that look stands for 4 s.
 
-**Still open.** It needs a new look between a save's last blob and its manifest. That was not tried. The writer mends the file if it still has it, and syncs after a reader has missed it.
+**Fix.** A save looks at that store again between its last blob and its manifest. If that fails, it asks for every blob before it resumes.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** One more get for each save of large files there. A disk that drops and is back between two looks, 4 s apart, is still missed.
+
+**Tests.** The case of this name, which failed before the fix.

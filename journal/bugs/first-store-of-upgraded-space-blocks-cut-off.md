@@ -26,4 +26,4 @@ revoker may be up for the thief. Nothing that the revoker does then reaches eith
 
 **Cost.** `cut off` waits for that store, or until it is declared destroyed. `cranny passphrase` on a device destroys its old pickups.
 
-**Tests.** The case of this name, which is expected to fail.
+**Tests.** The case of this name, which is expected to fail. It also checks that `revoke` names `store destroyed`, and that this ends the wait.

@@ -6,6 +6,8 @@
 
 **Cause.** `confirm_absence` takes any answer to its trial deletion but 200 and 404 for the store's.
 
-**Still open.** Refusing 405 too would call a store behind a proxy that only reads out. That was not tried. All works again once the route is back.
+**Fix.** Only 204, 401, 403 and 429 count as the store's. After any other answer, it has to serve again one of the last four small objects that it has served. A proxy that only reads does so.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** Behind such a proxy, on a store that does not mark its 404, an absent object takes one more request. An ended link there looks like an outage, since nothing at all is served.
+
+**Tests.** The case of this name, which failed before the fix, and `proxy-that-only-reads-passes-for-the-store`.

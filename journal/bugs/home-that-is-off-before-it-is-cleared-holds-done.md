@@ -12,4 +12,7 @@ would be false.
 more disk was lost. Passing over the silent store breaks the promise above. An admin could first put a new share on the new store, but a sleeping
 device knows only its old homes and would not look there, so that takes a change of protocol.
 
-**Tests.** The case of this name, which is expected to fail.
+No design says `done` here without the user. The sleeper must outlast one lost disk among the homes that it knows, so the removed store and either other one must open its pickup.
+A store that is off for good answers as one that is out for the revoker alone. So that share may still be served, and one restore elsewhere would complete it.
+
+**Tests.** The case of this name, which is expected to fail. It also checks that `revoke` names `store destroyed`, and that this ends the wait.

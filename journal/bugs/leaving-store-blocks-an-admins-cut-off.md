@@ -8,6 +8,13 @@ store went out. `revoke` stayed at `pending` for all of its 45 s. A writer's lap
 **Cause.** `keeps_pickup_for_move` in entry/pickup.rs has every admin keep its pickup on both stores until the move is over. Either share opens that, so the
 cut-off needs both stores.
 
-**Fix.** None yet.
+**Fix.** Each admin but the one that leads the move deletes its share from the leaving store, and says so in a remark (entry/shed.rs). Its pickup stays the same, so a
+backup of the other store still opens it. A cut-off counts that share as deleted.
 
-**Tests.** The case of this name.
+**Cost.** Such an admin is shut out if the store that stays is wiped in mid-move, as a writer is. Format 2 has no remarks, and keeps both shares.
+
+**Still open, and why.** The leading admin keeps both. Suppose that its cut-off could do without the leaving store. That store may be up for the thief, so it must not open the
+pickup by itself. But if the store that stays is wiped, the leaving one is all that is left, and no device could then enter to put back what the move had taken.
+Some device must be able to, and its cut-off needs that store. `revoke` names `store destroyed`, which ends the wait.
+
+**Tests.** The case of this name, which failed before the fix. `leaving-store-blocks-its-removers-cut-off` is expected to fail, and tries the way on.

@@ -6,6 +6,8 @@
 
 **Cause.** An edition is put and noted as the only one with no look at the place. Only an admin's look finds the old head.
 
-**Still open.** It should count as the only one just where `require_own_contents` passes. That was not tried.
+**Fix.** An edition counts as the only one just where `require_own_contents` passes. Otherwise its keeper looks again every 20 s, and puts it anew on finding an earlier head.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** Two more gets on each of a link's stores, after each edition shows.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** A suspicion is a remark, which that format lacks, and `done` does not go by the caveat.
 
-**Still open.** `done` could heed the caveat there, but [a thief can put one](../places.md#every-claim-of-a-deletion). That was not tried. In format 3 the suspicion is told.
+**Fix.** In that format every look heeds the caveat.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** One more get for each look there. A thief can put a caveat, and so hold `done` back until `store restored`, each time anew. `cranny upgrade` ends that.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -6,6 +6,10 @@
 
 **Cause.** A removed store has no sign, so `require_own_contents` passes it, and the clearing does not ask at all.
 
-**Still open.** A removed store would have to keep a sign until it is cleared. That was not tried.
+**Fix.** A removed store is given a [keepsake](../places.md#removed-stores) before its markers go. Retiring a pickup, clearing the store and cutting off an earlier pickup all ask for a sign.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A removed store that is wiped before it is cleared needs `store destroyed`, even while it answers.
+
+**Still open.** A store that was removed in format 2, by an earlier release or while it was full has no keepsake. Only admins know it, by their counts.
+
+**Tests.** The case of this name, which failed before the fix. `removed-store-with-no-keepsake-is-believed` is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** Once only the last pickup is left, a space that cannot be opened is passed over, and so is the check of the place.
 
-**Still open.** The first run would have to keep the name of a sign for each home beside the anchor. That was not tried.
+**Fix.** While it can still judge places, the device puts a [farewell](../places.md#a-device-with-no-keys) on each home. The last deletions count only where that shows, before and after.
+The first run had the same hole, when the store's client repeated a deletion through a restart.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A few requests for each home. If a store is wiped in between, or an earlier release made the first run, only `--offline` and a revocation finish it. If full stores took no
+farewell, a second run says that it cannot tell.
+
+**Tests.** The case of this name and `travel-repeats-a-deletion-on-an-empty-mount-point`, which failed before the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** The removal ends the link. `require_own_contents` does not look at a store that the newest epoch lacks, and a suspicion that comes later does not reopen the ending.
 
-**Still open.** It needs the same sign as [the clearing](removed-store-is-cleared-on-an-empty-mount-point.md). That was not tried.
+**Fix.** It looks at every store that should have a sign, which a removed one now [keeps](../places.md#removed-stores).
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A link on a removed store that was wiped ends only after `store destroyed`.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -2,14 +2,15 @@
 
 That release left the laptop's first pickup with no forward, so the laptop's backups need it, and it is kept.
 
-Right: `cut off` comes within 30 s of reaching most home stores. CONTROL=1 has an added store go down instead.
+Right: `cut off` comes within 30 s of reaching most home stores. Until then the answer must name `store destroyed`, and that must work.
+CONTROL=1 has an added store go down instead.
 """
 
 import rig
 from folders import put, settle, stop, use_program
 from rig import CONTROL
-from spaces import states
 from world import Device, World
+from write_offs import revoke_or_write_off
 
 
 @rig.bar
@@ -33,6 +34,5 @@ def check() -> str:
         world.stores[2 if CONTROL else 0].fail("reset")
         put(laptop, "note.txt", b"two homes are enough to save")
         assert laptop.attempt("sync")[0] == 0
-        _, lines, text = ana.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off", timeout=35)
-        rig.expect("cut-off" in states(lines), f"after 35 s it is still pending: {' '.join(text.split())[-250:]}")
+        rig.expect(revoke_or_write_off(ana, laptop, world.stores[0], "cut-off"), "`cut off` needs `store destroyed`")
         return "it is cut off"

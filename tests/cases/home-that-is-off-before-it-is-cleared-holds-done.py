@@ -2,14 +2,14 @@
 
 The store still has its share, which it might have needed. Only `store destroyed` ends the wait.
 
-Right: `done` comes. CONTROL=1 keeps the store running.
+Right: `done` comes. Until then the answer must name that command, and it must work. CONTROL=1 keeps the store running.
 """
 
 import rig
 from folders import found, join, put, settle
 from rig import CONTROL
-from spaces import states
 from world import World
+from write_offs import revoke_or_write_off
 
 
 @rig.bar
@@ -18,12 +18,11 @@ def check() -> str:
         old, new = world.stores[0], world.stores[3]
         desk = found(world, "desk", world.stores[:3])
         put(desk, "story.txt", b"the story")
-        join(world, desk, "laptop")
+        laptop = join(world, desk, "laptop")
         desk.do("store", "add", desk.folder, new.url, "--staleness", "0s")
         desk.do("store", "remove", desk.folder, old.url)
         settle(desk)
         if not CONTROL:
             old.fail("reset")
-        said = states(desk.attempt("revoke", "laptop", "--since", "now", timeout=40)[1])[-1]
-        rig.expect(said == "done", f"revoke says {said}")
+        rig.expect(revoke_or_write_off(desk, laptop, old, "done"), "`done` needs `store destroyed`")
         return "done"

@@ -388,6 +388,11 @@ impl Alarm {
     pub fn caveat(&self, store: StoreId) -> Place {
         Place::derive(&self.0, "caveat", &store)
     }
+
+    /// Present on a removed store, which has no marker left to be known by.
+    pub fn keepsake(&self, store: StoreId) -> Place {
+        Place::derive(&self.0, "keepsake", &store)
+    }
 }
 
 impl PairSecret {

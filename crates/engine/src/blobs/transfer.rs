@@ -161,9 +161,18 @@ impl Transfer {
         self.large_file(upload).map_or(Ok(()), |file| file.give_up(&self.space))
     }
 
-    /// Fails if these uploads, which are about to be signed, have waited and the stores have lost some meanwhile.
+    /// Fails if these uploads, which are about to be signed, have waited and the stores have lost some meanwhile,
+    /// or if their only copies may have gone to another place.
     #[boxed]
     pub async fn confirm(&self, uploads: Vec<&Upload>) -> Result<()> {
+        let filled = uploads.iter().filter(|it| !it.blobs.is_empty());
+        let mut sole = filled.filter_map(|it| self.space.sole_store_for(Size::of(it.id)));
+        if let Some(store) = sole.find(|it| self.space.reach.is_content_only(*it))
+            && let Err(error) = self.space.reach.may_still_write(store).await
+        {
+            self.large.values().try_for_each(|file| file.doubt(&self.space))?;
+            return Err(error);
+        }
         for upload in uploads {
             if self.space.lacks_any_of(upload, self.receipts.doubtful(upload, &self.space)).await? {
                 return self.fail_for_a_loss();

@@ -2,16 +2,31 @@
 //!
 //! Each puts a flag, waits S and looks for the others', so at least one of them sees the other. The flag
 //! is litter from the start, and goes once the device is no longer on its way out.
+//!
+//! Before its last pickup goes, the device turns the flag into a *farewell* in each place that it has seen to
+//! be the store. If it is stopped and has no keys left, it knows those places again by that.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use cranny_format::DeviceId;
+use cranny_format::{
+    DeviceId, StoreId,
+    limits::SMALL_RECORD_BYTES_MAX,
+    pickup::{Ticket, write_quorum},
+};
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
-    Error, Result, Space,
-    reach::Cover,
+    Error, Result, Space, StoreError, StoreErrorKind, Traffic,
+    reach::{Cover, Reach},
+    tasks::concurrently,
     upkeep::litter::{Litter, When},
 };
+
+/// What a farewell holds. A flag holds nothing.
+const FAREWELL: u8 = 1;
+
+const NO_FAREWELL: &str = "it shows nothing of this device, as if its disk were not mounted, so deleting there \
+    proves nothing; mount that, or if it was wiped, leave with `--offline` and have this device revoked";
 
 /// Keeps this device's flag up.
 pub struct Departure {
@@ -59,6 +74,26 @@ impl Space {
         Ok(departure)
     }
 
+    /// Leaves a farewell on each of a pickup's homes that is the right place. Says whether those are enough to destroy it.
+    #[boxed]
+    pub(super) async fn bid_farewell(&self, ticket: &Ticket) -> bool {
+        let homes = self.reach.existing(&ticket.homes);
+        let puts = Vec::from_iter(homes.iter().map(|&home| async move {
+            self.require_own_contents(home).await?;
+            self.reach.put_farewell(ticket, home).await
+        }));
+        let (mut puts, mut missing) =
+            (FuturesUnordered::from_iter(puts), write_quorum(ticket.homes.len()).min(homes.len()));
+        while missing > 0
+            && let Some(put) = puts.next().await
+        {
+            missing -= usize::from(put.is_ok());
+        }
+        // The rest is worth a moment, but not the wait for a store that is silent.
+        self.clock().timeout(self.reach.patience(), puts.count()).await;
+        missing == 0
+    }
+
     /// Whether another device is on its way out, as far as its tickets open here.
     #[boxed]
     pub(super) async fn is_departing(&self, device: DeviceId) -> Result<bool> {
@@ -69,5 +104,47 @@ impl Space {
             }
         }
         Ok(false)
+    }
+}
+
+impl Reach {
+    async fn put_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
+        let place = ticket.departure();
+        let sealed = place.seal(&FAREWELL, &mut self.runtime().rng());
+        self.put(&Cover::READ_LEASE, home, place.name, sealed, Traffic::Control).await
+    }
+
+    async fn serves_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<bool> {
+        let place = ticket.departure();
+        let get = || self.get(home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+        Ok(self.promptly(home, get).await?.is_some_and(|it| place.open::<u8>(it).is_ok()))
+    }
+
+    /// Fails unless a home is a place in which this device has left its farewell.
+    pub(super) async fn require_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
+        let shows_at = self.now() + self.spec(home).map(|it| it.staleness).unwrap_or_default();
+        if self.serves_farewell(ticket, home).await? {
+            return Ok(());
+        }
+        self.runtime().sleep_until(shows_at).await;
+        if self.serves_farewell(ticket, home).await? {
+            return Ok(());
+        }
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: NO_FAREWELL.into() };
+        Err(Error::Unavailable { url: self.url(home), cause })
+    }
+
+    /// Leaves a farewell on each home that still shows its share, and returns those that have no room for it.
+    #[boxed]
+    pub(super) async fn homes_too_full_for_farewell(&self, ticket: &Ticket) -> Vec<StoreId> {
+        let existing = self.existing(&ticket.homes);
+        let homes = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
+        let puts = Vec::from_iter(homes.map(|(index, &home)| async move {
+            let has_share = self.holds(home, ticket.share_name(index), Traffic::Control).await;
+            let is_full = has_share == Ok(true)
+                && self.put_farewell(ticket, home).await.is_err_and(|it| it.is_full());
+            is_full.then_some(home)
+        }));
+        concurrently(ticket.homes.len(), puts).await.into_iter().flatten().collect()
     }
 }

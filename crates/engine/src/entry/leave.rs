@@ -7,7 +7,11 @@ use cranny_format::{
     pickup::{Anchor, Ticket, write_quorum},
 };
 use cranny_protocol::witness::InviteId;
-use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, ready},
+    stream::FuturesUnordered,
+};
 
 use super::{
     join::is_still_usable,
@@ -215,7 +219,7 @@ impl Space {
         let mut staleness =
             anchor.homes.iter().map(|home| home.staleness).max().unwrap_or_default();
         let known = known_keepers(&anchor.homes);
-        let mut keepers = known.clone();
+        let (mut keepers, mut is_blind, mut has_farewells) = (known.clone(), false, false);
         if only_last {
             // The earlier call may have had no answer to a trial.
             for home in &anchor.ticket.homes {
@@ -243,7 +247,9 @@ impl Space {
                     let purged = async {
                         destroyed?;
                         keepers = space.keepers().await?;
-                        space.purge_earlier_from(&keepers).await
+                        let is_purged = space.purge_earlier_from(&keepers).await?;
+                        has_farewells = space.bid_farewell(&last.ticket).await;
+                        Ok::<_, Error>(is_purged)
                     };
                     let purged = purged.await;
                     space.close().await;
@@ -254,20 +260,30 @@ impl Space {
                     };
                     if !purged? {
                         earlier = EarlierPickups::Restorable;
-                    } else if last.ticket.homes.iter().all(is_told_by_anchor) {
+                    } else if has_farewells && last.ticket.homes.iter().all(is_told_by_anchor) {
                         record()?;
                     }
                 }
                 Err(Error::Revoked) => earlier = EarlierPickups::LeftToRevoker,
-                Err(Error::PickupLost) if only_last => {}
+                Err(Error::PickupLost) if only_last => is_blind = true,
                 Err(Error::PickupLost) => earlier = EarlierPickups::Unknown,
-                Err(error) if only_last && error.is_transient() => {}
+                Err(error) if only_last && error.is_transient() => is_blind = true,
                 Err(error) => return Err(error),
             }
         }
         let reach = Reach::new(env.clone(), &last.homes, None);
-        // The places were looked at while the space could still be opened.
-        let deleted = reach.delete_shares(&last.ticket, &|_| Box::pin(async { Ok(()) })).await;
+        // With no farewells, the places were looked at while the space could still be opened.
+        let mut marked = last.ticket.homes.clone();
+        marked.retain(|_| is_blind || has_farewells);
+        if is_blind {
+            let proven = reach.homes_too_full_for_farewell(&last.ticket).await;
+            marked.retain(|home| !proven.contains(home));
+        }
+        let look = |home| match marked.contains(&home) {
+            true => reach.require_farewell(&last.ticket, home).boxed(),
+            false => ready(Ok(())).boxed(),
+        };
+        let deleted = reach.delete_shares(&last.ticket, &look).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
@@ -411,6 +427,11 @@ impl State {
 }
 
 impl Reach {
+    pub(super) fn keeps_keys(&self, store: StoreId) -> Error {
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: KEPT.into() };
+        Error::Unavailable { url: self.url(store), cause }
+    }
+
     /// Asks every home store to delete its share, and succeeds if too few can be left to open it.
     ///
     /// A repair takes the first share that goes for a lost one. It puts another, waits S and looks for
@@ -442,9 +463,7 @@ impl Reach {
                 self.delete(home, name, Traffic::Control).await?;
                 self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
                 if self.holds(home, name, Traffic::Control).await? {
-                    let cause =
-                        StoreError { kind: StoreErrorKind::Unreachable, message: KEPT.into() };
-                    return Err(Error::Unavailable { url: self.url(home), cause });
+                    return Err(self.keeps_keys(home));
                 }
             }
             require_right_place(home).await

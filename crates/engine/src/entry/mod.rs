@@ -15,6 +15,7 @@ mod purge;
 mod recover;
 mod retired;
 mod room;
+mod shed;
 mod sponsor;
 mod testimony;
 mod tracks;

@@ -159,7 +159,8 @@ impl Space {
         let _alone = self.pickup_turn.lock().await;
         let next = self.move_pickup_if_due().await?;
         let retry = self.retire_outgrown_pickups().await?;
-        Ok(if matches!(next, Next::Idle) { retry } else { next })
+        let all = [next, retry, self.shed_share().await?];
+        Ok(all.into_iter().find(|it| !matches!(it, Next::Idle)).unwrap_or(Next::Idle))
     }
 
     async fn move_pickup_if_due(&self) -> Result<Next> {
@@ -204,7 +205,7 @@ impl Space {
 
     /// Whether this admin's pickup waits for a move onto one store, which opens it already. A backup of
     /// that store would lack a new one, and shut out the device that can put back what the move has lost.
-    fn keeps_pickup_for_move(&self) -> bool {
+    pub(super) fn keeps_pickup_for_move(&self) -> bool {
         let homes = self.reach.anchor().map(|it| it.ticket.homes).unwrap_or_default();
         self.with(|state| state.is_acting_admin() && state.is_narrowing_to_one_store())
             && homes.len() > 1
@@ -254,6 +255,7 @@ impl Space {
             && self.with(|state| state.standing.is_settled())
             && !self.keeps_pickup_for_move()
             || self.outgrown_tickets().is_ok_and(|all| all.iter().any(|it| self.is_in_reach(it)))
+            || self.can_shed_a_share()
     }
 
     async fn lacks_a_share(&self, anchor: &Anchor) -> Result<bool> {

@@ -23,7 +23,7 @@ use crate::{
 
 const REQUESTS_AT_ONCE: usize = 64;
 /// How soon a former home that is out is asked again.
-const RETRY_PAUSE: Duration = Duration::from_secs(60);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_secs(60);
 
 impl State {
     /// Whether a device has retired as many pickups as it has had. That shows with no ticket opened.
@@ -195,12 +195,16 @@ impl Space {
     pub(crate) async fn sweep_retired_pickups(&self, store: StoreId) -> Result<()> {
         let devices = self.with(|state| {
             let several = state.roster.devices.iter().filter(|(_, device)| device.pickups > 1);
-            let devices = several.map(|(id, _)| id).chain(state.roster.retired.keys());
-            BTreeSet::from_iter(devices.filter(|id| !state.standing.revoked.contains(id)).copied())
+            let devices = several.map(|(id, _)| id).chain(state.roster.retired.keys()).copied();
+            let devices = devices.chain(state.shedders());
+            BTreeSet::from_iter(devices.filter(|id| !state.standing.revoked.contains(id)))
         });
         let mut tickets = Vec::new();
         for device in devices {
-            tickets.extend(self.retired_among(device, &self.tickets(device)?.1));
+            let mut all = self.tickets(device)?.1;
+            tickets.extend(self.retired_among(device, &all));
+            all.retain(|it| self.with(|state| state.shed_homes(device, it)).contains(&store));
+            tickets.extend(all);
         }
         let names = Vec::from_iter(tickets.iter().filter_map(|ticket| {
             Some(ticket.share_name(ticket.homes.iter().position(|home| *home == store)?))

@@ -129,14 +129,19 @@ impl Space {
         for from in destroyed.iter().filter(|it| !self.reach.existing(&it.homes).is_empty()) {
             // Enough stores to include one of any that could open a pickup beside this one.
             let is_all = everywhere || read_quorum(from.homes.len()) == 1;
-            looks.push((from, &from.homes, if is_all { Need::All } else { Need::Quorum }));
+            let (shed, mut homes) =
+                (self.with(|it| it.shed_homes(device, from)), from.homes.clone());
+            homes.retain(|home| everywhere || !shed.contains(home));
+            looks.push((from, homes, if is_all { Need::All } else { Need::Quorum }));
         }
         let rehoused = destroyed.iter().filter(|it| it.homes != top.stratum.homes);
-        looks.extend(rehoused.chain(&others).map(|from| (from, &top.stratum.homes, Need::Quorum)));
+        looks.extend(
+            rehoused.chain(&others).map(|from| (from, top.stratum.homes.clone(), Need::Quorum)),
+        );
         let mut walks = Vec::new();
-        for (from, homes, need) in looks {
+        for (from, homes, need) in &looks {
             let ways = self.ways_from(device, from).into_iter();
-            walks.extend(ways.map(|way| self.walk_way(device, way, homes, need)));
+            walks.extend(ways.map(|way| self.walk_way(device, way, homes, *need)));
         }
         let walks = try_concurrently(WALKS_AT_ONCE, walks).await?;
         let is_cut_short = walks.iter().any(|it| it.is_cut_short);

@@ -158,7 +158,7 @@ impl Space {
                 return Ok(());
             }
         }
-        self.note_sole_edition(id, version.id, number).await
+        self.note_sole_edition(ticket, version.id, number).await
     }
 
     /// Fails if another keeper has finished a different edition since this one was begun.

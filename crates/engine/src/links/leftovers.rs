@@ -68,14 +68,28 @@ impl Space {
         }
     }
 
-    /// Notes that no store has anything of a link but this edition.
+    /// Notes that no store has anything of a link but this edition, unless one may be another place.
     #[boxed]
     pub(super) async fn note_sole_edition(
         &self,
-        id: LinkId,
+        ticket: &Ticket,
         version: VersionId,
         number: u64,
     ) -> Result<()> {
+        let (id, mut stores) = (ticket.link_signer().id(), self.link_stores(ticket));
+        stores.retain(|store| self.reach.trouble(store.id).is_none());
+        let looks = Vec::from_iter(stores.iter().map(|store| self.require_own_contents(store.id)));
+        match try_concurrently(ticket.homes.len(), looks).await {
+            Err(Error::Unavailable { .. }) => {
+                self.keeper.looks_due.lock().insert(id, self.now() + PAUSE_AFTER_OUTAGE);
+                return Ok(());
+            }
+            looked => looked?,
+        };
+        self.record_sole_edition(id, version, number).await
+    }
+
+    async fn record_sole_edition(&self, id: LinkId, version: VersionId, number: u64) -> Result<()> {
         self.tell_if_blank(id, version).await?;
         let row = (Table::SoleEdition.key(id).0, Some(encode(&number)));
         Ok(self.db.write([row].into_iter().collect(), false)?)
@@ -115,7 +129,10 @@ impl Space {
             let pause = match found {
                 Some(Ok(false)) => {
                     let (version, number) = kept.row.shown.unwrap_or_default();
-                    return self.note_sole_edition(kept.id, version, number).await;
+                    return match self.link_ticket(kept) {
+                        Some(ticket) => self.note_sole_edition(&ticket, version, number).await,
+                        None => self.record_sole_edition(kept.id, version, number).await,
+                    };
                 }
                 Some(Ok(true)) => {
                     self.edit_link(kept.id, |row| row.unswept = true)?;
@@ -134,6 +151,10 @@ impl Space {
         let Some(ticket) = self.link_ticket(kept) else { return Ok(false) };
         let stores = self.link_stores(&ticket);
         let Some(latest) = self.read_head(&ticket).await? else { return Ok(!stores.is_empty()) };
+        // This device's edition may have gone to another place.
+        if kept.row.shown.is_some_and(|(_, number)| latest.number < number) {
+            return Ok(true);
+        }
         let looks = stores.iter().map(|store| self.holds_more_than(&ticket, &latest, store.id));
         // This device's deletions may have taken parts of another keeper's edition.
         Ok(try_concurrently(ticket.homes.len(), looks).await?.contains(&true)

@@ -13,13 +13,17 @@ use crate::{
 const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
 
+const BLANK_AND_REMOVED: &str = "it was found empty, as if its disk were not mounted, so deleting there proves \
+    nothing; mount that and have an admin run `cranny store restored FOLDER URL`, or if it was wiped, \
+    `cranny store destroyed FOLDER URL`";
+
 const NO_PICKUP: &str = "it shows nothing of that device, as if its disk were not mounted; mount that, or if it was \
     wiped, run `cranny store destroyed FOLDER URL`";
 
 impl Error {
     /// Whether a store answers, and may be another place.
     pub(crate) fn is_blank_place(&self) -> bool {
-        matches!(self, Self::Unavailable { cause, .. } if cause.message == BLANK)
+        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED].contains(&&*cause.message))
     }
 }
 
@@ -30,27 +34,30 @@ impl Space {
         if self.is_sole_home(store) {
             return Ok(());
         }
-        let mut is_blank = false;
-        if self.top().stratum.stores.contains(&store) {
-            is_blank = self.judge_place(store).await?.sight == Sight::Blank;
-            if !is_blank && self.serves_intact::<()>(store, &self.caveat(store)).await? {
-                // Whoever has refilled the place has said so first, if the format lets it.
-                is_blank = !self.with(State::takes_remarks);
-                self.read_saved().await?;
-            }
+        let is_blank = self.judge_place(store).await?.sight == Sight::Blank;
+        let is_in_use = self.top().stratum.stores.contains(&store);
+        if !is_blank
+            && is_in_use
+            && self.with(State::takes_remarks)
+            && self.serves_caveat(store).await?
+        {
+            // Whoever has refilled the place has said so first.
+            self.read_saved().await?;
         }
         if !is_blank && self.with(|state| state.suspicions_of(store, Fault::Blank).is_empty()) {
             self.place_checks.unproven.lock().remove(&store);
             return Ok(());
         }
         self.note_unproven(store);
-        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: BLANK.into() };
+        let message = if is_in_use { BLANK } else { BLANK_AND_REMOVED }.into();
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
         Err(Error::Unavailable { url: self.reach.url(store), cause })
     }
 
     /// Those of a pickup's `homes` on which a cut-off may count, if they are as many as `needed`.
     ///
-    /// A removed store has no sign, and is known only by the share or notice of a device's latest pickup.
+    /// A removed store is known by the pickup's share or notice, or by its keepsake. With none to expect, only
+    /// the latest pickup is asked for, since the device deletes its earlier ones.
     #[boxed]
     pub(crate) async fn homes_to_count_on(
         &self,
@@ -60,12 +67,19 @@ impl Space {
         needed: usize,
     ) -> Result<Vec<StoreId>> {
         let (top, vacated) = (self.top(), self.with(State::vacated_stores));
-        let (mut counted, removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
+        let (mut counted, mut removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
             top.stratum.stores.contains(home)
                 || vacated.contains(home)
                 || self.with(|state| state.places.vouched.contains(home))
         });
-        if removed.is_empty() || self.unretired_tickets(device)?.last() != Some(ticket) {
+        if removed.is_empty() {
+            return Ok(homes);
+        }
+        if self.unretired_tickets(device)?.last() != Some(ticket) {
+            let is_unmarked = |home: &mut StoreId| !self.with(|it| it.expects_a_keepsake_on(*home));
+            counted.extend(removed.extract_if(.., is_unmarked));
+        }
+        if removed.is_empty() {
             return Ok(homes);
         }
         let is_spare = counted.len() >= needed;
@@ -94,7 +108,11 @@ impl Space {
         let holds = |name| self.reach.holds(home, name, Traffic::Control);
         // A full store takes no notice, and a pass may be made again.
         let was_seen = seen.lock().contains(&share);
-        if was_seen || holds(share).await? || holds(ticket.notice().name).await? {
+        if was_seen
+            || holds(share).await?
+            || holds(ticket.notice().name).await?
+            || self.serves_keepsake(home).await?
+        {
             seen.lock().insert(share);
             return Ok(home);
         }
@@ -118,6 +136,10 @@ impl Space {
             Sight::Blank => self.put_caveat(store).await,
             _ => Ok(()),
         }
+    }
+
+    pub(super) async fn serves_caveat(&self, store: StoreId) -> Result<bool> {
+        self.serves_intact::<()>(store, &self.caveat(store)).await
     }
 
     pub(super) async fn put_caveat(&self, store: StoreId) -> Result<()> {

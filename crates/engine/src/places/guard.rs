@@ -43,12 +43,16 @@ pub(crate) struct PlaceChecks {
     pub(super) unproven: Mutex<BTreeSet<StoreId>>,
     /// The shares by which removed stores have been known.
     pub(super) shares_seen: Mutex<BTreeSet<Name>>,
+    /// The removed stores that have taken a keepsake.
+    pub(super) keepsakes: Mutex<BTreeSet<StoreId>>,
 }
 
 #[derive(Default)]
 struct Outcome {
     is_right: bool,
     until: Duration,
+    /// It speaks for the puts that had ended before this.
+    covers: Duration,
 }
 
 impl PlaceChecks {
@@ -61,14 +65,19 @@ impl Space {
     /// Has every put and delete wait for [`Self::require_right_place`].
     pub(crate) fn guard_logins(&self) {
         let space = self.downgrade();
-        self.reach.guard_writes(Box::new(move |store| {
+        self.reach.guard_writes(Box::new(move |store, since| {
             let space = space().ok_or(Error::Closed);
-            Box::pin(async move { space?.require_right_place(store).await })
+            Box::pin(async move { space?.require_place_since(store, since).await })
         }));
     }
 
     #[boxed]
     pub(crate) async fn require_right_place(&self, store: StoreId) -> Result<()> {
+        self.require_place_since(store, None).await
+    }
+
+    /// A look from before `since` does not count.
+    async fn require_place_since(&self, store: StoreId, since: Option<Duration>) -> Result<()> {
         if self.reach.env.own_credentials.is_empty() && !self.reach.is_content_only(store) {
             return Ok(());
         }
@@ -88,14 +97,15 @@ impl Space {
         };
         let turn = self.place_checks.of(store);
         let mut outcome = turn.lock().await;
-        if self.now() >= outcome.until {
+        let began = self.now();
+        if began >= outcome.until || since.is_some_and(|it| it > outcome.covers) {
             let is_right = match &login {
                 Some(own) => self.is_same_place(own).await?,
                 None => {
                     self.takes_saves(store, outcome.is_right || outcome.until.is_zero()).await?
                 }
             };
-            *outcome = Outcome { is_right, until: self.now() + RECHECK_PAUSE };
+            *outcome = Outcome { is_right, until: self.now() + RECHECK_PAUSE, covers: began };
         }
         if outcome.is_right {
             return Ok(());
@@ -115,7 +125,8 @@ impl Space {
     pub(super) async fn trust_until_marker_shows(&self, store: StoreId) {
         if let Some(spec) = self.reach.spec(store).filter(|it| it.content_only) {
             let until = self.now() + spec.staleness + RECHECK_PAUSE;
-            *self.place_checks.of(store).lock().await = Outcome { is_right: true, until };
+            *self.place_checks.of(store).lock().await =
+                Outcome { is_right: true, until, covers: until };
         }
     }
 

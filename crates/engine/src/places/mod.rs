@@ -1,11 +1,13 @@
 //! Telling a space's store from another place. Any empty folder acknowledges every put and deletion.
 //!
-//! A store is known by its *signs*: an epoch's marker, or this admin's count. Any writer or reader puts
-//! other objects wherever its URL leads. A sign is put only after [a look](Space::look_at_place), so a place
-//! that had none is [suspected](crate::state::places) before a refill makes it look like the store.
+//! A store is known by its *signs*: an epoch's marker, this admin's count, or a [keepsake](keepsakes).
+//! Any writer or reader puts other objects wherever its URL leads. A sign is put only after
+//! [a look](Space::look_at_place), so a place that had none is [suspected](crate::state::places) before a
+//! refill makes it look like the store.
 
 mod claims;
 mod guard;
+mod keepsakes;
 mod sameness;
 
 use bytes::Bytes;
@@ -61,9 +63,13 @@ impl Glimpse {
 }
 
 impl State {
-    /// The common move deletes a removed store's markers. A lender knows it by its count after that.
+    /// The common move deletes a removed store's markers. It is known by its keepsake or a count after that.
     fn expects_a_sign_on(&self, store: StoreId) -> bool {
-        self.is_live_store(store) || self.lends_from(store) && self.restores.has_count_on(store)
+        // Its user may wipe one that is vacated.
+        let is_kept = || self.lends_from(store) || !self.vacated_stores().contains(&store);
+        self.is_live_store(store)
+            || self.restores.has_count_on(store) && is_kept()
+            || self.expects_a_keepsake_on(store)
     }
 
     /// The live epochs, or the emptied ones, that have used a store, newest first.
@@ -184,6 +190,8 @@ impl Space {
                 Err(error) if error.is_full() => {}
                 put => return put,
             }
+        } else if self.leave_keepsake(store).await? {
+            return Ok(());
         }
         if self.with(|state| state.restores.has_count_on(store)) {
             Ok(())
@@ -251,15 +259,25 @@ impl Space {
         }
         // A tag is put before any sign, so it is asked for last.
         let has_sign = self.serves_a_sign(store).await?;
+        let hidden = own.map(|secret| tag_name(&self.hidden_tag(secret)));
         let own = own.map(|secret| tag_name(&tag_bytes(secret)));
         let mut names = Vec::from_iter(own.filter(|_| is_suspect));
         names.extend(told.iter().map(|it| it.tag));
+        // A thief can erase a tag that has been told.
+        names.extend(hidden.filter(|_| told.iter().any(|it| Some(it.tag) == own)));
         for name in names {
             let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
             if self.reach.promptly(store, get).await?.is_some_and(|it| tag_name(&it) == name) {
                 let has_own_tag = own == Some(name);
                 return Ok(Glimpse { sight: Sight::Blank, has_own_tag, has_tag: true });
             }
+        }
+        // An older format has no remarks, so only the caveat tells of a place that another admin has refilled.
+        if has_sign
+            && self.with(|state| !state.takes_remarks() && !state.has_spent_tag(store))
+            && self.serves_caveat(store).await?
+        {
+            return Ok(Glimpse { sight: Sight::Blank, has_own_tag: false, has_tag: true });
         }
         let shown = if is_suspect { Sight::Back } else { Sight::Space };
         Ok(Glimpse { sight: if has_sign { shown } else { Sight::Blank }, ..Glimpse::SPACE })
@@ -274,7 +292,9 @@ impl Space {
             }
             Ok::<_, Error>(false)
         };
+        // A keepsake is put before the markers go, so it is asked for after them.
         Ok(shows_a_marker(true).await?
+            || self.serves_keepsake(store).await?
             || self.serves_intact::<u64>(store, &self.keys.store_count()).await?
             || shows_a_marker(false).await?)
     }
@@ -305,6 +325,11 @@ impl Space {
         answers.iter().filter(|it| **it == Some(Ok(false))).count() >= write_quorum(answers.len())
     }
 
+    /// A second tag, which only this device can name, even once the first has been read.
+    fn hidden_tag(&self, secret: Name) -> Bytes {
+        tag_bytes(self.keys.trial(secret).name)
+    }
+
     async fn suspect_blank(&self, store: StoreId) -> Result<()> {
         self.reach.rare("a store showed nothing of the space");
         let (fresh, nonce) = (Name::random(&mut self.rng()), self.rng().random());
@@ -323,10 +348,13 @@ impl Space {
             Ok(Some(state.places.tags[&store])
                 .filter(|_| !state.is_kit() && state.is_acting_admin()))
         })?;
-        let Some(tag) = tag.map(tag_bytes) else { return Ok(()) };
-        let puts = async {
-            self.put_caveat(store).await?;
+        let Some(secret) = tag else { return Ok(()) };
+        let put = async |tag: Bytes| {
             self.reach.put(&Cover::READ_LEASE, store, tag_name(&tag), tag, Traffic::Control).await
+        };
+        let puts = async {
+            tokio::try_join!(biased; self.put_caveat(store), put(self.hidden_tag(secret)))?;
+            put(tag_bytes(secret)).await
         };
         match puts.await {
             // A full store takes no sign either, and must not hold up a cut-off.

@@ -59,8 +59,9 @@ impl Cover {
     }
 }
 
-/// Says whether this device may put and delete on a store.
-pub(crate) type WriteGuard = Box<dyn Fn(StoreId) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+/// Says whether this device may put and delete on a store, by a look that is no older than the moment, if any.
+pub(crate) type WriteGuard =
+    Box<dyn Fn(StoreId, Option<Duration>) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 
 impl Reach {
     /// Has every later put and delete pass `guard` first.
@@ -70,8 +71,18 @@ impl Reach {
 
     #[boxed]
     pub async fn may_write(&self, store: StoreId) -> Result<()> {
+        self.ask_guard(store, None).await
+    }
+
+    /// The same by a new look, which speaks for the puts that have ended.
+    #[boxed]
+    pub async fn may_still_write(&self, store: StoreId) -> Result<()> {
+        self.ask_guard(store, Some(self.now())).await
+    }
+
+    async fn ask_guard(&self, store: StoreId, since: Option<Duration>) -> Result<()> {
         let Some(guard) = self.write_guard.get() else { return Ok(()) };
-        match guard(store).await {
+        match guard(store, since).await {
             Err(Error::Unavailable { cause, .. }) => self.record(store, Err(cause)),
             outcome => outcome,
         }

@@ -144,6 +144,7 @@ impl Space {
         let _needed = self.reach.need(store);
         self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control).await?;
         self.refresh().await?;
+        self.renew_keepsake(store).await?;
         self.tend().await?;
         if self.with(State::unswept_stores).contains(&store) {
             self.sweep_store(store, Search::Markers, &[]).await?;

@@ -253,15 +253,17 @@ impl Space {
         ticket: &Ticket,
         everywhere: bool,
     ) -> Result<Removal> {
-        let homes = self.reach.existing(&ticket.homes);
+        let (mut homes, mut quorum) =
+            (self.reach.existing(&ticket.homes), write_quorum(ticket.homes.len()));
+        let shed = self.with(|state| state.shed_homes(device, ticket));
+        if !everywhere && shed.len() < quorum {
+            homes.retain(|home| !shed.contains(home));
+            quorum -= shed.len();
+        }
         if homes.is_empty() {
             return Ok(Removal { deleted: Vec::new(), has_notice: true });
         }
-        let needed = if everywhere {
-            homes.len()
-        } else {
-            write_quorum(ticket.homes.len()).min(homes.len())
-        };
+        let needed = if everywhere { homes.len() } else { quorum.min(homes.len()) };
         let homes = match everywhere {
             true => homes,
             false => self.homes_to_count_on(device, ticket, homes, needed).await?,

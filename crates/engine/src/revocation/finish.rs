@@ -272,7 +272,7 @@ impl Space {
             let next = state.job_after(job).map(Fact::Clear);
             let seen = state.tell_of_full_look(&job.from.iter().copied().collect());
             let words = vouched.into_iter().chain(seen.filter(|_| job.moves));
-            let words = words.chain(state.untold_suspicions());
+            let words = words.chain(state.untold_suspicions()).chain(self.untold_keepsakes(state));
             Ok(Draft::from(Vec::from_iter(words.chain([cleared]).chain(next))))
         };
         let then = |state: &mut State, update: &mut Update| state.expect_latecomers(update, job);

@@ -296,6 +296,7 @@ impl Space {
         if !spared.is_empty() {
             self.secure_commit().await?;
         }
+        self.renew_keepsake(store).await?;
         self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await?;
         names.push(stratum.key.marker().name.into());
         Ok(names)

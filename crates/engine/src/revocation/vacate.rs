@@ -23,6 +23,16 @@ const PICKUPS_AT_ONCE: usize = 32;
 const LOOKS_AT_ONCE: usize = 64;
 
 impl State {
+    /// The stores that were homes, and that are neither in use nor destroyed.
+    fn removed_homes(&self) -> BTreeSet<StoreId> {
+        let top = &self.standing.top.stratum;
+        let is_left = |home: &StoreId| {
+            let spec = self.standing.stores.get(home);
+            !top.stores.contains(home) && spec.is_some_and(|it| it.state != StoreState::Destroyed)
+        };
+        self.epochs.strata.values().flat_map(|it| &it.homes).copied().filter(is_left).collect()
+    }
+
     /// The removed stores that this admin has yet to clear, and whose epochs are empty. Only lenders
     /// know what a vault has left on one.
     fn stores_to_vacate(&self) -> Vec<StoreId> {
@@ -186,18 +196,22 @@ impl Space {
 
     async fn vacate_store(&self, store: StoreId) -> Result<()> {
         self.hear_of_retirements_from(store).await?;
-        let Some(pickups) = self.pickups_on(store)? else { return Ok(()) };
+        let Some(shares) = self.shares_on(store)? else { return Ok(()) };
         if !self.answers(store).await {
             return Ok(());
         }
         let _needed = self.reach.need(store);
-        if !self.clear_links_off(store).await? {
+        self.require_own_contents(store).await?;
+        let kept = shares.iter().filter(|(_, is_kept)| *is_kept);
+        let looks =
+            Vec::from_iter(kept.map(|(name, _)| self.reach.holds(store, *name, Traffic::Move)));
+        if try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true)
+            || !self.clear_links_off(store).await?
+        {
             return Ok(());
         }
-        let shares = Vec::from_iter(pickups.iter().filter_map(|ticket| {
-            Some((store, ticket.share_name(ticket.homes.iter().position(|it| *it == store)?)))
-        }));
-        self.clear_shares(store, shares).await?;
+        self.clear_shares(store, shares.into_iter().map(|(name, _)| (store, name)).collect())
+            .await?;
 
         // The move rests on its helpers' word, and any of them may be revoked later.
         let (stores, pieces) = (BTreeSet::from([store]), all_pieces());
@@ -211,6 +225,7 @@ impl Space {
             }
         }
         self.sweep_batches(&self.with(|state| state.standing.emptied.clone()), &[store]).await?;
+        self.require_own_contents(store).await?;
         self.note_of_store(Note(store, Word::Vacated))?;
         self.save_notes().await
     }
@@ -220,28 +235,55 @@ impl Space {
     async fn hear_of_retirements_from(&self, store: StoreId) -> Result<()> {
         let mut users =
             self.with(|state| Vec::from_iter(state.active().filter(|id| *id != self.me)));
-        users.retain(|id| {
-            let is_on_store = |all: Vec<Ticket>| all.iter().any(|it| it.homes.contains(&store));
-            self.is_resident() && self.unretired_tickets(*id).is_ok_and(is_on_store)
-        });
+        users.retain(|id| self.is_resident() && self.has_share_on(*id, store) == Ok(true));
         self.scan(self.with(|state| state.logs_of(users)), Need::Quorum).await
     }
 
-    /// Every pickup with a share on a store. There is no answer while a device that is in has not retired
-    /// one, for it may need that share as soon as another store fails, or while a ticket does not open.
-    fn pickups_on(&self, store: StoreId) -> Result<Option<Vec<Ticket>>> {
-        let is_on_store = |ticket: &Ticket| ticket.homes.contains(&store);
-        let mut pickups = Vec::new();
+    /// The pickups on a store that a device has not retired, each with whether it has announced a later one.
+    fn unretired_on(&self, device: DeviceId, store: StoreId) -> Result<Vec<(Ticket, bool)>> {
+        let tickets = self.unretired_tickets(device)?;
+        let is_earlier = |ticket: &Ticket| tickets.last() != Some(ticket);
+        let on_store = tickets.iter().filter(|it| it.homes.contains(&store));
+        Ok(on_store.map(|it| (it.clone(), is_earlier(it))).collect())
+    }
+
+    fn has_share_on(&self, device: DeviceId, store: StoreId) -> Result<bool> {
+        Ok(!self.unretired_on(device, store)?.is_empty())
+    }
+
+    /// Whether a removed store waits for the older epochs to close. Until then no pickup leaves it, and
+    /// it is not cleared.
+    pub(crate) fn has_homes_to_leave(&self) -> bool {
+        let (former, vacated, has_vault, devices) = self.with(|state| {
+            let former = state.removed_homes();
+            let devices = Vec::from_iter(state.active().filter(|_| !former.is_empty()));
+            (former, state.vacated_stores(), state.has_vault(), devices)
+        });
+        former.into_iter().any(|store| {
+            !has_vault && !vacated.contains(&store)
+                || devices.iter().any(|id| self.has_share_on(*id, store) != Ok(false))
+        })
+    }
+
+    /// Every share that a pickup has had on a store, each with whether its device has to have deleted it. A
+    /// device keeps an earlier pickup for its backups if a released program left no forward, but not on this store.
+    ///
+    /// There is no answer while a device that is in has its latest pickup there, for it may need that share as
+    /// soon as another store fails, or while a ticket does not open.
+    fn shares_on(&self, store: StoreId) -> Result<Option<Vec<(Name, bool)>>> {
+        let mut shares = Vec::new();
         for device in self.with(|state| Vec::from_iter(state.roster.devices.keys().copied())) {
             let (count, tickets) = self.tickets(device)?;
             let is_in = self.with(|state| !state.standing.revoked.contains(&device));
-            if tickets.len() < count
-                || is_in && self.unretired_tickets(device)?.iter().any(is_on_store)
-            {
+            let kept = if is_in { self.unretired_on(device, store)? } else { Vec::new() };
+            if tickets.len() < count || kept.iter().any(|(_, is_earlier)| !is_earlier) {
                 return Ok(None);
             }
-            pickups.extend(tickets.into_iter().filter(is_on_store));
+            shares.extend(tickets.iter().filter_map(|ticket| {
+                let index = ticket.homes.iter().position(|it| *it == store)?;
+                Some((ticket.share_name(index), kept.iter().any(|(it, _)| it == ticket)))
+            }));
         }
-        Ok(Some(pickups))
+        Ok(Some(shares))
     }
 }

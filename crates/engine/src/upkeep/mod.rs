@@ -17,7 +17,6 @@ mod witness;
 
 use std::{collections::BTreeMap, time::Duration};
 
-use cranny_format::epoch::StoreState;
 use parking_lot::Mutex;
 
 pub(crate) use self::compact::Verdict;
@@ -435,7 +434,6 @@ impl Space {
             let urgent = state.owes_move()
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
-                || state.has_former_homes()
                 || state.local.trim
                 // The kit closes nothing, and no pickup moves until someone does.
                 || state.acting_admins().all(|admin| admin != state.standing.top.issuer)
@@ -451,6 +449,9 @@ impl Space {
                 && !state.authority.is_forked
                 && (urgent && state.standing.open.len() > 1 || owes_job || owes_sweep)
         };
+        let could_close = |state: &State| {
+            state.is_acting_admin() && !state.authority.is_forked && state.standing.open.len() > 1
+        };
         let as_revoker = |state: &State| {
             !state.cuts_owed().is_empty()
                 || !state.marks_to_state().is_empty()
@@ -459,6 +460,7 @@ impl Space {
         };
         Ok(self.owes_decision()
             || self.with(|state| as_admin(state) || as_revoker(state) || state.owes_rescue())
+            || self.with(could_close) && self.has_homes_to_leave()
             || self.with(|state| state.chains.is_stranded())
             || self.with(State::holds_up_done)
             || self.owes_archive_check() || !self.is_resident() && self.owes_omissions()
@@ -546,17 +548,6 @@ impl State {
         let is_stuck = self.authority.is_forked || self.is_abandoned() || !self.standing.is_clean();
         let may_take_over = self.is_acting_admin() && self.standing.open.len() > 1 && !is_stuck;
         may_take_over || !self.undrained().is_empty()
-    }
-
-    /// Whether pickups may have to leave a store before it is switched off. They move only while no
-    /// older epoch is open.
-    fn has_former_homes(&self) -> bool {
-        let top = &self.standing.top.stratum;
-        let is_left = |home| {
-            let spec = self.standing.stores.get(home);
-            !top.stores.contains(home) && spec.is_some_and(|it| it.state != StoreState::Destroyed)
-        };
-        self.epochs.strata.values().flat_map(|it| &it.homes).any(is_left)
     }
 }
 

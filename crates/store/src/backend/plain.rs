@@ -8,6 +8,7 @@ use hyper::{
     Method,
     header::{AUTHORIZATION, HeaderName, HeaderValue},
 };
+use parking_lot::Mutex;
 
 use super::{
     Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web,
@@ -16,7 +17,7 @@ use super::{
     web::{self, Endpoint},
 };
 use crate::{
-    http::{Client, Reply, Request, Terms},
+    http::{Client, Reply, Request, Terms, is_page},
     witness::Witness,
 };
 
@@ -27,11 +28,17 @@ pub(crate) const LABEL_HEADER: HeaderName = HeaderName::from_static("cranny-lab"
 /// A cache on the way would give an earlier value, or none.
 pub(crate) const FRESH_HEADER: HeaderName = HeaderName::from_static("cranny-fresh");
 
+/// How many objects are remembered by which a store can be known again, and the size of the largest.
+const SERVED_MAX: usize = 4;
+const SMALL_BYTES: usize = 64 << 10;
+
 pub(super) struct Plain {
     endpoint: Endpoint,
     token: String,
     accent: Accent,
     witness: Witness,
+    /// The small objects that it has served last, newest first.
+    served: Mutex<Vec<String>>,
     labels: [Option<HeaderValue>; 5],
 }
 
@@ -44,6 +51,7 @@ impl Plain {
             token: token.to_owned(),
             accent: Accent::default(),
             witness: Witness::default(),
+            served: Mutex::default(),
             labels,
         }
     }
@@ -62,18 +70,34 @@ impl Plain {
     }
 
     /// Fails unless a bare "not found" was the store's. A gateway with no route says the same to a
-    /// deletion, and no store does.
+    /// deletion, and no store does. Or it refuses that, as a proxy that only reads does too, which then
+    /// has to serve some object.
     async fn confirm_absence(&self, reply: &Reply, traffic: Traffic) -> Result<(), Failure> {
         if self.accent.is_marked() {
             return Err(web::failure(reply));
         }
         let trial = async {
-            match self.exchange(&random_key(), &Verb::Delete, traffic).await?.status.as_u16() {
-                200 | 404 => Err(web::failure(reply).error),
-                _ => Ok(()),
-            }
+            let deletion = self.exchange(&random_key(), &Verb::Delete, traffic).await?;
+            let is_store = match deletion.status.as_u16() {
+                200 | 404 => false,
+                204 | 401 | 403 | 429 => true,
+                _ => self.serves_again(traffic).await?,
+            };
+            is_store.then_some(()).ok_or_else(|| web::failure(reply).error)
         };
         Ok(self.witness.share(traffic, trial).await?)
+    }
+
+    /// Whether one of the small objects that were served last is served still.
+    async fn serves_again(&self, traffic: Traffic) -> Result<bool, StoreError> {
+        let keys = self.served.lock().clone();
+        for key in keys {
+            let reply = self.exchange(&key, &Verb::Get { limit: SMALL_BYTES }, traffic).await?;
+            if is_small_object(&reply) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     async fn undeletes(&self, power: Power) -> Result<bool, Failure> {
@@ -107,6 +131,12 @@ impl Backend for Plain {
             Box::pin(self.confirm_absence(&reply, traffic)).await?;
             // The route may have come back in between.
             reply = self.exchange(key, verb, traffic).await?;
+        }
+        if matches!(verb, Verb::Get { .. }) && !self.accent.is_marked() && is_small_object(&reply) {
+            let mut served = self.served.lock();
+            served.retain(|it| it != key);
+            served.insert(0, key.to_owned());
+            served.truncate(SERVED_MAX);
         }
         self.interpret(verb, reply)
     }
@@ -181,6 +211,12 @@ impl Presigning for Plain {
             _ => Err(web::failure(&reply)),
         }
     }
+}
+
+fn is_small_object(reply: &Reply) -> bool {
+    reply.status.as_u16() == 200
+        && (1..=SMALL_BYTES).contains(&reply.body.len())
+        && !is_page(&reply.headers)
 }
 
 /// It leaves out the prefix, which a proxy may change. Nobody but its signer can name the object anyway.

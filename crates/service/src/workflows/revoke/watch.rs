@@ -247,7 +247,8 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &Text) -> Failure {
              The request is remembered: reconnect, then run this again or `cranny sync`."
         }
         Some(space) if space.stage == Stage::Pending => {
-            "That device may still fetch documents. The request is remembered: reconnect, then run this again or `cranny sync`."
+            "That device may still fetch documents. The request is remembered: reconnect, then run this again or `cranny sync`. \
+             If a store that is out is gone for good, an admin can say so with `cranny store destroyed`."
         }
         _ if short.iter().any(|space| !space.undecided.is_empty()) => {
             "It let other devices in lately. Run this again with --since WHEN; `--since now` keeps them all."
