@@ -147,8 +147,8 @@ impl Space {
         }
         let spells = self.reach.short_spells(&state.standing.top.stratum.homes);
         let short_at = self.reach.short_at(&state.standing.top.stratum.homes);
-        if short_at.is_some_and(|at| self.now() < at + PROMISE) && spells >= SHORTAGES_WORTH_TELLING
-        {
+        let is_limit = spells >= SHORTAGES_WORTH_TELLING || self.reach.are_homes_rationed();
+        if is_limit && short_at.is_some_and(|at| self.now() < at + PROMISE) {
             warnings.push(Warning::TooFewRequests(state.active().count()));
         }
         if self.awaits_lender(state) {

@@ -380,10 +380,12 @@ impl Client {
     async fn hedge_due(&self, traffic: Traffic, limit: usize) {
         let delay = self.get_time(traffic, limit).lock().unusual();
         if let Some(delay) = delay.filter(|_| self.may_hedge) {
-            let shortages = self.shortages();
+            let before = (self.shortages(), self.throttlings());
             sleep(delay.max(HEDGE_DELAY_MIN)).await;
             let spend = |credit: u32| credit.checked_sub(GETS_PER_HEDGE);
-            if self.shortages() == shortages
+            // One that sits out a pause is not slow.
+            if (self.shortages(), self.throttlings()) == before
+                && self.pacer.allowance.pressure().pause_left().is_zero()
                 && !self.pacer.is_crowded(traffic, limit)
                 && !self.pacer.allowance.pressure().is_rationed()
                 && self.hedge_credit.fetch_update(Relaxed, Relaxed, spend).is_ok()

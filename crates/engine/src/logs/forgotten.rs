@@ -158,6 +158,7 @@ impl Space {
         let before = std::mem::replace(&mut self.state.lock().doubts.forgotten, forgotten);
         if before != forgotten {
             self.state.lock().doubts.told_of = None;
+            self.reach.note_trouble();
             self.reach.announce_change();
         }
         let (read, is_known) = (&read, &is_known);

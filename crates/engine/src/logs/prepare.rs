@@ -48,7 +48,7 @@ impl Space {
     pub(crate) async fn give_way_to_new_keys(&self) {
         let until = self.now() + GIVE_WAY_MAX;
         while self.news.shares_sweeps()
-            && self.reach.are_homes_short()
+            && self.reach.have_homes_just_run_short()
             && self.are_keys_new()
             && self.now() < until
         {
@@ -57,7 +57,7 @@ impl Space {
     }
 
     fn is_news_pressed(&self) -> bool {
-        if !self.news.shares_sweeps() || self.reach.are_homes_at_ease() {
+        if !self.news.shares_sweeps() || self.reach.have_homes_long_sufficed() {
             return false;
         }
         let (now, usual) = (self.now(), NEWS_AGE_USUAL + 2 * self.staleness());

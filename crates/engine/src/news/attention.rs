@@ -21,7 +21,7 @@ pub(super) enum Attention {
     Background,
     /// Others may wait for it. It polls quickly while the space is active, and slows as that falls quiet.
     OnDuty,
-    /// Its user is there, so it polls quickly even in a quiet space.
+    /// Its user is there, or it has met trouble, so it polls quickly even in a quiet space.
     Present,
 }
 
@@ -65,7 +65,8 @@ impl State {
 
 impl News<'_> {
     pub(super) fn attention(&self) -> Attention {
-        if self.now() < self.kept.with(|it| it.present_until) || !self.space.is_resident() {
+        let is_used = self.now() < self.kept.with(|it| it.present_until);
+        if is_used || !self.space.is_resident() || self.is_wary() {
             Attention::Present
         } else if self.kept.is_relaying()
             || !self.space.is_caught_up()
@@ -75,5 +76,18 @@ impl News<'_> {
         } else {
             Attention::Background
         }
+    }
+
+    /// Whether a poll has lately failed, a home has gone out, come back or lost a share, or the keys have
+    /// changed or been forgotten. What follows any of those can take the time that a rest leaves.
+    fn is_wary(&self) -> bool {
+        let troubled_at = self.reach.troubled_at(&self.space.top().stratum.homes);
+        let is_troubled = troubled_at.is_some_and(|at| self.now() < at + PRESENT_FOR);
+        is_troubled && self.can_afford_slack()
+    }
+
+    /// Whether more polls would bring news sooner. Where requests are scarce they would hold it up.
+    pub(super) fn can_afford_slack(&self) -> bool {
+        !self.with(State::is_crowd) && !self.kept.shares_sweeps() && self.reach.are_homes_at_ease()
     }
 }

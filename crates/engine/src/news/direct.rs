@@ -53,7 +53,8 @@ impl News<'_> {
             listener.watch_until = None;
         }
         Ok(if is_large {
-            own_sweep_pause(devices, self.news_delay() + pace::tail(self.reach.mean_latency()) / 2)
+            let tail = pace::tail(self.reach.mean_latency());
+            own_sweep_pause(devices, self.delay_with_slack() + tail / 2)
         } else if rests {
             self.longest_rest()
         } else {

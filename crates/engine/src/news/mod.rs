@@ -229,6 +229,10 @@ impl News<'_> {
     #[boxed]
     pub(crate) async fn poll(&self) -> Result<()> {
         let listener = &mut *self.kept.listener.lock().await;
+        self.poll_as(listener).await.inspect_err(|_| self.reach.note_trouble())
+    }
+
+    async fn poll_as(&self, listener: &mut Listener) -> Result<()> {
         if listener.epoch.is_none() {
             self.leases.recheck_epoch().await?;
             self.space.look_for_closings().await?;
@@ -306,7 +310,7 @@ impl News<'_> {
 
     fn idle_pause(&self, listener: &Listener, began: Duration) -> Duration {
         let is_large = self.with(State::headcount) > SMALL_SPACE_DEVICES;
-        let (quiet, delay) = (began.saturating_sub(listener.active_at), self.news_delay());
+        let (quiet, delay) = (began.saturating_sub(listener.active_at), self.delay_with_slack());
         let fastest = if is_large { BOARD_PAUSE } else { self.direct_pauses().0 };
         let pause = match listener.attention {
             Attention::Present if !self.is_hard_pressed() && !listener.is_thrifty() => {
@@ -323,7 +327,12 @@ impl News<'_> {
 
     /// How long after a sweep began a device that has all its news may rest.
     fn longest_rest(&self) -> Duration {
-        pace::longest_pause(self.news_delay() + pace::tail(self.reach.mean_latency()))
+        pace::longest_pause(self.delay_with_slack() + pace::tail(self.reach.mean_latency()))
+    }
+
+    /// What a pause allows for.
+    fn delay_with_slack(&self) -> Duration {
+        self.news_delay() + pace::SLACK * u32::from(self.can_afford_slack())
     }
 
     /// When a device in the background of an active space must poll again.
@@ -383,8 +392,10 @@ impl News<'_> {
     /// quick succession would keep a dead one from being replaced.
     fn notice_epoch(&self, listener: &mut Listener) {
         let (top, now) = (self.space.top().id(), self.now());
-        if listener.epoch.replace(top) == Some(top) {
-            return;
+        match listener.epoch.replace(top) {
+            Some(before) if before == top => return,
+            Some(_) => self.reach.note_trouble(),
+            None => {}
         }
         (listener.bells, listener.swept_at, listener.spares_at) = (Bells::new(), None, now);
         listener.lanes.iter_mut().for_each(|lane| lane.finished = None);

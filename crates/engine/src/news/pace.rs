@@ -64,6 +64,8 @@ pub(super) const SCATTER_FOR: Duration = Duration::from_secs(300);
 
 /// Left, after the bell is noticed, to find a relay or become one and read the logs.
 const WAKING_TIME: Duration = millis(8_500);
+/// Left besides for a fault that comes during a pause, unless requests are scarce.
+pub(super) const SLACK: Duration = millis(3_000);
 /// Left for a device that has waited in vain for a relay to read every log itself.
 const SWEEP_TIME: Duration = millis(4_000);
 /// What a shared sweep and the put of its board usually take.

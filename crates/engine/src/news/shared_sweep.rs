@@ -26,12 +26,16 @@ use crate::{
 const DEVICES_MIN: usize = 4;
 /// Sweeps are shared until the stores have not run short for this long.
 const SHARED_FOR: Duration = Duration::from_secs(90);
+/// Stores that still refuse requests after so much sharing have a limit, and no passing fault.
+const LIMIT_SHOWS_AFTER: Duration = Duration::from_secs(15);
+/// It is taken to stand until they have refused none for this long.
+const LIMIT_STANDS_FOR: Duration = Duration::from_secs(180);
 /// A device sweeps for itself this often, in case the one that it relies on leaves a writer out.
 const TRUSTED_FOR: Duration = Duration::from_secs(240);
 
 /// Of the promise, this much goes on a sweep, on reading its board and on fetching a file.
-const DELIVERY_TIME: Duration = Duration::from_secs(17);
-const SWEEP_PAUSES: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(12)];
+const DELIVERY_TIME: Duration = Duration::from_secs(19);
+const SWEEP_PAUSES: [Duration; 2] = [Duration::from_secs(7), Duration::from_secs(11)];
 /// Readers spread their requests over this long, from when a board that is due must show.
 const READ_SPREAD: Duration = Duration::from_secs(4);
 /// The longest that they wait for it to show before they first ask.
@@ -49,6 +53,7 @@ const OWN_SWEEP_TIME_MAX: Duration = Duration::from_millis(1_500);
 
 /// This device's part in sharing sweeps.
 pub(super) struct Pool {
+    began: Duration,
     until: Duration,
     /// When it began to share, or moved to new keys.
     since: Duration,
@@ -103,19 +108,28 @@ impl State {
 impl News<'_> {
     /// Begins, prolongs or ends the sharing of sweeps, given how long a poll has taken.
     pub(super) fn reconsider_pool(&self, listener: &mut Listener, took: Duration) {
-        let (now, is_short) = (self.now(), self.reach.are_homes_short());
-        let fits = self.with(State::fits_pool);
-        let refusals = self.reach.refusals_by(&self.space.top().stratum.homes);
-        // The others rely on the sweeper, and may be short of requests where it is seldom refused.
+        let (now, is_short) = (self.now(), self.reach.have_homes_just_run_short());
+        let (fits, homes) = (self.with(State::fits_pool), &self.space.top().stratum.homes);
+        let refusals = self.reach.refusals_by(homes);
         if let Some(pool) = &mut listener.pool
             && std::mem::replace(&mut pool.refusals, refusals) != refusals
-            && pool.latest.is_some_and(|it| it.sweeper == self.space.me)
         {
-            pool.until = now + SHARED_FOR;
+            // The others rely on the sweeper, and may be short of requests where it is seldom refused.
+            if pool.latest.is_some_and(|it| it.sweeper == self.space.me) {
+                pool.until = pool.until.max(now + SHARED_FOR);
+            }
+            // Refusals that only look like chance must not keep that up for ever.
+            let latest = self.reach.short_at(homes).unwrap_or_default() + 2 * LIMIT_STANDS_FOR;
+            if now >= pool.began + LIMIT_SHOWS_AFTER {
+                let until = latest.min(now + LIMIT_STANDS_FOR);
+                pool.until = pool.until.max(until);
+                self.reach.expect_limit(homes, until);
+            }
         }
         listener.pool.take_if(|pool| !fits || !is_short && pool.until <= now);
         if fits && is_short && (listener.pool.is_some() || took >= OWN_SWEEP_TIME_MAX) {
-            let new = Pool {
+            let pool = listener.pool.get_or_insert(Pool {
+                began: now,
                 until: now,
                 since: now,
                 epoch: None,
@@ -123,8 +137,8 @@ impl News<'_> {
                 latest: None,
                 vacant_since: None,
                 refusals,
-            };
-            listener.pool.get_or_insert(new).until = now + SHARED_FOR;
+            });
+            pool.until = pool.until.max(now + SHARED_FOR);
         }
         self.kept.with(|tidings| tidings.shares_sweeps = listener.pool.is_some());
     }

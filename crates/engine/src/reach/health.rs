@@ -16,6 +16,9 @@ const BATCH_TIME: Duration = Duration::from_millis(10);
 /// A store that is out is asked seldom, and news of a save takes up to 30 s.
 const OUTAGE_NEWS_TIME: Duration = Duration::from_secs(60);
 
+/// So many failed or unanswered requests in a row are no chance.
+const MISSES_MIN: u32 = 2;
+
 /// One store's record. All moments are by the device's clock.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Health {
@@ -31,16 +34,26 @@ pub(super) struct Health {
     probed_at: Duration,
     /// When it was last unreachable.
     unreachable_at: Option<Duration>,
+    /// How many requests it has missed since its latest answer.
+    misses: u32,
+    /// When it last went out, or came back.
+    pub turned_at: Option<Duration>,
 }
 
 impl Health {
     pub fn note_answer(&mut self, sent: Duration, now: Duration) {
         self.heard_at = now;
+        if std::mem::take(&mut self.misses) >= MISSES_MIN {
+            self.turned_at = Some(now);
+        }
         (self.out_until, self.answered) = (Duration::ZERO, self.answered.max(sent));
     }
 
     pub fn note_out(&mut self, now: Duration) {
-        self.out_until = now + SHUN_FOR;
+        (self.out_until, self.misses) = (now + SHUN_FOR, self.misses.saturating_add(1));
+        if self.misses == MISSES_MIN {
+            self.turned_at = Some(now);
+        }
     }
 
     pub fn note_unreachable(&mut self, now: Duration) {

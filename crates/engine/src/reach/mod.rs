@@ -75,6 +75,7 @@ pub(crate) struct Shared {
     lease: Mutex<read_lease::ReadLease>,
     renewal: SingleFlight,
     latency: Mutex<Latency>,
+    troubled_at: Mutex<Option<Duration>>,
     large_reads: Semaphore,
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
@@ -126,6 +127,7 @@ impl Reach {
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
             latency: Mutex::default(),
+            troubled_at: Mutex::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
             changed: Signal::new(0),
@@ -227,6 +229,17 @@ impl Reach {
     /// When a store was last found unreachable.
     pub fn last_outage(&self, store: StoreId) -> Option<Duration> {
         self.with_health(store, |health| health.last_outage())
+    }
+
+    /// Notes something that can hold news up.
+    pub fn note_trouble(&self) {
+        *self.troubled_at.lock() = Some(self.now());
+    }
+
+    /// When that last happened, or one of these stores went out or came back.
+    pub fn troubled_at(&self, stores: &[StoreId]) -> Option<Duration> {
+        let turns = stores.iter().filter_map(|store| self.with_health(*store, |it| it.turned_at));
+        turns.max().max(*self.troubled_at.lock())
     }
 
     /// A store's count of [refusals](Store::refusals).

@@ -381,6 +381,7 @@ impl Reach {
             if newly_lost {
                 // A store that has lost a share has probably lost everything else too.
                 self.returned.lock().extend(&survey.lacking);
+                self.note_trouble();
                 self.announce_change();
             }
             return Ok(Share::combine(&shares, ticket.homes.len())?);

@@ -14,8 +14,9 @@ use crate::{Error, StoreError, StoreErrorKind, Traffic};
 const SHORT_FOR: Duration = Duration::from_secs(15);
 /// How long after that moment a device goes on doing without its precautions.
 const AT_EASE_AFTER: Duration = Duration::from_secs(40);
-/// The longest that it puts one off.
+/// The longest that it puts one off, and how often it thinks again.
 const REST_MAX: Duration = Duration::from_secs(300);
+const EASE_STEP: Duration = Duration::from_secs(1);
 
 /// For how long a refused renewal of the read lease is tried again, and the least pause before each try.
 const RENEWAL_PATIENCE: Duration = Duration::from_secs(15);
@@ -31,6 +32,8 @@ pub(super) struct Thrift {
     /// that refuses everything is out, and that is one run however long it lasts.
     spells: u64,
     has_answered: bool,
+    /// Until then its limit is taken to stand, although nothing is refused.
+    rationed_until: Duration,
 }
 
 impl Thrift {
@@ -61,13 +64,38 @@ impl Reach {
         moments.get(read_quorum(homes.len()) - 1).copied().flatten()
     }
 
-    /// Whether the home stores have just run short of requests.
+    /// Has these stores count as short until a moment. Refusals are rare while all devices are thrifty, and
+    /// one that took that for the end of a limit would bring the shortage back.
+    pub fn expect_limit(&self, stores: &[StoreId], until: Duration) {
+        for (_, known) in self.stores.lock().iter_mut().filter(|(id, _)| stores.contains(id)) {
+            known.thrift.rationed_until = until;
+        }
+    }
+
+    /// Whether the home stores are [expected](Self::expect_limit) to have a limit.
+    pub fn are_homes_rationed(&self) -> bool {
+        self.pickup_homes().is_some_and(|homes| homes.iter().all(|home| self.is_rationed(*home)))
+    }
+
+    fn is_rationed(&self, store: StoreId) -> bool {
+        self.stores.lock().get(&store).is_some_and(|it| self.now() < it.thrift.rationed_until)
+    }
+
+    /// Whether the home stores have few requests to spare.
     pub fn are_homes_short(&self) -> bool {
+        self.have_homes_just_run_short() || self.are_homes_rationed()
+    }
+
+    pub fn have_homes_just_run_short(&self) -> bool {
         self.homes_short_at().is_some_and(|at| self.now() < at + SHORT_FOR)
     }
 
     /// Whether they have had requests to spare for a good while.
     pub fn are_homes_at_ease(&self) -> bool {
+        self.have_homes_long_sufficed() && !self.are_homes_rationed()
+    }
+
+    pub fn have_homes_long_sufficed(&self) -> bool {
         self.homes_short_at().is_none_or(|at| self.now() >= at + AT_EASE_AFTER)
     }
 
@@ -75,9 +103,8 @@ impl Reach {
     #[boxed]
     pub async fn until_at_ease(&self) {
         let latest = self.now() + REST_MAX;
-        let end = || self.homes_short_at().map(|at| latest.min(at + AT_EASE_AFTER));
-        while let Some(end) = end().filter(|end| self.now() < *end) {
-            self.runtime().sleep_until(end).await;
+        while !self.are_homes_at_ease() && self.now() < latest {
+            self.runtime().sleep(EASE_STEP).await;
         }
     }
 
@@ -115,11 +142,11 @@ impl Reach {
         stores.iter().filter_map(|store| Some(known.get(store)?.thrift.spells)).max().unwrap_or(0)
     }
 
-    /// Whether a store has just run short of requests.
+    /// Whether a store has few requests to spare.
     pub(super) fn is_short(&self, store: StoreId) -> bool {
         self.note_shortages(store);
         let short_at = self.stores.lock().get(&store).and_then(|known| known.thrift.short_at);
-        short_at.is_some_and(|at| self.now() < at + SHORT_FOR)
+        short_at.is_some_and(|at| self.now() < at + SHORT_FOR) || self.is_rationed(store)
     }
 
     pub(super) fn note_shortages(&self, store: StoreId) {

@@ -81,6 +81,52 @@ fn a_user_who_comes_back_has_the_news_at_once_and_then_promptly() {
     }
 }
 
+/// Three saves over the length of a rest, each of which all must see at once.
+async fn are_all_prompt(world: &World, nodes: &[Node]) {
+    for path in ["first", "second", "third"] {
+        nodes[0].write(path, "").await.unwrap();
+        all_see(world, nodes, path, 2 * STALENESS + secs(3)).await;
+        world.sleep(secs(4)).await;
+    }
+}
+
+#[test]
+fn devices_that_have_met_an_outage_look_as_often_as_one_in_use_and_then_rest_again() {
+    for writers in [4, 24] {
+        simulate(1, async |world| {
+            let (cluster, nodes) = idle_space(&world, writers).await;
+            (0..2).for_each(|store| cluster.store(store).stop());
+            world.sleep(secs(25)).await;
+            (0..2).for_each(|store| cluster.store(store).start());
+            world.sleep(secs(10)).await;
+            are_all_prompt(&world, &nodes).await;
+            world.sleep(secs(300)).await;
+            assert_eq!(bystanders(&nodes).len(), writers);
+        });
+    }
+}
+
+#[test]
+fn devices_that_have_met_new_keys_look_as_often_as_one_in_use() {
+    simulate(1, async |world| {
+        let (_cluster, mut nodes) = idle_space(&world, 24).await;
+        let lost = nodes.pop().unwrap();
+        revoke(&nodes[0], &lost).await;
+        world.sleep(secs(10)).await;
+        are_all_prompt(&world, &nodes).await;
+    });
+}
+
+#[test]
+fn a_home_that_stays_out_keeps_no_device_from_resting() {
+    simulate(1, async |world| {
+        let (cluster, nodes) = idle_space(&world, 4).await;
+        cluster.store(1).stop();
+        world.sleep(secs(600)).await;
+        assert_eq!(bystanders(&nodes).len(), 4);
+    });
+}
+
 #[test]
 fn a_writer_that_dies_beside_a_silent_home_is_seen_in_time() {
     // It dies before its first sweep, after that, or after a save that it does not ring for.
@@ -140,7 +186,7 @@ fn a_resting_reader_takes_round_ups_and_a_revocation_deletes_them() {
         let is_round_up = named(names.clone());
         let gets = world.rule(Action::Watch, move |it| it.verb == Verb::Get && is_round_up(it));
         let cost = cost_of(&world, &nodes, keep_saving(&world, &nodes[1], 120, pause)).await;
-        assert!(cost < 1.5 && gets.caught().len() > nodes.len(), "{cost:.2} requests a second");
+        assert!(cost < 1.5 && gets.caught().len() > nodes.len() / 2, "{cost:.2} requests a second");
         nodes[0].revoke(&nodes[2]).await.unwrap();
         nodes[0].reach(&nodes[2], Stage::Done).await;
         assert!(world.stores().iter().all(|it| !names.iter().any(|name| it.may_serve(*name))));

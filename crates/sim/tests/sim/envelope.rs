@@ -12,6 +12,15 @@ use cranny_sim::{
 use crate::script::*;
 
 #[test]
+fn with_no_fault_news_leaves_ten_seconds_of_the_promise() {
+    let profile = StoreProfile { staleness: STALENESS, ..StoreProfile::default() };
+    for devices in [5, 20] {
+        let wait = longest_wait(0, Conditions { devices, profile, weather: Weather::Quiet });
+        assert!(wait.is_some_and(|wait| wait <= secs(20)), "{wait:?} among {devices}");
+    }
+}
+
+#[test]
 fn devices_read_the_logs_themselves_where_relays_would_be_late() {
     for (latency_ms, staleness) in [(60, 20), (1500, 8)] {
         let (latency, staleness) = (Duration::from_millis(latency_ms), secs(staleness));

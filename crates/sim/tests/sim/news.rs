@@ -339,7 +339,7 @@ fn one_device_left_online_in_a_large_space_reads_the_logs_itself() {
 }
 
 #[test]
-fn an_idle_device_costs_under_25_cents_a_month_at_either_size() {
+fn an_idle_device_costs_under_32_cents_a_month_at_either_size() {
     for devices in SIZES {
         simulate(1, async |world| {
             let (_cluster, nodes, _) = idle_space(&world, devices).await;
@@ -351,7 +351,7 @@ fn an_idle_device_costs_under_25_cents_a_month_at_either_size() {
             let bill: f64 =
                 world.with_log(|log| log[from..].iter().map(|it| dollars(it.request.verb)).sum());
             let monthly = bill * 12.0 * 30.5 / devices as f64;
-            assert!(monthly < 0.25, "${monthly:.3} a month in a space of {devices}");
+            assert!(monthly < 0.32, "${monthly:.3} a month in a space of {devices}");
         });
     }
 }

@@ -130,6 +130,12 @@ fn upkeep_makes_no_news_late_on_ten_requests_a_second() {
     save_and_cut_off(seeds.start + 5..=seeds.end + 4, 165);
 }
 
+#[test]
+fn on_ten_requests_a_second_the_slowest_file_mostly_leaves_eight_seconds_of_the_promise() {
+    let slowest: Duration = (1..=16).map(|seed| cut_off_among_saves(seed, 165).1).sum();
+    assert!(slowest / 16 <= secs(22), "it takes {:.1?} on average", slowest / 16);
+}
+
 /// A known issue, which `journal/bugs/revocation-on-a-rationed-store-makes-news-late.md` describes.
 #[test]
 #[should_panic(expected = "Delivery is broken")]
@@ -143,7 +149,7 @@ fn limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late() {
 fn limit_a_cut_off_among_saves_on_ten_requests_a_second_is_slow() {
     for seed in 1..=60 {
         match catch_unwind(|| cut_off_among_saves(seed, 70)) {
-            Ok(took) => {
+            Ok((took, _)) => {
                 assert!(took <= secs(15), "the cut-off is slow with seed {seed}: {took:.1?}")
             }
             Err(panic) => {
@@ -222,8 +228,8 @@ fn limit_a_rate_limit_that_is_long_over_slows_the_next_revocation() {
 }
 
 /// The limit begins while the space is busy. Someone saves every five seconds, and all fetch that.
-/// Returns how long the cut-off took.
-fn cut_off_among_saves(seed: u64, revoke_after_s: u64) -> Duration {
+/// Returns how long the cut-off took, and the slowest file.
+fn cut_off_among_saves(seed: u64, revoke_after_s: u64) -> (Duration, Duration) {
     simulate(seed, async |world| {
         let (cluster, limit) = on_one_store(&world, secs(3)).await;
         let (admin, [lost, writers @ ..]) = team(&cluster, [Writer; 7]).await;
@@ -245,13 +251,13 @@ fn cut_off_among_saves(seed: u64, revoke_after_s: u64) -> Duration {
         let is_prompt = waits.iter().all(|wait| *wait <= secs(30));
         assert!(is_prompt, "Delivery is broken with seed {seed}: {waits:.0?}");
         admin.reach(&lost, Stage::Done).await;
-        cut_off
+        (cut_off, waits.into_iter().max().unwrap())
     })
 }
 
 fn save_and_cut_off(seeds: RangeInclusive<u64>, revoke_after_s: u64) {
     // These are judged last, so that a late file on any seed is what a failure reports.
-    let cut_offs = Vec::from_iter(seeds.map(|seed| cut_off_among_saves(seed, revoke_after_s)));
+    let cut_offs = Vec::from_iter(seeds.map(|seed| cut_off_among_saves(seed, revoke_after_s).0));
     assert!(cut_offs.iter().all(|it| *it <= secs(15)), "cut off after {cut_offs:.1?}");
 }
 

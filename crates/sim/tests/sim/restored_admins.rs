@@ -24,7 +24,7 @@ async fn go_back_over(cluster: &Cluster, admin: &Node, colleague: &Node, change:
 #[test]
 #[should_panic(expected = "the save is late")]
 fn limit_a_save_is_late_after_the_admin_and_its_store_go_back_over_a_change_of_keys() {
-    for seed in seeds(2) {
+    for seed in seeds(12) {
         simulate(seed, async |world| {
             let cluster = &Cluster::create(&world, Setup { stores: 1, ..setup() }).await;
             let (ana, [cai, eve]) = team(cluster, [Writer; 2]).await;

@@ -101,9 +101,12 @@ impl Episode {
     /// Whether the latest refusal looks like chance. Stores refuse a few requests at random, and slowing
     /// down would not help with those. One at its limit refuses all that come together.
     fn is_chance(&self) -> bool {
-        let is_alone = (self.outcomes >> 1).trailing_zeros() >= APART_MIN;
         let are_few = self.outcomes.count_ones() * 100 <= self.requests * CHANCE_PERCENT_MAX;
-        is_alone || are_few && self.outcomes.trailing_ones() < IN_A_ROW_MIN
+        self.is_alone() || are_few && self.outcomes.trailing_ones() < IN_A_ROW_MIN
+    }
+
+    fn is_alone(&self) -> bool {
+        (self.outcomes >> 1).trailing_zeros() >= APART_MIN
     }
 }
 
@@ -186,9 +189,10 @@ impl Pressure {
         {
             episode.kind = Kind::Rationing;
         }
+        // The device that takes most of an allowance is refused least, so checks take no few for chance.
         if self.answered_at.is_none_or(|at| now >= at + OUT_AFTER) {
             self.limited_at = None;
-        } else if episode.kind == Kind::Rationing && !episode.is_chance()
+        } else if episode.kind == Kind::Rationing && !episode.is_alone()
             || self.limited_at.is_some_and(|at| now < at + LIMIT_STANDS_FOR)
         {
             self.limited_at = Some(now);
