@@ -43,7 +43,7 @@ All remarks stay in memory, and only "the latest" ever drops one. They suit thin
 - **A database's bond** was meant to be a remark too. It became a typed attribute. A remark for each save would never be freed,
   every repack, restore and merge would have to restate it, and a reader that skipped it would show other files. One by
   content hash fails because two sides of a conflict often have equal main files. Bonds of format 2 are still known by
-  their checksum, so one ordinary time in 10,000 still looks like one.
+  their checksum, so one ordinary time in 10,000 still looks like one. No reader can do better, since the two are the same bytes.
 
 ## Uploads that name no owner
 

@@ -36,6 +36,7 @@ After the first four cures, three of the runs with two mounts, the full disks an
 
 - What ended that mount, in one run of twelve with a small disk and no network, is not known for sure. [One way](../tests/cases/mount-closes-with-an-earlier-command.py) is now refused:
   `cranny run` had started inside another command's process, perhaps that of `mount` itself, and the mount closed as that ended.
+  Later, 24 runs of 25 s wrote and deleted at random on a full disk of 64 MB with no network, and looked at the mount after each step. None ended.
 - A vaulted file gives an I/O error after 10 s without a lender, and [did so for 10 s more](bugs/vaulted-file-in-a-mount-fails-after-its-lender-is-back.md) after the lender had started.
 - Not tried: an ordinary user, sleep, a real power cut, and renaming a file offline while its content is freed (the script never got it freed).
 

@@ -15,7 +15,7 @@ ends. Renamed before that, it passed for a new file every time, with no colleagu
 name of one waits for that job. Having every new file wait while any job's path is absent would have been shorter, but a new file would then wait for
 each deletion and each large move.
 
-**Left.** A file that is renamed during its very first save becomes a new document. It has no history or colleague's edit to lose.
+A rename during a file's [very first save](rename-during-a-first-save-splits-the-file.md) was fixed later.
 
 **Tests.** `a_rename_just_after_a_touch_keeps_the_file_whole_on_slow_stores` (seeds 83 and 771105), and
 `a_file_that_is_renamed_while_it_is_being_saved_keeps_its_document`.

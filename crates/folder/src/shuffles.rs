@@ -15,7 +15,7 @@ use crate::{
     disk::{FileId, Stamp},
     examine::Case,
     index::Record,
-    limits::{GRACE, ROUND_PATHS_MAX},
+    limits::{GRACE, PROMPT_FILE_BYTES_MAX, ROUND_PATHS_MAX, URGENT_PATHS_MAX},
     plan::{Facts, Step},
     push::Outgoing,
 };
@@ -40,6 +40,9 @@ pub struct Shuffles {
     arrived: HashMap<FileId, (Sighting, Duration)>,
     /// The files that jobs are saving as their documents' next versions, and that are not recorded there yet.
     saving: HashMap<FileId, DocPath>,
+    /// The same for a few small files that are saved for the first time. A large one's new name
+    /// [waits for its transfer](crate::transfers).
+    beginning: HashMap<FileId, DocPath>,
     waiting: BTreeSet<DocPath>,
     /// When those are to be looked at again.
     pub deadline: Option<Duration>,
@@ -71,6 +74,13 @@ impl Shuffles {
         let continued = changes.iter().filter(|one| one.cases().any(|it| recorded(it).is_some()));
         let cases = continued.map(|one| &one.case).filter(|it| recorded(it) != present(it));
         self.saving.extend(cases.filter_map(|it| Some((present(it)?, it.path.clone()))));
+        let new = changes.iter().filter(|one| {
+            changes.len() <= URGENT_PATHS_MAX
+                && one.cases().all(|it| it.facts.record.is_none())
+                && one.size() <= PROMPT_FILE_BYTES_MAX
+        });
+        self.beginning
+            .extend(new.filter_map(|it| Some((present(&it.case)?, it.case.path.clone()))));
     }
 
     /// Where a recorded file was last seen, if that was not at its path.
@@ -129,7 +139,9 @@ impl Shuffles {
         now: Duration,
     ) -> Untangled {
         self.saving.retain(|_, path| is_busy(path));
-        if self.arrived.is_empty() && self.saving.is_empty() && !is_landing {
+        self.beginning.retain(|_, path| is_busy(path));
+        let are_saving = !self.saving.is_empty() || !self.beginning.is_empty();
+        if self.arrived.is_empty() && !are_saving && !is_landing {
             return Untangled { plain: cases, ..Untangled::default() };
         }
         let moves = find_moves(&cases);
@@ -138,7 +150,8 @@ impl Shuffles {
             arrival.is_some_and(|(_, since)| *since + GRACE > now)
         };
         let is_blocked = |case: &Case| {
-            is_landing && case.step == Step::Save && case.facts.record.is_none()
+            let is_beginning = present(case).is_some_and(|file| self.beginning.contains_key(&file));
+            (is_landing || is_beginning) && case.step == Step::Save && case.facts.record.is_none()
                 || case.step == Step::Save
                     && present(case).is_some_and(|file| self.saving.contains_key(&file))
                 || self.partners(case).any(&is_busy)

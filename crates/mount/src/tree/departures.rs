@@ -54,13 +54,12 @@ impl Tree {
     /// Notes that a program, which knows only the version `start`, is taking a path's file away.
     pub(super) fn note_departure(&mut self, path: &DocPath, start: &Base, by: Program, ends: bool) {
         let (victim, at) = (self.basis(path), self.runtime.wall());
-        let is_it = |it: &&mut Departure| {
-            it.victim.hash == victim.hash && !it.is_removed && it.is_recent(by, at)
-        };
+        let is_it = |it: &&mut Departure| it.victim.hash == victim.hash && it.is_recent(by, at);
         let (mut has_moved, mut is_backup) = (false, false);
         for earlier in self.departures.iter_mut().filter(is_it) {
-            (earlier.at, earlier.is_removed) = (at, ends);
-            (has_moved, is_backup) = (true, is_backup || earlier.is_replaced);
+            is_backup |= earlier.is_replaced && !earlier.is_removed
+                || cranny_folder::is_backup(&earlier.from, path);
+            (earlier.at, earlier.is_removed, has_moved) = (at, earlier.is_removed || ends, true);
         }
         let may_begin_save = start.hash.is_some() && !by.is_searcher() && !(ends && is_backup);
         if may_begin_save {
