@@ -6,10 +6,10 @@
 
 **Cause.** The removal is saved as a deletion of what the path showed.
 
-**Fix.** The spool remembers the last 64 files that were moved or removed by a program that knew only an older version. If a new file comes to such a path
+**Fix.** The spool remembers the last 64 files that were moved unseen, or removed by a program that knew only an older version. If a new file comes to such a path
 within a minute, or within an hour from the same process, the unseen version comes back under a conflict copy's name. The new file keeps the history.
 
-**Cost.** One new kind of row in the spool. Such a copy is a document of its own, so `status` lists no conflict. A file that was never read, or that Git removes, still goes for good.
+**Cost.** One new kind of row in the spool. Such a copy is a document of its own, so `status` lists no conflict. A file that is removed with no version read, or by Git, still goes for good.
 
 **What is left.** A longer halt makes the very requests of a removal on purpose and a later new file. Any bound fails one of the two, and with none a deleted file would come back whenever its name
 is used again. [A case](../../tests/cases/script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.py) shows that.

@@ -12,7 +12,7 @@ from mounts import agree, mounted, need_fuse, restart, shown
 from rig import CONTROL, expect
 from world import World
 
-NAMES = "twice", "killed", "late", "ignored"
+NAMES = "twice", "killed", "late", "ignored", "unread"
 
 
 @rig.bar
@@ -21,7 +21,7 @@ def check() -> str:
     with World(1) as world:
         ana = world.found("ana", 0)
         with mounted(world, ana) as (ben, place):
-            for name in NAMES:
+            for name in NAMES[:-1]:
                 put(ana, name, b"\0first " + name.encode())
             agree(ben, place, ana)
             for name in NAMES:
@@ -43,11 +43,11 @@ def check() -> str:
             ben.do("sync")
             restart(ben, place)
             shell("rm old")
-            for name, backup in ("late", "old"), ("ignored", "ignored~"):
+            for name, backup in ("late", "old"), ("ignored", "ignored~"), ("unread", "old"):
                 shell(f"mv {name} {backup}")
                 ben.do("sync")
                 shell(rf"printf '\0his {name}' > {name}; rm {backup}")
             files = agree(ben, place, ana)
             meant = [f"\0{who} {name}".encode() for who in (["his"] if CONTROL else ["his", "hers"]) for name in NAMES]
-            expect(sorted(it or b"" for it in files.values()) == sorted(meant) and "old" not in files, f"everyone has {files}")
+            expect(sorted(it or b"" for it in files.values()) == sorted(meant) and "old" not in " ".join(files), f"everyone has {files}")
             return "both sides of each are kept"

@@ -61,14 +61,17 @@ impl Tree {
                 || cranny_folder::is_backup(&earlier.from, path);
             (earlier.at, earlier.is_removed, has_moved) = (at, earlier.is_removed || ends, true);
         }
-        let may_begin_save = start.hash.is_some() && !by.is_searcher() && !(ends && is_backup);
+        // One that was never read is removed on purpose.
+        let was_read = start.hash.is_some();
+        let may_begin_save = !by.is_searcher() && (!ends || was_read && !is_backup);
         if may_begin_save {
             self.departures.retain(|it| it.from != *path && it.at.abs_diff(at) < PROCESS_GAP_MAX);
             self.departures.drain(..self.departures.len().saturating_sub(KEPT_MAX));
             let (from, is_removed, is_replaced) = (path.clone(), ends, false);
             self.departures.push(Departure { from, victim, by, at, is_removed, is_replaced });
         }
-        if may_begin_save || has_moved {
+        // Moving thousands of unread files must not write the list for each.
+        if may_begin_save && was_read || has_moved {
             self.store_departures();
         }
     }
@@ -81,9 +84,10 @@ impl Tree {
         let at = self.departures.iter().position(is_it).filter(|_| !self.names.contains_key(path));
         let Some(at) = at else { return Ok(Resumed::No) };
         let Departure { victim, is_removed, .. } = self.departures[at].clone();
-        // An ignored backup keeps nothing for others.
+        // An ignored backup keeps nothing for others. What is in the trash was put there on purpose.
         let is_ignored = self.drafts.iter().any(|(other, draft)| {
             draft.stays_here()
+                && cranny_folder::is_backup(path, other)
                 && self.node_at(other).is_some_and(|it| it.origin.hash == victim.hash)
         });
         let is_lost = (is_removed || is_ignored) && self.is_doomed(&victim, path)?;
