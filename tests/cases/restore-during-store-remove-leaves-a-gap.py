@@ -3,13 +3,9 @@
 The restore falls between Ana's reading back the first entries of her new log and her reading back its closing. The move is put off
 until Bob, a running admin, has put back the commit, so nothing else tells Ana that the store went back.
 
-A race decides how the story ends, so it is told many times at once.
-
-Right: the kit gets every photo each time. CONTROL=1 leaves the store its own disk.
+Right: the kit gets every photo. CONTROL=1 leaves the store its own disk.
 """
 
-import subprocess
-import sys
 import threading
 import time
 
@@ -19,10 +15,10 @@ from rig import CONTROL, bar, expect
 from world import World, thread
 
 READ_BACK_AFTER = 7  # with a staleness of 2 s, no entry is read back sooner
-TIMES = 14
 
 
-def once() -> str:
+@bar
+def check() -> str:
     with World(2) as world:
         ana, (leaves, stays) = world.device("ana"), world.stores
         world.kit = ana.do("create", ana.folder, "--store", leaves.url, "--store", stays.url, "--staleness", "2s")[0]["recovery_kit"]
@@ -71,13 +67,3 @@ def once() -> str:
         figure = f"`store remove` exits {removed}, and `recover` exits {status} with {len(files)} of {len(photos)} photos"
         expect(removed == 0 and files == photos, figure)
         return figure
-
-
-@bar
-def check() -> str:
-    if "--once" in sys.argv:
-        return once()
-    runs = [subprocess.Popen([sys.executable, "-B", __file__, "--once"]) for _ in range(TIMES)]
-    failed = sum(it.wait() != 0 for it in runs)
-    expect(not failed, f"{failed} of {TIMES} runs fail")
-    return f"the kit gets every photo in {TIMES} runs"

@@ -20,9 +20,11 @@ import sys
 import tempfile
 import threading
 import time
+import traceback
 import zlib
 from collections.abc import Callable, Sequence
 from pathlib import Path
+from types import FrameType
 from typing import Any, NamedTuple, Self, TypeVar, cast
 
 import rig
@@ -71,6 +73,12 @@ ABSENT = State(-math.inf, None, 0, None, None)
 def rename(source: Path, target: Path, flags: int) -> None:
     if LIBC.renameat2(AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags):
         raise OSError(ctypes.get_errno(), "renameat2")
+
+
+def end_at(_: int, frame: FrameType | None) -> None:
+    """Ends a case whose time is up, and shows where it was."""
+    traceback.print_stack(frame)
+    sys.exit(143)
 
 
 def thread(work: Callable[..., object], *args: object) -> threading.Thread:
@@ -473,7 +481,7 @@ class World:
         thread(self.watch_folders)
 
     def __enter__(self) -> Self:
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
+        signal.signal(signal.SIGTERM, end_at)
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -16,7 +16,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Error, Result, Space, Traffic, cards,
+    Error, Result, Space, Traffic, Urgency, cards,
     reach::{Cover, Need, Reach},
     state::{State, roster::Papers},
     tables::{self, Table},
@@ -30,11 +30,16 @@ use crate::{
 
 /// A lease lasts this many round trips, so that renewing it leaves time to use it.
 const ROUND_TRIPS_PER_LEASE: u32 = 4;
+/// The most round trips that are timed for it.
+const LINK_TRIALS: usize = 3;
 /// Devices spread their moves over this much time for each device in the space.
 const SPREAD_AFTER_LOSS: Duration = Duration::from_millis(50);
 const SPREAD_AT_LEISURE: Duration = Duration::from_secs(5);
 
 /// A read lease of at least `least` that suits this device's link to the home stores.
+///
+/// An announced lease holds up this device's cut-off and every drain for good. So only the link's own time
+/// counts, and no wait for a store that is short of requests: the slow lease covers that while it lasts.
 #[boxed]
 pub(super) async fn suitable_lease(
     reach: &Reach,
@@ -42,18 +47,17 @@ pub(super) async fn suitable_lease(
     least: Duration,
 ) -> Result<Duration> {
     let homes: Vec<_> = homes.iter().map(|home| home.id).collect();
-    let mut lease = LEASE_MAX;
+    let mut leases = Vec::<Option<Duration>>::new();
     // The first requests also pay for connecting.
-    for _ in 0..3 {
-        let sent = reach.now();
+    while leases.len() < LINK_TRIALS && leases.iter().flatten().all(|lease| *lease > least) {
+        let (sent, refusals) = (reach.now(), reach.refusals_by(&homes));
         let name = Name::random(&mut reach.runtime().rng());
-        reach.find(&homes, name, Need::Quorum, Traffic::Control, |_| Some(())).await?;
-        lease = lease.min((reach.now() - sent) * ROUND_TRIPS_PER_LEASE);
-        if lease <= least {
-            break;
-        }
+        let look = reach.find(&homes, name, Need::Quorum, Traffic::Control, |_| Some(()));
+        Urgency::Lease.over(look).await?;
+        let lease = (reach.now() - sent) * ROUND_TRIPS_PER_LEASE;
+        leases.push((reach.refusals_by(&homes) == refusals).then_some(lease));
     }
-    Ok(lease.max(least))
+    Ok(leases.into_iter().flatten().min().unwrap_or_default().min(LEASE_MAX).max(least))
 }
 
 /// Stores `root` as a new pickup on a write quorum of `homes`. The returned anchor is not on disk yet.
