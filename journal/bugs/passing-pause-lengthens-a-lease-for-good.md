@@ -10,6 +10,7 @@ and was first blamed on the restore in that story. With a longer limit it ended 
 the pickup measured 8 s and more. A `join`, `create` or `recover` that met pauses had the same fault before that.
 
 **Fix.** The requests go with a renewal's urgency, and one that met a refusal is not counted. A store that stays short is covered by the slow lease, which ends.
+A move of the pickup that a command waits for is no longer spaced out as upkeep is.
 
 **Cost.** None. A lease that was announced already stays: `cranny revoke` that device, and let it join again.
 

@@ -21,8 +21,7 @@ def check() -> str:
         expect(try_kit(world, "first", 60)[0] == 0, "setting up: the kit fails")
         world.devices["first"].do("devices", "--checked")
         put(world.devices["first"], "story.txt", b"the story")
-        world.devices["first"].attempt("sync")  # The kit's change of keys may wait for the absent home.
-        expect(not world.devices["first"].attempt("status")[1][0]["queued"], "setting up: the story is not saved")
+        world.devices["first"].do("sync")
         absent.heal()
         restored.heal(disk)
         second = world.device("second")

@@ -2,9 +2,10 @@
 
 import random
 import time
+from collections.abc import Callable
 
-from folders import put, tree
-from rig import Line
+from folders import found, join, put, settle, tree
+from rig import CONTROL, Line, expect
 from world import Device, Store, World
 
 LARGE = 100_000  # no record of a small space is this large
@@ -50,3 +51,24 @@ def read_by_kit(world: World, name: str) -> list[str]:
     (device.root / "kit").write_text(world.kit)
     device.do("recover", "--check", "--kit-file", device.root / "kit")
     return list(dict.fromkeys(it.name for it in world.requests if (it.who, it.status) == (name, 200)))
+
+
+def recover_after_a_restore(first_command: Callable[[Device, Device, Store], list[Line]]) -> str:
+    """A sole store goes back to before a revocation. Ana, its admin, or Ben runs one command, and she saves. The kit must then get every file."""
+    with World(1) as world:
+        store, ana = world.stores[0], found(world, "ana", world.stores)
+        ben, laptop = join(world, ana, "ben"), join(world, ana, "laptop", options=["--names-only"])
+        put(ana, "before.txt", b"in the backup")
+        settle(ana, ben, laptop)
+        backup = store.disk()
+        keep_signposts(world, ana.do("revoke", "laptop", "--since", "now"))
+        put(ana, "between.txt", b"after the backup")
+        settle(ana, ben)
+        store.heal(None if CONTROL else backup)
+        keep_signposts(world, first_command(ana, ben, store))
+        put(ana, "after.txt", b"after the restore")
+        keep_signposts(world, ana.do("sync") + ana.do("sync"))
+        status, files, _ = try_kit(world, "spare", 60)
+        figure = f"`recover` exits {status}, and the folder has {sorted(files)}"
+        expect(files == tree(ana), figure)
+        return figure

@@ -199,7 +199,9 @@ impl Space {
             return Ok(Next::After(wait));
         }
         if is_due || exposed || self.lacks_a_share(&anchor).await? {
-            self.move_pickup(anchor, confidants, true).await?;
+            // A command waits for it, so it must not trickle as upkeep does after a shortage.
+            let urgency = if self.is_resident() { Urgency::current() } else { Urgency::News };
+            urgency.over(self.move_pickup(anchor, confidants, true)).await?;
         }
         self.waits.reset(Wait::Pickup, top.id());
         // The share that was just served may have been a stale answer.

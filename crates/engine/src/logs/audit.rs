@@ -52,18 +52,10 @@ impl Space {
             if self.is_resident() {
                 self.reach.until_at_ease().await;
             }
-            let (began, rows) = (self.now(), self.unaudited()?);
+            let rows = self.unaudited()?;
             let due = Vec::from_iter(rows.into_iter().filter(|row| self.wait_for(row).is_zero()));
-            if let Some(first) = due.first()
-                && self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < began)
-            {
-                self.mend_log((first.epoch, self.me), first.position).await?;
-                *self.writer.whole_at.lock() = Some(began);
-            }
             self.read_back_these(due).await?;
         }
-        // No reading is left that would show a restore before the next entry is put.
-        *self.writer.whole_at.lock() = None;
         Ok(Next::Idle)
     }
 
@@ -142,8 +134,16 @@ impl Space {
     }
 
     async fn read_back_these(&self, rows: Vec<Unaudited>) -> Result<bool> {
-        let reads = rows.into_iter().map(|row| async move {
-            let is_due = self.wait_for(&row).is_zero();
+        let rows = Vec::from_iter(rows.into_iter().map(|row| (self.wait_for(&row).is_zero(), row)));
+        let began = self.now();
+        // An entry that was put just after a restore stands behind a gap, and hides that the log lost its end.
+        if let Some((_, first)) = rows.iter().find(|(is_due, _)| *is_due)
+            && self.writer.whole_at.lock().is_none_or(|whole| whole + WHOLE_FOR < began)
+        {
+            Box::pin(self.mend_log((first.epoch, self.me), first.position)).await?;
+            *self.writer.whole_at.lock() = Some(began);
+        }
+        let reads = rows.into_iter().map(|(is_due, row)| async move {
             let mut found =
                 self.read_entry((row.epoch, self.me), row.position, Need::Quorum).await?;
             let is_gone = is_due && found.is_empty();
@@ -180,6 +180,10 @@ impl Space {
         let removals = crate::Batch::from_iter(removals.chain(blobs));
         if !removals.is_empty() {
             self.db.write(removals, false)?;
+        }
+        if self.next_read_back()?.is_none() {
+            // No reading is left that would show a restore before the next entry is put.
+            *self.writer.whole_at.lock() = None;
         }
         Ok(others.is_empty())
     }

@@ -185,6 +185,22 @@ impl Space {
         self.publish(facts).await
     }
 
+    /// Tells the admins if a log whose end has been put back lacks an entry that this device cannot put
+    /// back. They would find its end standing.
+    pub(super) async fn tell_of_archived_gap(&self, log: Log, length: u64) -> Result<()> {
+        let (epoch, device) = log;
+        let entries = self.entries_of(epoch, device)?;
+        let Some(position) = (0..length).rfind(|it| !entries.contains_key(it)) else {
+            return Ok(());
+        };
+        let may_tell = |state: &State| state.takes_remarks() && state.check_writable().is_ok();
+        if !self.with(may_tell) || !self.read_entry(log, position, Need::Quorum).await?.is_empty() {
+            return Ok(());
+        }
+        let sequence = self.with(|state| state.chains.get(device).head.sequence);
+        self.remark(&Gap { epoch, device, sequence, position }).await
+    }
+
     /// The highest sequence that is found beyond where this device has read a log, or else 0.
     async fn sequence_beyond(&self, log: Log, need: Need) -> Result<(Log, u64)> {
         let end = self.with(|state| state.chains.cursor(log.0, log.1));

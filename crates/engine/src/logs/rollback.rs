@@ -109,6 +109,9 @@ impl Space {
                 if is_admin || device == self.me {
                     self.mend_whole_log((epoch, device), length).await?;
                 }
+                if !is_admin {
+                    self.tell_of_archived_gap((epoch, device), length).await?;
+                }
             }
         }
         Ok(())
@@ -127,8 +130,9 @@ impl Space {
         let found = try_concurrently(ENTRIES_AT_ONCE, reads).await?;
         let standing = BTreeSet::from_iter(found.iter().flatten().map(|it| it.manifest.position));
         let mut gone = self.entries_of(epoch, device)?;
+        let is_whole = (0..length).all(|it| standing.contains(&it) || gone.contains_key(&it));
         gone.retain(|position, _| *position < length && !standing.contains(position));
-        if gone.is_empty()
+        if gone.is_empty() && is_whole
             || self.leases.recheck_epoch().await?.epoch.id() != epoch
             || self.with(State::is_abandoned)
         {
@@ -138,7 +142,16 @@ impl Space {
             self.doubt_uploads(&entry.manifest)?;
             self.put_entry_again(entry).await?;
         }
-        Ok(())
+        if is_whole { Ok(()) } else { self.close_over_gap(epoch) }
+    }
+
+    /// Answers the loss of an entry that is archived, and so cannot be put back as it was. New readers
+    /// would stop there for good, so an admin changes the keys, and writes a closing that stands in for it.
+    fn close_over_gap(&self, epoch: EpochId) -> Result<()> {
+        if !self.with(|state| state.is_acting_admin() && state.standing.top.id() == epoch) {
+            return Ok(());
+        }
+        self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))
     }
 
     /// Puts back the entries that are gone from the end of the first `length` of a log, and says
@@ -182,9 +195,8 @@ impl Space {
                 None => whole = false,
             }
         }
-        // What is archived cannot be put back as it was. A closing written anew stands in for it.
-        if !whole && self.with(State::is_acting_admin) {
-            self.edit_local(|local| (local.rotate_from, local.trim) = (Some(epoch), true))?;
+        if !whole {
+            self.close_over_gap(epoch)?;
         }
         Ok(true)
     }
@@ -333,6 +345,9 @@ impl Space {
             return Err(FORKED);
         }
         let entries = self.saved_entries_of(log.0, log.1)?;
+        if positions.iter().any(|at| !entries.contains_key(at)) {
+            self.close_over_gap(log.0)?;
+        }
         self.put_entries_again(positions.iter().filter_map(|at| entries.get(at)).collect()).await
     }
 

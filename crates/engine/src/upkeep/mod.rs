@@ -423,6 +423,8 @@ impl Space {
     }
 
     fn owes_work(&self) -> Result<bool> {
+        let lacks_a_home =
+            matches!(self.duties.troubles().get(&Duty::Drain), Some(Error::Unavailable { .. }));
         let as_admin = |state: &State| {
             let job_due = || {
                 state
@@ -435,8 +437,8 @@ impl Space {
                 || state.awaits_demotion()
                 || state.awaits_vault_sweep()
                 || state.local.trim
-                // The kit closes nothing, and no pickup moves until someone does.
-                || state.acting_admins().all(|admin| admin != state.standing.top.issuer)
+                // The kit closes nothing, and no pickup moves until someone does. That takes every home.
+                || state.acting_admins().all(|it| it != state.standing.top.issuer) && !lacks_a_home
                 || state.has_long_logs()
                 || is_first && state.standing.open.len() > OPEN_EPOCHS_MAX;
             // Mere tidying is left to the admin whose turn it is, and to any that is running.

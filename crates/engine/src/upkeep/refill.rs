@@ -98,7 +98,10 @@ impl Space {
         let lease = self.leases.hold_epoch().await?;
         // What no store has is beyond a refill. `check` reports it.
         let is_whole = check.repaired >= check.bad_copies || check.records_lost > 0;
-        let is_at_rest = self.with(|state| state.standing.is_settled() && !state.owes_move());
+        let is_at_rest = self.with(|state| {
+            let owes_keys = state.local.rotate_from == Some(top.id());
+            state.standing.is_settled() && !state.owes_move() && !owes_keys
+        });
         if !is_whole || check.unchecked > 0 || lease.epoch.id() != top.id() || !is_at_rest {
             return Ok(false);
         }
