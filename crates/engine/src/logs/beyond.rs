@@ -198,7 +198,7 @@ impl Space {
             return Ok(());
         }
         let sequence = self.with(|state| state.chains.get(device).head.sequence);
-        self.remark(&Gap { epoch, device, sequence, position }).await
+        self.publish(vec![Fact::remark(&Gap { epoch, device, sequence, position })]).await
     }
 
     /// The highest sequence that is found beyond where this device has read a log, or else 0.
