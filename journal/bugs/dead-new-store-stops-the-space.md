@@ -4,6 +4,6 @@
 - **How it showed:** the change of keys needed both stores, and `store destroyed` knew no store at that URL.
 - **Cause:** the `store` commands knew only the stores of committed epochs.
 - **Fix:** they also know those that this device is still adding.
-- **Not covered:** `recover` waits for the dead store if the admin is lost before it has declared it destroyed.
+- **Later:** [the kit](kit-does-without-a-store-that-died-as-it-was-added.md) had the same bug.
 - **Cost:** None known.
 - **Tests:** the case of this name.

@@ -10,6 +10,10 @@ waits out one more request before that, with no progress shown, to learn whether
 **Fix.** Each use of a kit gives up once all of its homes have been silent for 10 s, or the one for want of which an attempt has failed. So with two of three
 homes silent it takes one request's 20 s. The majority that other commands go by could end a recovery that would succeed, since the space may have left those stores.
 
-**What is left.** While enough homes answer, the attempt goes on slowly and nothing fails. With one of two silent it gave up after 61 s, and with one of three it succeeded after 78 s.
+With one of two homes silent it still gave up only after 61 s, since three steps each waited a request out. The first now says if the silent store is one that
+the newest epoch cannot do without, and the command gives up after 21 s. A kit with two homes pays one more walk along its grants for that.
 
-**Tests.** The case of this name, and `recover-is-slow-beside-one-silent-home`, which is open.
+**What is left.** With one of three silent it succeeds after 78 s. Each look for something absent waits for that store again, 15 s after its last failure. That is how
+the kit notices a wiped store, so no shorter wait was tried.
+
+**Tests.** The case of this name, and `recover-is-slow-beside-one-silent-home`. `recovery-succeeds-slowly-beside-a-silent-home` is open.

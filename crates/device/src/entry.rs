@@ -8,7 +8,7 @@ use std::{
 use cranny_engine::{EarlierPickups, Env, InviteId, NewSpace, Recovery, Space};
 use cranny_folder::Selection;
 use cranny_format::{
-    DeviceTag, SpaceId,
+    DeviceId, DeviceTag, SpaceId,
     code::{Invite, Kit},
     epoch::{EpochId, StoreSpec},
 };
@@ -24,12 +24,14 @@ const ANSWER_POLL: Duration = Duration::from_millis(500);
 const ANSWER_POLL_MAX: Duration = Duration::from_secs(4);
 /// How long a join that is replaced may take to withdraw. Its stores or their credential may be gone.
 const WITHDRAWAL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long it may take before that to read which entry it asked for.
+const NAMING_PATIENCE: Duration = Duration::from_secs(4);
 
 impl Device {
     /// Makes a folder a new space. The kit is never shown again.
     #[boxed]
     pub async fn create(&self, folder: &Path, new: NewSpace) -> Result<(Session, Kit)> {
-        let slot = self.make_room(folder, None, Selection::all()).await?;
+        let (slot, _) = self.make_room(folder, None, Selection::all()).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let created = self.in_turn(slot.id, async {
@@ -49,6 +51,12 @@ impl Device {
     #[boxed]
     pub async fn try_kit(&self, kit: &Kit) -> Result<Option<EpochId>> {
         Ok(Space::try_kit(self.env_of_no_space(), kit).await?)
+    }
+
+    /// Fails as [`Self::try_kit`] does, or else gives the failure of a home store that a recovery needs.
+    #[boxed]
+    pub async fn kits_missing_home(&self, kit: &Kit) -> Result<Option<Error>> {
+        Ok(Space::kits_missing_home(self.env_of_no_space(), kit).await?.map(Error::from))
     }
 
     /// Fails if a recovery with a kit would wait for a store. Nothing changes.
@@ -86,7 +94,7 @@ impl Device {
         selection: Selection,
         recovery: &Recovery,
     ) -> Result<Session> {
-        let slot = self.make_room(folder, Some(kit.signpost.space), selection).await?;
+        let (slot, _) = self.make_room(folder, Some(kit.signpost.space), selection).await?;
         let (env, disk) = self.env(&slot);
         let attempt = Attempt { device: self, slot: slot.id };
         let recovered = self.in_turn(slot.id, async {
@@ -157,8 +165,11 @@ impl Device {
         }
         let id = InviteId::of(&invite);
         let (nameless, rows) = first_selection::hide(&selection);
-        let rows = (nameless != selection).then_some(rows);
-        let mut slot = self.make_room(folder, Some(invite.space), nameless).await?;
+        let mut rows = (nameless != selection).then_some(rows);
+        let (mut slot, withdrawn) = self.make_room(folder, Some(invite.space), nameless).await?;
+        if let Some(entry) = withdrawn {
+            rows.get_or_insert_default().extend([crate::predecessors::row_of_withdrawn(entry)]);
+        }
         slot.invite = Some(fingerprint(&invite));
         let (env, disk) = self.env(&slot);
         Space::require_unused(&env, &self.profile()?, &invite).await?;
@@ -206,30 +217,32 @@ impl Device {
         self.slot_to_replace(&resolve(folder)?, None).map(drop)
     }
 
+    /// A new slot for a folder, and the entry of a join there that was withdrawn for it.
     async fn make_room(
         &self,
         folder: &Path,
         space: Option<SpaceId>,
         selection: Selection,
-    ) -> Result<Slot> {
-        let folder = resolve(folder)?;
+    ) -> Result<(Slot, Option<DeviceId>)> {
+        let (folder, mut withdrawn) = (resolve(folder)?, None);
         let slot = Slot::new(folder.clone(), selection, &mut self.rng());
         if let Some(old) = self.slot_to_replace(&folder, space)? {
             self.check_stranded(&old).await?;
-            self.withdraw_join(&old).await?;
+            withdrawn = self.withdraw_join(&old).await?;
             self.renew_tag_if_out()?;
             self.pass_requests_on(old.id, slot.id)?;
             self.give_up(&old).await?;
         }
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(Error::at(&folder))?;
-        Ok(slot)
+        Ok((slot, withdrawn))
     }
 
-    /// Takes back a request that waits, or its sponsor would make an entry that nobody uses.
-    async fn withdraw_join(&self, slot: &Slot) -> Result<()> {
+    /// Takes back a request that waits, or its sponsor would make an entry that nobody uses. It may have
+    /// done so already, so this names the entry if its keys are destroyed.
+    async fn withdraw_join(&self, slot: &Slot) -> Result<Option<DeviceId>> {
         if !slot.is_joining() {
-            return Ok(());
+            return Ok(None);
         }
         let withdrawal = async {
             // It may have been let in since, and then has keys that work.
@@ -238,10 +251,13 @@ impl Device {
             let anchor = anchor.ok_or_else(|| already_in(&slot))?;
             self.edit_slot(slot.id, |slot| (slot.leaving, slot.invite) = (Leaving::Begun, None))?;
             let ((env, _), profile) = (self.env(&slot), self.profile()?);
+            let runtime = &self.options().runtime;
+            let entry =
+                runtime.timeout(NAMING_PATIENCE, Space::requested_entry(&env, anchor)).await;
             let withdrawn = Space::withdraw_request(&env, &profile, anchor);
-            match self.options().runtime.timeout(WITHDRAWAL_PATIENCE, withdrawn).await {
-                Some(Ok(EarlierPickups::Destroyed)) => Ok(()),
-                _ => self.note_unspent_invite(&slot),
+            match runtime.timeout(WITHDRAWAL_PATIENCE, withdrawn).await {
+                Some(Ok(EarlierPickups::Destroyed)) => Ok(entry.and_then(Result::ok)),
+                _ => self.note_unspent_invite(&slot).map(|()| None),
             }
         };
         self.in_turn(slot.id, withdrawal).await

@@ -26,6 +26,11 @@ pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
     Ok(space.db().write([row].into(), true)?)
 }
 
+/// The row that tells a new entry of the request that was withdrawn for it.
+pub(crate) fn row_of_withdrawn(entry: DeviceId) -> (Vec<u8>, Option<Vec<u8>>) {
+    (vec![Note::Withdrawn as u8], Some(encode(&entry)))
+}
+
 impl Device {
     /// Whether it has left a space, and its keys in the stores there, and is not back in it.
     pub fn has_abandoned_keys(&self) -> Result<bool> {
@@ -68,6 +73,10 @@ impl Session {
     pub async fn earlier_entries(&self) -> Result<Vec<DeviceId>> {
         let (suspects, tag) = (self.predecessors()?, self.me().map(|me| me.profile.tag));
         let mut entries = self.space.own_entries_with_keys().await?;
+        // If its invite made another member of it, nothing in the space shows that to this entry.
+        let withdrawn = self.note::<DeviceId>(Note::Withdrawn)?;
+        let is_unused = |id| self.space.devices().iter().any(|it| it.id == id && it.sequence == 0);
+        entries.retain(|id| Some(*id) != withdrawn || !is_unused(*id));
         for other in self.space.devices().into_iter().filter(|it| !it.revoked) {
             let is_silent = suspects.get(&other.id).is_some_and(|then| other.sequence <= *then);
             if is_silent && self.space.any_has_keys(vec![other.id]).await? {
@@ -118,8 +127,8 @@ impl Session {
         let Some(me) = self.me() else { return Ok(()) };
         let marker = self.note::<String>(Note::FormerMarker)?;
         let devices = self.space.devices();
-        let is_new = marker.is_some()
-            && devices.iter().all(|it| it.id == me.id || it.profile.tag != me.profile.tag);
+        let mut used = devices.iter().filter(|it| it.id != me.id && it.sequence > 0);
+        let is_new = marker.is_some() && used.all(|it| it.profile.tag != me.profile.tag);
         let (mut suspects, mut elders) = (BTreeMap::new(), BTreeMap::new());
         for other in devices {
             let (own, its) = (&me.profile, &other.profile);

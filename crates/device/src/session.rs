@@ -24,6 +24,8 @@ const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
+    /// The entry that this device had asked for before this one, and whose keys it destroyed unused.
+    Withdrawn = 0xEE,
     /// As [`Self::Predecessors`], for all its owner's entries that came before this one and never met it.
     Elders = 0xEF,
     /// The latest count of held garbage.

@@ -9,16 +9,16 @@ use cranny_format::{
 };
 use futures::future::join_all;
 
-use super::{Outside, outside::TRIAL_TIME, sheet::is_withheld, suits_cards};
+use super::{Wallet, outside::TRIAL_TIME, sheet::is_withheld, suits_cards};
 
 /// A card does without a silent store, so that must not hold a record up for long.
 const SILENCE: Duration = Duration::from_secs(4);
 
-impl Outside {
+impl Wallet {
     /// Those of `stores` that turn out not to suit a card. The `printed` ones are on it already. One
     /// that does not answer passes only if the card has been `told` its credential before.
     #[boxed]
-    pub(super) async fn grown_strong(
+    pub(super) async fn vet(
         &self,
         stores: &[StoreSpec],
         printed: &[StoreSpec],
@@ -34,8 +34,11 @@ impl Outside {
             trials.push(async move {
                 let is_told = told.contains(store);
                 let time = if is_told { SILENCE } else { TRIAL_TIME };
-                let tried =
-                    self.runtime.timeout(time, self.try_powers_for(SILENCE, store.clone())).await;
+                let trial = self.outside.try_powers_for(SILENCE, store.clone());
+                let tried = match self.is_silent(store) {
+                    true => None,
+                    false => self.outside.runtime.timeout(time, trial).await,
+                };
                 let passes = tried.flatten().map_or(is_told, |it| suits_cards(&it));
                 (!passes).then(|| store.clone())
             });

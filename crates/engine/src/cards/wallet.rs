@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use cranny_format::{
@@ -65,12 +65,25 @@ pub struct Wallet {
     pub(super) disk: Arc<dyn WalletDisk>,
     /// Held from reading the stubs until saving them.
     pub(super) turn: Arc<tokio::sync::Mutex<()>>,
+    /// The URLs of the stores that a command has found silent, while that lasts.
+    silent: Arc<parking_lot::Mutex<Weak<Vec<String>>>>,
 }
 
 impl Wallet {
     /// A device must have only one, which it clones.
     pub fn new(outside: Outside, disk: Arc<dyn WalletDisk>) -> Self {
-        Self { outside, disk, turn: Arc::default() }
+        Self { outside, disk, turn: Arc::default(), silent: Arc::default() }
+    }
+
+    /// Takes the stores at these URLs for silent, with no further trial, for as long as the result is kept.
+    pub fn do_without(&self, urls: Vec<String>) -> impl Send + Sync + use<> {
+        let urls = Arc::new(urls);
+        *self.silent.lock() = Arc::downgrade(&urls);
+        urls
+    }
+
+    pub(super) fn is_silent(&self, store: &StoreSpec) -> bool {
+        self.silent.lock().upgrade().is_some_and(|urls| urls.contains(&store.url))
     }
 
     /// What it holds now.
@@ -92,7 +105,7 @@ impl Wallet {
             unreached.keys().flat_map(|it| [Mark::Unreached(*it), Mark::ToldUnreached(*it)]);
         marks.chain([Mark::Surveyed]).for_each(|mark| stub.set(mark, true));
         let stores = Vec::from_iter(sheets.iter().flat_map(|sheet| sheet.stores.clone()));
-        let strong = self.outside.grown_strong(&stores, &card.stores, &[]).await;
+        let strong = self.vet(&stores, &card.stores, &[]).await;
         stub.recorded.extend(sheets.iter_mut().map(|it| (it.space, prepare(it, &strong))));
         sheets.iter().for_each(|sheet| note_told(&mut stub, sheet));
         let owner = Record::Owner { member: owner.member, device: owner.device };
@@ -271,7 +284,7 @@ impl Wallet {
         stores: &[StoreSpec],
     ) -> Result<Vec<StoreSpec>> {
         let Some(stub) = self.stubs()?.live else {
-            return Ok(self.outside.grown_strong(stores, &[], &[]).await);
+            return Ok(self.vet(stores, &[], &[]).await);
         };
         let before = stub.recorded.get(&space);
         let is_told = |store: &&StoreSpec| {
@@ -280,7 +293,7 @@ impl Wallet {
                 && before.is_none_or(|it| !it.withheld.contains(&store.id))
         };
         let told = Vec::from_iter(stores.iter().filter(is_told).cloned());
-        Ok(self.outside.grown_strong(stores, &stub.stores, &told).await)
+        Ok(self.vet(stores, &stub.stores, &told).await)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    FormatError, Signed, SpaceId, StoreId,
+    DeviceId, FormatError, Signed, SpaceId, StoreId,
     code::Invite,
     enrolment::{Answer, Profile, Request, ShortWelcome, Welcome},
     envelope::unwrap,
@@ -109,6 +109,13 @@ impl Space {
         let stranger = DeviceKeys::new(Secret::random(&mut env.runtime.rng()));
         read_answer(&Reach::new(env.clone(), &invite.homes, None), invite, &stranger).await?;
         require_unexpired(env, invite, CLOCK_SLACK)
+    }
+
+    /// The id that a joiner has asked to be let in under.
+    #[boxed]
+    pub async fn requested_entry(env: &Env, anchor: &Anchor) -> Result<DeviceId> {
+        let reach = Reach::new(env.clone(), &anchor.homes, Some(anchor.clone()));
+        Ok(DeviceKeys::new(reach.fetch_pickup().await?).identity().id())
     }
 
     /// Deletes this device's request to join, and destroys the pickup that it made for that.

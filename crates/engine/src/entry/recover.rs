@@ -79,6 +79,24 @@ impl Space {
         })
     }
 
+    /// Fails as [`Self::try_kit`] does. Otherwise it gives the failure, on the way, of a home store that a
+    /// recovery cannot do without.
+    #[boxed]
+    pub async fn kits_missing_home(env: Env, kit: &Kit) -> Result<Option<Error>> {
+        let reach = Reach::new(env, &kit.signpost.homes, None);
+        let Some(newest) = newest_epoch(&reach, kit).await? else { return Ok(None) };
+        let homes = &newest.stratum.homes;
+        let is_needed = |store: &&StoreSpec| {
+            write_quorum(homes.len()) == homes.len()
+                && homes.contains(&store.id)
+                && store.state != StoreState::Destroyed
+        };
+        Ok(newest.stores.iter().filter(is_needed).find_map(|home| {
+            let cause = reach.trouble(home.id)?;
+            Some(Error::Unavailable { url: reach.url(home.id), cause })
+        }))
+    }
+
     /// Fails if a recovery would wait for a home store, as for one that is out or full.
     #[boxed]
     pub async fn try_kits_homes(env: Env, kit: &Kit) -> Result<()> {
@@ -118,14 +136,14 @@ impl Space {
         };
         let (space, reach) =
             (kit.signpost.space, Reach::new(env.clone(), &kit.signpost.homes, None));
-        reach.describe(&written_off(&kit.signpost.homes));
+        reach.write_off(destroyed.clone());
         if hears_every_home {
             reach.hear_every_home();
         }
         let (mut rng, wall) = (env.runtime.rng(), env.runtime.wall().as_secs());
         let (reached, warden) = follow_grants(&reach, &kit).await?;
         let (kit_keys, keys) =
-            (DeviceKeys::new(kit.secret), DeviceKeys::new(Secret::random(&mut rng)));
+            (DeviceKeys::new(kit.secret.clone()), DeviceKeys::new(Secret::random(&mut rng)));
         let (db, owner) =
             (env.disk.open(&keys.database_key())?, MemberKey(Secret::random(&mut rng)));
         let local = Local::new(owner.clone(), warden, wall);
@@ -144,6 +162,14 @@ impl Space {
             as_kit.set_store(store)?;
         }
         let first = as_kit.top();
+        // A store that died as it was being added is in no committed epoch, and the next may name it.
+        for store in reach.stores_written_off() {
+            let is_added = first.stores.iter().all(|it| it.id != store.id)
+                && kit.signpost.homes.iter().all(|it| it.id != store.id);
+            if is_added {
+                as_kit.set_store(store)?;
+            }
+        }
         weigh_homes(&reach, &first).await?;
         // A look for grants finds the later commits again, and none that has the first one's number.
         commits.retain(|it| it.roster().epochs().all(|id| id != first.id()));
@@ -257,13 +283,16 @@ impl Space {
     }
 }
 
-/// The homes of the newest epoch that a kit leads to. Fails as [`weigh_homes`] does.
-async fn weighed_homes(reach: &Reach, kit: &Kit) -> Result<Option<Vec<StoreId>>> {
-    let newest = match follow_grants(reach, kit).await?.0 {
+async fn newest_epoch(reach: &Reach, kit: &Kit) -> Result<Option<Epoch>> {
+    Ok(match follow_grants(reach, kit).await?.0 {
         Reached::Chains(chains) => chains.last().and_then(|it| it.epoch.as_deref().cloned()),
         Reached::Former(epochs) => epochs.last().map(|it| it.terms().clone()),
-    };
-    let Some(newest) = newest else { return Ok(None) };
+    })
+}
+
+/// The homes of the newest epoch that a kit leads to. Fails as [`weigh_homes`] does.
+async fn weighed_homes(reach: &Reach, kit: &Kit) -> Result<Option<Vec<StoreId>>> {
+    let Some(newest) = newest_epoch(reach, kit).await? else { return Ok(None) };
     reach.introduce(&newest.stores);
     weigh_homes(reach, &newest).await?;
     Ok(Some(newest.stratum.homes))

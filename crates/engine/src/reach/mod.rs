@@ -84,6 +84,8 @@ pub(crate) struct Shared {
     pub bound_falls: Signal<u64>,
     /// The bytes of acknowledged puts whose last copies are still on their way.
     pub trailing: Signal<usize>,
+    /// The URLs of the stores that a recovery's user has said are gone, whatever describes them.
+    written_off: OnceLock<Vec<String>>,
     /// Stores that failed and then answered, and so may have come back with another disk.
     pub returned: Mutex<BTreeSet<StoreId>>,
     pairs: Mutex<BTreeMap<(DeviceId, Identity), PairSecret>>,
@@ -124,6 +126,7 @@ impl Reach {
             vacancies: Mutex::default(),
             unfilled: Mutex::default(),
             write_guard: OnceLock::new(),
+            written_off: OnceLock::new(),
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
             latency: Mutex::default(),
@@ -153,12 +156,28 @@ impl Reach {
     pub fn describe<'a>(&self, specs: impl IntoIterator<Item = &'a StoreSpec>) {
         let mut stores = self.stores.lock();
         for spec in specs {
+            let is_gone = self.written_off.get().is_some_and(|urls| urls.contains(&spec.url));
+            let gone = is_gone.then(|| StoreSpec { state: StoreState::Destroyed, ..spec.clone() });
+            let spec = gone.as_ref().unwrap_or(spec);
             if stores.get(&spec.id).is_none_or(|known| known.spec != *spec) {
                 let (client, trouble, health, thrift) = Default::default();
                 stores
                     .insert(spec.id, Known { spec: spec.clone(), client, trouble, health, thrift });
             }
         }
+    }
+
+    /// Takes the stores at these URLs for destroyed, also those that it hears of later. Only the first call counts.
+    pub fn write_off(&self, urls: Vec<String>) {
+        self.written_off.get_or_init(|| urls);
+        self.describe(&self.stores_written_off());
+    }
+
+    /// Those of them that it has heard of.
+    pub fn stores_written_off(&self) -> Vec<StoreSpec> {
+        let (stores, urls) = (self.stores.lock(), self.written_off.get());
+        let specs = stores.values().map(|known| &known.spec);
+        specs.filter(|it| urls.is_some_and(|urls| urls.contains(&it.url))).cloned().collect()
     }
 
     /// Sets how to reach those of these stores that are not known yet.

@@ -201,7 +201,12 @@ async fn read_kit(file: &Path, obstacle: &Obstacle, cx: &Context) -> Result<Kit>
 async fn choose<'a>(kits: &'a [Kit], obstacle: &Obstacle, cx: &Context) -> &'a Kit {
     let (likeliest, last, earlier) = (&kits[0], &kits[1], &kits[2..]);
     let tried = |kit| obstacle.attempt(kit, cx.device().try_kit(kit), cx);
-    if likeliest != last && matches!(tried(likeliest).await, Some(Ok(_))) {
+    // With one of two homes silent, each later step would wait it out before the recovery failed.
+    if (likeliest != last || likeliest.signpost.homes.len() == 2)
+        && let Some(Ok(missing)) =
+            obstacle.attempt(likeliest, cx.device().kits_missing_home(likeliest), cx).await
+    {
+        let _ = obstacle.note(likeliest, missing.map_or(Ok(()), Err));
         return likeliest;
     }
     let is_traceless = !earlier.is_empty()
@@ -267,6 +272,8 @@ fn unreachable_store(error: &cranny_device::Error) -> Option<(String, StoreError
 pub async fn check(args: CheckKit, cx: &Context) -> Result<()> {
     let obstacle = &Obstacle::default();
     let kit = &read_kit(&args.kit_file, obstacle, cx).await?;
+    // The kit may be sound without the store that a recovery would need.
+    obstacle.take();
     // A device that is in the space can also tell whether the kit keeps up with it.
     let slot = cx
         .slots(None)

@@ -41,10 +41,11 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     }
     let are_all_open = sessions.iter().all(Result::is_ok);
     let sessions = Vec::from_iter(sessions.into_iter().flatten());
-    let stores = match args.stores.is_empty() {
+    let (stores, silent) = match args.stores.is_empty() {
         true => home_stores(&sessions, cx).await?,
-        false => chosen_stores(&args.stores, cx).await?,
+        false => (chosen_stores(&args.stores, cx).await?, Vec::new()),
     };
+    let _tried_enough = device.wallet().do_without(silent);
     if args.revoked {
         device.forget_abandoned_keys().await?;
     }
@@ -118,19 +119,25 @@ async fn current_sessions(cx: &Context) -> Result<Vec<Result<Session, Failure>>>
     Ok(opened.into_iter().map(|it| it.map_err(Failure::from)).collect())
 }
 
-/// The homes of whichever space has most that a card may name.
-async fn home_stores(sessions: &[Session], cx: &Context) -> Result<Vec<StoreSpec>, Failure> {
+/// The homes of whichever space has most that a card may name, and the URLs of its others that did not answer.
+async fn home_stores(
+    sessions: &[Session],
+    cx: &Context,
+) -> Result<(Vec<StoreSpec>, Vec<String>), Failure> {
     let mut choices = Vec::from_iter(sessions.iter().map(|it| it.space.homes_for_card()));
     let remote =
         |homes: &[StoreSpec]| homes.iter().filter(|it| !it.url.starts_with("file:")).count();
     choices.sort_by_key(|homes| (remote(homes), homes.len()));
     let outside = cx.device().options().outside();
     while let Some(homes) = choices.pop() {
-        let trials = join_all(Vec::from_iter(homes.into_iter().map(|it| outside.try_powers(it))));
+        let trials =
+            join_all(Vec::from_iter(homes.iter().map(|it| outside.try_powers(it.clone()))));
         let tried = cx.showing(|| Progress::TryingStores, trials).await;
+        let silent = homes.into_iter().zip(&tried).filter(|(_, tried)| tried.is_none());
+        let silent = Vec::from_iter(silent.map(|(home, _)| home.url));
         let homes = Vec::from_iter(tried.into_iter().flatten().filter(suits_cards));
         if !homes.is_empty() {
-            return Ok(homes);
+            return Ok((homes, silent));
         }
     }
     let why = "a card carries its stores' credentials, and those of this device can all list or undelete, or could not be tried";
