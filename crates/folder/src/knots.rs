@@ -43,7 +43,9 @@ pub fn pack<T>(knots: Vec<Vec<T>>, size: impl Fn(&T) -> u64) -> Vec<(Vec<T>, u64
     // A job ends with its last byte, so the largest are taken out for as long as it would be long.
     let larger = [16, 4].map(|factor| factor * SMALL_FILE_BYTES_MAX).into_iter();
     for limit in larger.chain([SMALL_FILE_BYTES_MAX, PROMPT_FILE_BYTES_MAX, NOTE_BYTES_MAX]) {
-        let is_long = rest.iter().map(|(bytes, _)| bytes).sum::<u64>() > SMALL_FILE_BYTES_MAX;
+        // A file that is promised soon waits for no larger one at all.
+        let long = if limit == PROMPT_FILE_BYTES_MAX { limit } else { SMALL_FILE_BYTES_MAX };
+        let is_long = rest.iter().map(|(bytes, _)| bytes).sum::<u64>() > long;
         let staying = rest.iter().filter(|(bytes, _)| *bytes <= limit).count();
         if is_long && (limit > NOTE_BYTES_MAX || staying <= NOTES_MAX) {
             classes.push(Vec::from_iter(rest.extract_if(.., |(bytes, _)| *bytes > limit)));

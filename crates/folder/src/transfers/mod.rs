@@ -22,10 +22,10 @@ pub use self::{
 use crate::{
     Folder, Progress, Result,
     job::{Job, Meter, Work},
-    limits::{SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
+    limits::{PROMPT_FILE_BYTES_MAX, SMALL_FILE_BYTES_MAX, URGENT_PATHS_MAX},
 };
 
-/// How many light jobs may run at once in each lane.
+/// How many light jobs may run at once in each lane. Those that are promised soon have as many places of their own.
 pub const LIGHT_JOBS_MAX: usize = 8;
 
 /// How many heavy jobs may run before one that is not much smaller waits.
@@ -79,8 +79,9 @@ impl Place {
     }
 
     fn is_free_among(self, running: &[Self]) -> bool {
-        let rivals =
-            running.iter().filter(|it| (it.lane, it.is_light) == (self.lane, self.is_light));
+        let class =
+            |it: &Self| (it.lane, it.is_light, it.is_light && it.bytes <= PROMPT_FILE_BYTES_MAX);
+        let rivals = running.iter().filter(|it| class(it) == class(&self));
         match self.is_light {
             true => rivals.count() < LIGHT_JOBS_MAX,
             false => rivals.filter(|it| it.bytes / 2 <= self.bytes).count() < HEAVY_JOBS_MAX,
