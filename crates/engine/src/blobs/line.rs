@@ -30,6 +30,9 @@ const REST: Duration = Duration::from_secs(30);
 const PATIENCE: Duration = Duration::from_secs(60);
 /// A transfer of up to this size is promised within 30 s, so it waits for no larger one.
 const PROMPT_BYTES_MAX: u64 = 1 << 20;
+/// A limited transfer may have ready what it sends in this time, and at least so many bytes.
+const BACKLOG_SECONDS: u64 = 4;
+const BACKLOG_BYTES_MIN: u64 = 4 << 20;
 
 /// What all of a space's transfers in one direction share.
 pub(super) struct Line(Arc<Signal<Flow>>);
@@ -124,6 +127,15 @@ impl Line {
     /// About what the link carries in a few seconds.
     pub fn window(&self) -> u64 {
         self.0.get().window
+    }
+
+    /// The bytes that a transfer may have ready. Under the user's limit more would only hold the memory
+    /// that a move needs.
+    pub fn backlog_max(&self) -> u64 {
+        let rate = self.0.get().bytes_per_second;
+        rate.map_or(u64::MAX, |rate| {
+            rate.get().saturating_mul(BACKLOG_SECONDS).max(BACKLOG_BYTES_MIN)
+        })
     }
 
     /// Waits for the turn of a blob, which counts as `cost` bytes under the user's limit.

@@ -410,6 +410,10 @@ impl Blobs for Transfer {
         self.space.freight.up.window()
     }
 
+    fn backlog_max(&self) -> u64 {
+        self.space.freight.up.backlog_max()
+    }
+
     async fn admit(&self, blob: BlobId) {
         // A revocation may wait for an archive, so no file goes before that.
         if self.described.is_empty() {

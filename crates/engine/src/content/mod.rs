@@ -72,6 +72,11 @@ pub(crate) trait Blobs: Send + Sync {
         u64::MAX
     }
 
+    /// How many bytes of blobs a save may have ready, beyond one more.
+    fn backlog_max(&self) -> u64 {
+        u64::MAX
+    }
+
     /// Waits until the link has room for a blob, and keeps that for its [`Self::get`].
     async fn admit(&self, _blob: BlobId) {}
 

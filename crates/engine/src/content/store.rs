@@ -68,7 +68,7 @@ pub(crate) async fn store(
     let backlog = Signal::new((0, false));
     blobs.note_size(bytes);
     let window = blobs.budget().for_blobs(bytes);
-    let out = Outlet { window, sender, backlog: &backlog, credits: Vec::new() };
+    let out = Outlet { blobs, window, sender, backlog: &backlog, credits: Vec::new() };
     let window = blobs.budget().for_steps(bytes);
     let steps = job.clone().encoded(runtime, &groups, &window);
     let packing = job.pack(blobs, &groups, steps, contents, Slice::new(runtime, &backlog), out);
@@ -305,6 +305,7 @@ type Credits = Vec<(usize, u32)>;
 
 /// Hands blobs on to be put, each once there is room for it.
 struct Outlet<'a> {
+    blobs: &'a dyn Blobs,
     /// As a [`Slice`] reads it.
     backlog: &'a Signal<(u64, bool)>,
     window: Window,
@@ -316,6 +317,7 @@ impl Outlet<'_> {
     async fn send(&mut self, full: &mut Vec<Packed>) {
         for blob in full.drain(..) {
             let size: u64 = blob.parts.iter().map(|part| part.len() as u64).sum();
+            self.backlog.wait_for(|(bytes, _)| *bytes <= self.blobs.backlog_max()).await;
             self.backlog.change(|(bytes, _)| *bytes += size);
             let room = self.window.admit_new_blob(blob.id).await;
             // The receiver stops early only on an error, which ends the whole job.
