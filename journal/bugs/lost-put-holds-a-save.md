@@ -20,7 +20,7 @@ seen through, in case they land after a move.
 A shorter time-out was not tried: bytes that wait in the system's buffers, or in a proxy's, show no progress.
 
 **Cost.** On a link that is thin but keeps no queue, a small blob that takes over 6 s may be sent once more: four copies
-for three. A blob of a large file still waits for its time-out, and so does one whose second put is lost too.
+for three. One whose second put is lost too waits for its time-out. [Large blobs](upload-outwaits-a-brief-silence.md) came later.
 
 **Tests.** The case `lost-put-holds-a-save`. In the simulator, `a_blob_whose_puts_were_dropped_or_refused_is_put_again`
 and `puts_that_are_only_slow_are_sent_again_one_at_a_time`.

@@ -10,6 +10,6 @@
 
 The commit alone lost the file in half of the runs, since the same admin was just then spreading it.
 
-**Cost.** Such a move downloads the first copies. If the mover is killed in that S, and another admin repairs the stores before it runs again, it cannot tell, and lets go. So it does if the restore and the commit's repair both come between the lender's word and the token.
+**Cost.** Such a move downloads the first copies. A token for each blob [left gaps](sole-store-goes-back-as-a-first-copy-is-deleted.md).
 
 **Tests.** `tests/cases/move-deletes-a-vaulted-files-restored-copy.py`.

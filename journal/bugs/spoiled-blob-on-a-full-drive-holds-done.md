@@ -6,8 +6,8 @@
 
 **Cause.** [Bad answers count](proxy-that-spoils-large-downloads-destroys-files-in-a-move.md) only between two downloads of a trial object, which that store must take. Before that rule, both commands ended.
 
-**Fix.** None was tried. A sound blob of at least that size on the same store could serve as the trial.
+**Fix.** If the store has no room for the trial, a home takes it. That shows only this device's side of the way, so the answer must also have the full length of the piece.
 
-**Cost.** None.
+**Cost.** A piece that is cut short on a full store still holds `done` up, until there is room or the store is declared destroyed. A gateway of that full store alone which changes bytes and keeps their number would be believed.
 
 **Tests.** `tests/cases/spoiled-blob-on-a-full-drive-holds-done.py`.

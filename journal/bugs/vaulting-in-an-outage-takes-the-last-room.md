@@ -6,8 +6,8 @@
 
 **Cause.** A lender gives back the room of a batch that did not fit only once every store answers.
 
-**Fix.** None was tried. It could delete on the stores that answer, and remember the rest.
+**Fix.** The lender gives the room back on the stores that answer. A refusal for want of room is also no longer hidden by the error of the store that is out.
 
-**Cost.** None.
+**Cost.** What the third store had taken stays until that blob is vaulted under later keys.
 
 **Tests.** `tests/cases/vaulting-in-an-outage-takes-the-last-room.py`.

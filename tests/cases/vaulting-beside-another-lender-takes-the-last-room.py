@@ -1,7 +1,6 @@
 """A space has two lenders, and a film that is larger than the room which is left on the stores. One of them begins to vault it.
 
-A lone lender gives that room back. Beside another it does not, since that one may be about to say that the same places hold the film.
-Right: a colleague's save of 5 MB fits. With CONTROL=1 there is one lender.
+Right: it gives that room back, as a lone lender does, and a colleague's save of 5 MB fits. With CONTROL=1 there is one lender.
 """
 
 import os

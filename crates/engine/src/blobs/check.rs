@@ -80,6 +80,9 @@ impl Space {
         check.unchecked +=
             u64::from(is_leaving || self.require_right_drives(&row, blob).await.is_err());
         let lost = check.unchecked == 0 && !passed_over && !self.may_be_vaulted(&row, blob).await;
+        let is_doubtful = lost && self.rule_out_the_way(vec![blob]).await.is_err();
+        let lost = lost && !is_doubtful;
+        check.unchecked += u64::from(is_doubtful);
         check.bad_copies += u64::from(lost);
         Ok((check, lost.then_some(blob)))
     }

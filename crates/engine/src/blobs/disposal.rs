@@ -249,7 +249,10 @@ impl Space {
             let _room = self.freight.proving.admit_blob(blob).await;
             let layout = Arc::new(Layout::new(&self.stratum(name.epoch), blob));
             if let Some(plain) = self.read_any(vec![layout], &row, blob).await? {
-                proof._deposit = Some(self.deposit_first_copy(name, plain).await?);
+                proof._deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
+                let from =
+                    if let Ground::Moved(job) = ground { job.below } else { self.top().id() };
+                self.put_move_token(from).await?;
             }
         }
         Ok(proof)
@@ -257,7 +260,9 @@ impl Space {
 
     async fn prove_surplus(&self, pieces: &[Piece]) -> Result<Proof> {
         let [(_, name)] = *pieces else { return Ok(Proof::of(None, None)) };
-        let layout = Arc::new(Layout::new(&self.stratum(name.epoch), name.blob));
+        let Some(layout) = self.with(|state| state.layout_named(name)) else {
+            return Ok(Proof::of(None, None));
+        };
         let found = self.holdings(&layout, &*self.upload_row(name.blob.upload)?, name.blob).await?;
         let has_all = self.reach.existing(&layout.stores).len() >= layout.scheme.kept
             && found.plain.is_some()

@@ -79,8 +79,6 @@ struct Entry {
     doubted_at: Option<Duration>,
     /// Whether it has been read since its last use, and is only being watched.
     is_seen: bool,
-    /// Whether its [token](super::first_copies) was put.
-    has_token: bool,
 }
 
 #[derive(Clone)]
@@ -221,17 +219,9 @@ impl Space {
         }
     }
 
-    /// Keeps a blob of another's vault while its first copy is deleted.
-    #[boxed]
-    pub(super) async fn deposit_first_copy(&self, name: BlobName, plain: Bytes) -> Result<Deposit> {
-        let deposit = self.deposit(name.blob, plain, BTreeSet::from([name])).await?;
-        let escrow = &self.freight.escrow;
-        // A second put would hide a restore since the first.
-        let has_token = escrow.ledger.lock().entries[&name.blob].has_token;
-        if !has_token && self.put_token_of(name.blob).await? {
-            escrow.edit(|ledger| ledger.entries.get_mut(&name.blob).map(|it| it.has_token = true));
-        }
-        Ok(deposit)
+    pub(super) async fn is_escrow_empty(&self) -> Result<bool> {
+        self.list_deposits().await?;
+        Ok(self.freight.escrow.ledger.lock().entries.is_empty())
     }
 
     /// Keeps a blob while it is put again, if a put that fails or is overtaken can destroy the copy that
@@ -300,6 +290,8 @@ impl Space {
                 self.clock().sleep(NEGLECT_TIME).await;
             }
         }
+        // A disk that fails is reported by the next write that has a caller.
+        let _ = self.end_move_tokens().await;
         None
     }
 
@@ -355,9 +347,6 @@ impl Space {
             }
             !ledger.entries.contains_key(&blob)
         });
-        if is_over && entry.has_token {
-            self.delete_token_of(blob).await;
-        }
         match entry.kept {
             Some(Kept::File(file)) if is_over => self.remove_from_escrow(file).await,
             _ => Ok(()),
@@ -377,8 +366,7 @@ impl Space {
             let is_anothers =
                 row.vaulted().is_some_and(|(_, id)| vaults.iter().all(|it| it.id != id));
             if !row.is_kept(blob.index)
-                || is_anothers
-                    && !self.may_have_gone_back(blob, &entry.left, entry.has_token).await?
+                || is_anothers && !self.may_have_gone_back().await?
                 || self.read_any(refuges, &row, blob).await?.is_some()
             {
                 return Ok(());

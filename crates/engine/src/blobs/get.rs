@@ -81,6 +81,7 @@ impl Space {
         let found = self.trace_blob(row, blob, Traffic::Content).await?;
         if found.is_none() {
             self.require_right_drives(row, blob).await?;
+            self.rule_out_the_way(vec![blob]).await?;
         }
         found.map(|(_, plain)| plain).ok_or(Error::Missing)
     }
@@ -272,9 +273,13 @@ impl Space {
             Err(Error::Unavailable { .. }) if was_sound => get().await?,
             answer => answer?,
         };
-        let Some(sealed) = sealed else { return Ok(None) };
-        let layout = layout.clone();
-        let piece = offload(&self.runtime(), move || layout.open(rank, sealed).ok()).await;
+        let Some(sealed) = sealed else {
+            self.freight.spoiled.note(layout, rank, false);
+            return Ok(None);
+        };
+        let shared = layout.clone();
+        let piece = offload(&self.runtime(), move || shared.open(rank, sealed).ok()).await;
+        self.freight.spoiled.note(layout, rank, piece.is_none());
         if piece.is_none() {
             self.reach.report_tampering(store);
         }

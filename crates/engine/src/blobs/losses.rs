@@ -47,8 +47,16 @@ impl Space {
         Ok(())
     }
 
+    /// The same for blobs that reads have not found, unless those reads may have been spoiled on their way.
+    #[boxed]
+    pub(crate) async fn conclude_lost(&self, blobs: Vec<BlobId>) -> Result<()> {
+        self.rule_out_the_way(blobs.clone()).await?;
+        self.note_lost(blobs)
+    }
+
     /// Notes that the stores have a blob.
     pub(crate) fn note_found(&self, blob: BlobId) -> Result<()> {
+        self.freight.spoiled.forget(blob);
         if self.is_lost(blob)? {
             let rows = [Table::Loss, Table::UntoldLoss].map(|table| (table.key(blob).0, None));
             self.db.write(Batch::from(rows), false)?;

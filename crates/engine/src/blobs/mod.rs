@@ -28,7 +28,7 @@ mod trial;
 mod vouching;
 mod way;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cranny_format::{
     StoreId,
@@ -73,6 +73,8 @@ pub(crate) struct Freight {
     small_saves: way::SmallSaves,
     /// The turn to put a piece again. There is one, as the first put may only be slow.
     repeat: Arc<tokio::sync::Mutex<()>>,
+    /// Until when no large piece is put again, since one has turned out to be only slow.
+    slow_until: Mutex<Duration>,
     hedges: Semaphore,
     receipts: receipts::OpenReceipts,
     escrow: escrow::Escrow,
@@ -82,6 +84,11 @@ pub(crate) struct Freight {
     /// the escrow hold the first, and so cannot keep the second from its own place.
     proving: Window,
     releasing: Window,
+    /// The same for trials, which a caller with room in another window may wait for.
+    trying: Window,
+    spoiled: trial::Spoiled,
+    /// The turn to put or discard a move's token.
+    tokens: tokio::sync::Mutex<()>,
 }
 
 impl Default for Freight {
@@ -91,6 +98,9 @@ impl Default for Freight {
         Self {
             proving: budget.for_move(),
             releasing: budget.for_move(),
+            trying: budget.for_move(),
+            spoiled: Default::default(),
+            tokens: Default::default(),
             budget,
             lender,
             throttle,
@@ -98,6 +108,7 @@ impl Default for Freight {
             down,
             small_saves: Default::default(),
             repeat,
+            slow_until: Default::default(),
             hedges: Semaphore::new(HEDGES_MAX),
             receipts,
             escrow,

@@ -41,6 +41,10 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a small blob's put may stay unanswered before it is taken for lost. It times out only
 /// much later, since its bytes may be creeping over a thin link.
 const REPEAT_AFTER: Duration = Duration::from_secs(6);
+/// The same for a large blob's.
+const LARGE_REPEAT_AFTER: Duration = Duration::from_secs(15);
+/// For how long no large blob is put again, once the first put of one has beaten the second.
+const SLOW_SPELL: Duration = Duration::from_secs(900);
 /// How long a write waits for an admin to change the keys before it counts as queued.
 const ROTATION_WAIT: Duration = Duration::from_secs(20);
 
@@ -311,12 +315,14 @@ struct Spread {
     space: Space,
     sealed: Sealed,
     traffic: Traffic,
-    flight: FuturesUnordered<BoxFuture<'static, (usize, Result<()>)>>,
+    /// Each put ends with its rank, and whether it was that one's first.
+    flight: FuturesUnordered<BoxFuture<'static, (usize, bool, Result<()>)>>,
     /// The ranks in flight for which no stand-in has been tried.
     awaited: VecDeque<usize>,
     stored: BTreeSet<usize>,
-    /// When each rank that is not stored yet may be put again, while a small save waits for it.
+    /// When each rank that is not stored yet may be put again, while a save waits for it.
     repeats: Option<BTreeMap<usize, Duration>>,
+    repeated: BTreeSet<usize>,
     started: Duration,
     /// How long the first acknowledgement took.
     pace: Option<Duration>,
@@ -324,12 +330,19 @@ struct Spread {
 
 impl Spread {
     fn new(space: &Space, sealed: Sealed, traffic: Traffic) -> Self {
-        let (flight, awaited, stored, pace) = Default::default();
-        let is_small =
-            traffic == Traffic::Content && sealed.permit.blob().upload.shift <= SMALL_SHIFT;
-        let repeats = is_small.then(BTreeMap::new);
+        let (flight, awaited, stored, repeated, pace) = Default::default();
+        let repeats = (traffic == Traffic::Content).then(BTreeMap::new);
         let (space, started) = (space.clone(), space.now());
-        Self { space, sealed, traffic, flight, awaited, stored, repeats, started, pace }
+        Self { space, sealed, traffic, flight, awaited, stored, repeats, repeated, started, pace }
+    }
+
+    fn is_large(&self) -> bool {
+        self.sealed.permit.blob().upload.shift > SMALL_SHIFT
+    }
+
+    /// The soonest that any of its pieces may be put again.
+    fn repeats_from(&self) -> Duration {
+        if self.is_large() { *self.space.freight.slow_until.lock() } else { Duration::ZERO }
     }
 
     fn try_next_store(&mut self) {
@@ -340,13 +353,18 @@ impl Spread {
 
     /// Puts a piece. One that is sent again keeps its `turn` until it ends.
     fn send(&mut self, rank: usize, turn: Option<OwnedMutexGuard<()>>) {
-        if let Some(repeats) = &mut self.repeats {
-            repeats.insert(rank, self.space.now() + REPEAT_AFTER);
+        let wait = if self.is_large() { LARGE_REPEAT_AFTER } else { REPEAT_AFTER };
+        // A store for content only may always take that long.
+        let is_slow =
+            self.is_large() && self.space.reach.is_content_only(self.sealed.layout.stores[rank]);
+        if let Some(repeats) = self.repeats.as_mut().filter(|_| !is_slow) {
+            repeats.insert(rank, self.space.now() + wait);
         }
+        self.repeated.extend(turn.is_some().then_some(rank));
         let put = self.space.clone().put_piece(self.sealed.clone(), rank, self.traffic);
         let put = async move {
-            let _turn = turn;
-            (rank, put.await)
+            let outcome = put.await;
+            (rank, turn.is_none(), outcome)
         };
         self.flight.push(put.boxed());
     }
@@ -355,6 +373,7 @@ impl Spread {
     fn next_repeat(&self) -> impl Future<Output = (usize, OwnedMutexGuard<()>)> + use<> {
         let ready = |(&rank, &due): (&usize, &Duration)| {
             let (space, layout) = (self.space.clone(), self.sealed.layout.clone());
+            let due = due.max(self.repeats_from());
             async move {
                 space.clock().sleep_until(due).await;
                 while !space.reach.answers_at_once(layout.stores[rank], layout.name()).await {
@@ -382,14 +401,16 @@ impl Spread {
                 biased;
                 next = self.flight.next() => Some(next),
                 (rank, turn) = repeat => {
-                    self.space.reach.rare("a blob was put again");
-                    self.send(rank, Some(turn));
+                    if self.repeats_from() <= self.space.now() {
+                        self.space.reach.rare("a blob was put again");
+                        self.send(rank, Some(turn));
+                    }
                     continue;
                 }
                 () = clock.sleep(PATIENCE.max(pace.unwrap_or_default())), if pace.is_some() => None,
             };
             match next {
-                Some(Some((rank, result))) => {
+                Some(Some((rank, is_first, result))) => {
                     self.awaited.retain(|awaited| *awaited != rank);
                     if let Some(repeats) = &mut self.repeats
                         && result.as_ref().err().is_none_or(Error::is_full)
@@ -398,6 +419,10 @@ impl Spread {
                     }
                     match result {
                         Ok(()) => {
+                            if is_first && self.is_large() && self.repeated.contains(&rank) {
+                                *self.space.freight.slow_until.lock() =
+                                    self.space.now() + SLOW_SPELL;
+                            }
                             self.stored.insert(rank);
                             self.pace.get_or_insert(self.space.now() - self.started);
                         }

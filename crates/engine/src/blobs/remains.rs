@@ -93,13 +93,10 @@ impl Space {
         let file = Name(std::array::from_fn(|at| *MARK.get(at).unwrap_or(&hash.0[at])));
         let earlier = self.read_from_escrow::<Remains>(file).await?;
         let mut served = earlier.map(|it| it.served).unwrap_or_default();
-        let size = row.blob_size(blob.index).map_or(blob.upload.blob_size(), |it| it as usize);
-        let size = size.div_ceil(layout.scheme.needed);
         let sites = layout.stores.iter().copied().enumerate();
         let sites = sites.filter(|(_, store)| pieces.iter().any(|(it, _)| it == store));
-        let asks = Vec::from_iter(sites).into_iter().map(|(rank, store)| async move {
-            let answer = self.between_trials((store, file), size, self.best_answer(layout, rank));
-            Ok::<_, Error>(answer.await?.map(|it| (rank, it)))
+        let asks = Vec::from_iter(sites).into_iter().map(|(rank, _)| async move {
+            Ok::<_, Error>(self.tried_answer(layout, rank).await?.map(|it| (rank, it)))
         });
         served.extend(try_join_all(asks).await?.into_iter().flatten());
         let (shared, sealed) = (layout.clone(), served.clone());
@@ -119,7 +116,11 @@ impl Space {
     }
 
     /// Asks for a piece until it opens, and otherwise returns the longest answer.
-    async fn best_answer(&self, layout: &Arc<Layout>, rank: usize) -> Result<Option<Bytes>> {
+    pub(super) async fn best_answer(
+        &self,
+        layout: &Arc<Layout>,
+        rank: usize,
+    ) -> Result<Option<Bytes>> {
         let (mut best, limit) = (None::<Bytes>, layout.piece_bytes_max());
         for asked in 1..=ANSWERS {
             let answer = self.reach.get(layout.stores[rank], layout.name(), limit, Traffic::Move);
@@ -150,7 +151,7 @@ impl Space {
 }
 
 impl State {
-    fn layout_named(&self, name: BlobName) -> Option<Arc<Layout>> {
+    pub(super) fn layout_named(&self, name: BlobName) -> Option<Arc<Layout>> {
         let stratum = &self.epochs.strata[&name.epoch];
         let shelves = self.kept_vaults().into_iter().map(|vault| vault.layout(stratum, name.blob));
         shelves.chain([Layout::new(stratum, name.blob).into()]).find(|it| it.name() == name)

@@ -99,7 +99,7 @@ impl Space {
         let lost = self.insist(look(unmoved).await?, &old.stores, look).await?;
         let looks = lost.into_iter().map(|blob| self.lost_unless_replaced(blob));
         let lost = try_concurrently(BLOBS_AT_ONCE, looks).await?;
-        self.note_lost(lost.into_iter().flatten()).map(|()| absent)
+        self.conclude_lost(lost.into_iter().flatten().collect()).await.map(|()| absent)
     }
 
     /// Returns a blob whose common copy is gone, unless another sweep may have deleted that for a copy in

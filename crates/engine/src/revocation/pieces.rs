@@ -454,7 +454,7 @@ impl Round {
             lost.extend((row.complete.is_some() && !is_shelved).then_some(blob));
             pieces.extend(self.old_pieces(&row, blob));
         }
-        space.note_lost(lost)?;
+        space.conclude_lost(lost).await?;
         deleted.lock().extend(objects(&pieces));
         space.dispose(pieces, Ground::Moved(&self.job)).await?;
         Ok(std::mem::take(&mut *deleted.lock()))

@@ -45,6 +45,8 @@ impl Space {
         self.edit_custody(|custody| custody.after = after)?;
         let latest = self.with(|state| state.told_ages().map(|it| it.number).max());
         let number = latest.map_or(0, |it| it.saturating_add(1));
-        self.publish(vec![Fact::remark(&VaultingAge { number, after })]).await
+        let mut facts = vec![Fact::remark(&VaultingAge { number, after })];
+        facts.extend(self.with(State::word_of_own_epochs));
+        self.publish(facts).await
     }
 }

@@ -139,7 +139,7 @@ impl Space {
         }
         match &found {
             Ok(_) => self.note_found(blob)?,
-            Err(Error::Missing) => self.note_lost([blob])?,
+            Err(Error::Missing) => self.conclude_lost(vec![blob]).await?,
             Err(_) => {}
         }
         found

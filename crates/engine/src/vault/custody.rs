@@ -47,6 +47,8 @@ pub(crate) enum Part {
     Late,
     /// Vault, blob: the blob, and the epoch in which this lender has put it. Its earlier places can go.
     Surplus,
+    /// Vault, store: the store. It had no room for a piece that the others took.
+    Cramped,
 }
 
 impl Part {

@@ -163,7 +163,7 @@ impl Space {
         };
         let stores = self.shelf_stores(vault, &kept);
         let lost = self.insist(look(kept).await?, &stores, look).await?;
-        self.note_lost(lost.into_iter().map(|(_, blob)| blob))
+        self.conclude_lost(lost.into_iter().map(|(_, blob)| blob).collect()).await
     }
 
     /// Gives a vaulted blob a common copy, and says whether it has one now.

@@ -68,7 +68,7 @@ impl Space {
         self.mark_stores(vault, stores.into_iter().collect(), Marking::Raise).await
     }
 
-    async fn answering(&self, stores: BTreeSet<StoreId>) -> Vec<StoreId> {
+    pub(super) async fn answering(&self, stores: BTreeSet<StoreId>) -> Vec<StoreId> {
         let looks =
             stores.into_iter().map(async |it| self.need_if_it_answers(it).await.map(|_| it));
         concurrently(BLOBS_AT_ONCE, looks).await.into_iter().flatten().collect()

@@ -65,6 +65,11 @@ impl Space {
         for blob in tables::values::<BlobId>(&self.db, Part::Short.key(vault.id)) {
             let blob = blob?;
             let row = self.upload_row(blob.upload)?;
+            // The room that it would take may be what the move that deletes its common copy needs.
+            let is_begun = tables::any(&*self.db, &Part::Shelved.key((vault.id, blob)))?;
+            if self.is_stored_twice(&row) && (is_begun || row.vaulted().is_some()) {
+                continue;
+            }
             if row.is_kept(blob.index) {
                 let (check, _) = self.check_vaulted(vault, (row, blob), true).await?;
                 if check.unchecked > 0 || check.repaired < check.bad_copies {
@@ -280,10 +285,11 @@ impl Space {
                     return Err(KEYS_CHANGED);
                 }
                 let puts = self.put_pieces(&lease, &layout, plain, found.bad).await?;
-                check.repaired = puts.iter().flatten().count() as u64;
+                check.repaired = puts.iter().filter(|(_, put)| put.is_ok()).count() as u64;
             }
             return Ok((check, None));
         }
+        check.unchecked += u64::from(self.rule_out_the_way(vec![blob]).await.is_err());
         let is_lost = check.unchecked == 0 && row.vaulted().is_some();
         Ok((check, is_lost.then_some(blob)))
     }

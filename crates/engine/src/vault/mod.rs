@@ -9,6 +9,7 @@
 //! | `recall` | moving what revoked devices borrowed |
 //! | `empty` | making everything common again |
 //! | `rounds`, `room` | going on where stores are short of room, or fail some requests |
+//! | `own_epochs` | whose places are whose, with several lenders |
 //! | `surplus` | deleting what an unfinished vaulting has left |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
 //! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
@@ -27,6 +28,7 @@ mod ledger;
 mod lend;
 mod markers;
 mod mend;
+mod own_epochs;
 mod places;
 mod recall;
 mod report;

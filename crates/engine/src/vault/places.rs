@@ -204,24 +204,42 @@ impl Space {
         let wanted = layout.scheme.kept.min(ranks.len()).max(layout.scheme.needed);
         let (mut lacking, spare) = (wanted, wanted.saturating_sub(layout.scheme.quorum));
         let mut failure = Error::Waiting("too many stores are destroyed");
-        let insurance = self.insure_put(blob, &plain).await?;
+        let (insurance, mut full) = (self.insure_put(blob, &plain).await?, Vec::new());
         while lacking > 0 {
             if ranks.len() + spare < lacking {
                 return Err(failure);
             } else if ranks.is_empty() {
-                let note = (Part::Short.key((vault.id, blob)).0, Some(encode(&blob)));
-                self.db.write(Batch::from([note]), false)?;
+                self.note_short(vault, blob)?;
                 break;
             }
             let lease = self.leases.hold_epoch().await?;
             self.with(|state| state.check_shelvable(vault, epoch))?;
             let next = Vec::from_iter(ranks.drain(..lacking.min(ranks.len())));
-            for put in self.put_pieces(&lease, &layout, plain.clone(), next).await? {
-                put.map_or_else(|error| failure = error, |()| lacking -= 1);
+            for (store, put) in self.put_pieces(&lease, &layout, plain.clone(), next).await? {
+                match put {
+                    Ok(()) => lacking -= 1,
+                    Err(error) if error.is_full() => {
+                        failure = error;
+                        full.push(store);
+                    }
+                    // A shortage is what the caller can do something about.
+                    Err(error) if full.is_empty() => failure = error,
+                    Err(_) => {}
+                }
             }
+        }
+        for store in full {
+            let note = (Part::Cramped.key((vault.id, store)).0, Some(encode(&store)));
+            self.db.write(Batch::from([note]), false)?;
         }
         insurance.into_iter().for_each(Deposit::settle);
         self.note_found(blob)
+    }
+
+    /// Remembers that a blob may lack pieces.
+    pub(super) fn note_short(&self, vault: &Kept, blob: BlobId) -> Result<()> {
+        let note = (Part::Short.key((vault.id, blob)).0, Some(encode(&blob)));
+        Ok(self.db.write(Batch::from([note]), false)?)
     }
 
     /// Puts a vaulted blob in the newest epoch. Returns false unless this device keeps its vault, and that is open.
@@ -245,13 +263,14 @@ impl Space {
         layout: &Arc<Layout>,
         plain: Bytes,
         ranks: Vec<usize>,
-    ) -> Result<Vec<Result<()>>> {
+    ) -> Result<Vec<(StoreId, Result<()>)>> {
         let (shared, mut rng) = (layout.clone(), self.rng());
         let pass = &self.pass_into_vault(lease, layout.name());
         let pieces = offload(&self.runtime(), move || shared.seal(&plain, &ranks, &mut rng)).await;
         self.reach.hold_lease().await?;
-        let puts = pieces.into_iter().map(|(rank, bytes)| {
-            self.reach.put_piece(pass, layout.stores[rank], bytes, Traffic::Move)
+        let puts = pieces.into_iter().map(|(rank, bytes)| async move {
+            let store = layout.stores[rank];
+            (store, self.reach.put_piece(pass, store, bytes, Traffic::Move).await)
         });
         let puts = concurrently(layout.stores.len(), puts).await;
         self.leases.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)

@@ -418,7 +418,9 @@ impl Space {
             Ok(left)
         };
         let stores = self.shelf_stores(vault, &items);
-        for (row, blob) in self.insist(look(items).await?, &stores, look).await? {
+        let lost = self.insist(look(items).await?, &stores, look).await?;
+        self.rule_out_the_way(lost.iter().map(|(_, blob)| *blob).collect()).await?;
+        for (row, blob) in lost {
             self.desk.lender.note_lost(blob);
             self.note_lost(row.vaulted().map(|_| blob))?;
         }
@@ -437,7 +439,16 @@ impl Space {
         let Some(plain) = self.read_shelves(vault, from, &item, Traffic::Move).await? else {
             return Ok(Some(item));
         };
-        self.shelve_blob(vault, to, item.1, plain).await?;
+        match self.shelve_blob(vault, to, item.1, plain).await {
+            // The room may have gone to the copies of a round that new keys have interrupted.
+            Err(full) if full.is_full() => {
+                if !self.stays_vaulted(vault, &[from, &[to]].concat(), &item).await? {
+                    return Err(full);
+                }
+                self.note_short(vault, item.1)?;
+            }
+            put => put?,
+        }
         self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(&item) });
         Ok(None)
     }

@@ -36,17 +36,22 @@ impl Space {
         job: &Job,
         is_due: impl Fn(&BlobId) -> bool,
     ) -> Result<()> {
-        let mut doubted = Vec::new();
+        let (mut doubted, mut rests_on_word) = (Vec::new(), false);
         for row in
             uploads::stored(&self.db).take_while(|_| job.moves && self.with(State::has_vault))
         {
             let row = row?;
-            if self.with(|it| {
-                it.has_first_copy(&row, job.from.clone()) && !it.is_vouched_for(&row, job)
-            }) {
+            if !self.with(|it| it.has_first_copy(&row, job.from.clone())) {
+                continue;
+            }
+            rests_on_word |= self.is_in_anothers_vault(&row);
+            if !self.with(|it| it.is_vouched_for(&row, job)) {
                 let blob = row.blobs().find(|blob| row.is_kept(blob.index) && is_due(blob));
                 doubted.extend(blob.map(|blob| (Arc::new(row), blob)));
             }
+        }
+        if rests_on_word {
+            self.put_move_token(job.below).await?;
         }
         self.await_word(job, &doubted).await;
         doubted.retain(|(row, _)| !self.with(|state| state.is_vouched_for(row, job)));
@@ -170,7 +175,7 @@ impl Space {
             Ok(Vec::from_iter(left.await?.into_iter().flatten()))
         };
         let lost = self.insist(look(back).await?, stores, look).await?;
-        self.note_lost(lost.iter().map(|(_, blob)| *blob))?;
+        self.conclude_lost(lost.iter().map(|(_, blob)| *blob).collect()).await?;
         let due = doomed.keys().filter(|blob| !absent.contains(blob));
         self.destroy(vault, due.flat_map(|blob| sites(*blob)).collect()).await
     }

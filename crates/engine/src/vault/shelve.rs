@@ -20,7 +20,7 @@ use cranny_format::{
 
 use super::{
     custody::{Kept, Part},
-    places::{BLOBS_AT_ONCE, Item, is_batch_full, size_of, take_batch},
+    places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full, size_of, take_batch},
     room::Shortage,
 };
 use crate::{
@@ -56,6 +56,8 @@ pub(super) struct Passes {
     /// The soonest that a store which has lost some of a vault is refilled.
     refill_at: Duration,
     shortage: Option<Shortage>,
+    /// Whether some blobs lack a piece until the next sweep has made room.
+    is_cramped: bool,
 }
 
 /// What one pass has found.
@@ -90,6 +92,7 @@ impl Space {
         if let Some(wait) = due.checked_sub(self.now()).filter(|it| !it.is_zero()) {
             return Ok(Next::After(wait));
         }
+        self.promise_own_epochs().await?;
         let began = self.now();
         self.watch_vaults(&mut passes).await?;
         // A refill that cannot finish yet takes at most a tenth of the time.
@@ -144,6 +147,10 @@ impl Space {
     /// Returns whether it has left something that it can soon go on with.
     async fn pass(&self, passes: &mut Passes, wall: u64, is_eager: bool) -> Result<bool> {
         let Some(vault) = self.with(State::vault_to_fill) else { return Ok(false) };
+        // A move may be waiting for that room.
+        let relieve =
+            async || self.relieve_cramped_stores(&vault).await.or_else(Error::unless_transient);
+        passes.is_cramped |= relieve().await?;
         if !self.with(|state| state.check_writable().is_ok() && !state.owes_move()) {
             return Ok(true);
         }
@@ -171,6 +178,9 @@ impl Space {
                 bytes += kept_bytes(&row);
                 rows.push(row);
             }
+            if !rows.is_empty() && !self.with(|state| state.may_fill_top(vault.id)) {
+                return self.ask_for_next_epoch().map(|()| true);
+            }
             let before = (survey.unswept_bytes, self.now());
             let whole = match self.shelve_uploads(&vault, &rows).await {
                 Err(full) if full.is_full() => {
@@ -179,6 +189,7 @@ impl Space {
                 }
                 whole => whole?,
             };
+            passes.is_cramped |= relieve().await?;
             if whole.is_empty() {
                 continue;
             }
@@ -186,10 +197,7 @@ impl Space {
             if top.stratum.receives_moves {
                 // The terms of the next epoch will show that move finished, which stops any helper
                 // that has slept through its end from putting a common copy there.
-                if self.with(State::are_keys_at_rest) {
-                    self.edit_local(|local| local.rotate_from = Some(top.id()))?;
-                }
-                return Ok(true);
+                return self.ask_for_next_epoch().map(|()| true);
             }
             self.state_in(top.id(), &vault, Statement::Vaulted(whole.clone())).await?;
             let stated = BTreeSet::from_iter(whole.into_iter().map(|(id, _)| id));
@@ -204,7 +212,7 @@ impl Space {
             self.reach.announce_change();
         }
         if survey.unswept_blobs == 0 {
-            passes.unswept_since = None;
+            (passes.unswept_since, passes.is_cramped) = (None, false);
             passes.rested_on = Some(heads).filter(|_| !survey.has_young && survey.due.is_empty());
             return Ok(false);
         }
@@ -212,6 +220,7 @@ impl Space {
         let waited = now - *passes.unswept_since.get_or_insert(now);
         let is_sweep_due = is_eager
             || passes.shortage.is_some()
+            || passes.is_cramped
             || survey.unswept_blobs >= UNSWEPT_BLOBS_MAX.min(survey.vaulted_blobs.div_ceil(2))
             || waited >= UNSWEPT_TIME_MAX;
         if is_sweep_due && self.with(State::are_keys_at_rest) {
@@ -219,6 +228,14 @@ impl Space {
             self.edit_custody(|custody| custody.sweep_from = Some(top))?;
         }
         Ok(is_sweep_due)
+    }
+
+    fn ask_for_next_epoch(&self) -> Result<()> {
+        let top = self.top().id();
+        if self.with(State::are_keys_at_rest) {
+            self.edit_local(|local| local.rotate_from = Some(top))?;
+        }
+        Ok(())
     }
 
     async fn survey_for_vault(&self, wall: u64) -> Result<Survey> {
@@ -314,6 +331,11 @@ impl Space {
     pub(super) async fn shelve_batch(&self, vault: &Kept, batch: &[Item]) -> Result<()> {
         let recipes = Arc::new(self.recipes_of(batch).await?);
         let epoch = self.announce_shelving(vault, batch).await?;
+        let may_fill =
+            |state: &State| state.standing.top.id() == epoch && state.may_fill_top(vault.id);
+        if batch.iter().any(|(row, _)| row.vaulted().is_none()) && !self.with(may_fill) {
+            return Err(KEYS_CHANGED);
+        }
         let copy = |space: Space, item: Item| {
             let (vault, recipes) = (vault.clone(), recipes.clone());
             async move {
