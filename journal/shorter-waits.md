@@ -107,7 +107,7 @@ The witnesses' reads run beside the markers' wait, and cost nothing at this size
 
 - **Slow links.** Every phase of a job waits for the slowest of 32 helpers: hearing of it, deleting, saying so, reading back. At 350 ms a job takes over 30 s, so revocations 27 s apart queue, and get no holds.
 - **A revoker that dies later.** Killed as it publishes, `done` takes 38 s; in its drain, 56 s; in its job, 66 s. Signs of work throughout the drain would save about 18 s of the second (estimate).
-- `thief --lenders` 8100057 stayed `cut off` on a writer that swept a restored store after the admins' last rotation. It waits for the lenders' word in a later epoch, which no admin begins.
+- `thief --lenders` 8100057 stayed `cut off` on a writer that swept a restored store after the admins' last rotation. It waits for the lenders' word in a later epoch, which no admin began. [That is fixed](bugs/writer-that-sweeps-waits-for-lenders-for-ever.md).
   `both` 8100046 called a device cut off that had moved its pickup, after thieves had erased and forged records. Neither has a script, and both seeds hold only for a build that was not kept.
 
 ## All changes together, at 200 devices

@@ -58,6 +58,7 @@ impl State {
         !self.standing.is_clean()
             || self.awaits_upgrade()
             || self.wants_rotation()
+            || self.are_words_awaited()
             || self.has_unshared_cancellations()
             || !self.unwelcome().is_empty()
             || self.admissions_ready().iter().any(|admission| admission.role == Role::Admin)

@@ -9,8 +9,10 @@ use std::{
 use cranny_format::{
     DeviceId, Signed, StoreId, VaultId,
     document::{BlobId, UploadId},
+    enrolment::Role,
     epoch::{EpochId, Stratum},
     manifest::{Fact, Manifest},
+    remark::{Keep, Kind, Remark},
     vault::{Lending, Statement},
 };
 use cranny_protocol::vault::{self, Exposure, Vault, Word};
@@ -42,6 +44,18 @@ pub(crate) struct Vaults {
     /// The stores that this device has found restored, each with the newest epoch at the time. What
     /// lenders had said of a vault by then may be undone.
     pub restores: BTreeMap<(VaultId, StoreId), EpochId>,
+}
+
+/// A device that is no admin has swept a restored store while this epoch was the newest. It goes only
+/// by lenders' words of a later one, which it asks the admins to begin.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AwaitsWords(pub EpochId);
+
+impl Remark for AwaitsWords {
+    const KIND: Kind = Kind::new(356, Role::ReadOnly, Keep::Latest);
+    type Subject = ();
+
+    fn subject(&self) {}
 }
 
 /// What lenders have said of one upload.
@@ -158,6 +172,14 @@ impl State {
     /// Whether the space has ever had a lender.
     pub fn has_vault(&self) -> bool {
         !self.vaults.all.is_empty()
+    }
+
+    /// Whether a device that is still in has [asked](AwaitsWords) for the epoch after the newest.
+    pub fn are_words_awaited(&self) -> bool {
+        let mut asks = self.remarks.all::<AwaitsWords>().filter(|_| self.has_vault());
+        asks.any(|it| {
+            it.value.0 == self.standing.top.id() && !self.standing.revoked.contains(&it.author)
+        })
     }
 
     /// Whether a vault takes content.

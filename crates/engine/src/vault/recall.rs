@@ -125,6 +125,7 @@ impl Space {
     pub(crate) async fn recall(&self) -> Result<Next> {
         let vaults = self.with(State::kept_vaults);
         let mut next = self.review_appointments()?;
+        self.ask_for_words().await?;
         if vaults.is_empty() || !self.is_caught_up() {
             return Ok(next);
         }

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, time::Duration};
 use cranny_format::{
     StoreId, VaultId,
     epoch::{EpochId, StoreState},
+    manifest::Fact,
     vault::{LoanState, Recall},
 };
 use cranny_protocol::vault::Vault;
@@ -17,7 +18,12 @@ use super::{
     ledger::LEDGER_LOST,
     recall::Vacancies,
 };
-use crate::{Result, Space, revocation::Search, state::State, upkeep::Next};
+use crate::{
+    Error, Result, Space,
+    revocation::Search,
+    state::{State, vaults::AwaitsWords},
+    upkeep::Next,
+};
 
 /// How soon the keeper of an emptied vault looks again at a store that was out.
 const RETRY_PAUSE: Duration = Duration::from_secs(15);
@@ -81,7 +87,22 @@ impl Space {
                 Ok(())
             })?;
         }
+        self.ask_for_words().await.or_else(Error::unless_transient)?;
         self.read_count(store).await
+    }
+
+    /// Has a device that is no admin ask for the epoch that it waits for, unless another has.
+    #[boxed]
+    pub(super) async fn ask_for_words(&self) -> Result<()> {
+        let due = self.with(|state| {
+            let top = state.standing.top.id();
+            let waits = state.vaults.restores.values().any(|epoch| *epoch == top);
+            (waits && !state.is_acting_admin() && !state.are_words_awaited()).then_some(top)
+        });
+        match due {
+            Some(top) => self.publish(vec![Fact::remark(&AwaitsWords(top))]).await,
+            None => Ok(()),
+        }
     }
 
     /// Has an admin begin an epoch in which lenders speak again, for those who have seen a restore.
