@@ -19,7 +19,7 @@ def check() -> str:
         settle(ana, ben)
         put_off = {min(blobs(stays))}
         stays.retry_after = lambda who, method, name, body: int(method == "DELETE" and name in put_off)
-        ana.attempt("store", "remove", ana.folder, leaves.url, timeout=20)
+        ana.attempt("store", "remove", ana.folder, leaves.url, timeout=40)
         assert [line["url"] for line in ana.do("store", "list") if line["role"] == "home"] == [stays.url]
         ben.attempt("sync", timeout=10)
         if not CONTROL:

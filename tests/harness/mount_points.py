@@ -1,6 +1,9 @@
-"""A store whose disk fails to mount twice."""
+"""Revocations beside a store whose disk fails to mount."""
+
+import shutil
 
 from folders import found, join, put, settle
+from releases import format_on, install, last_release, old_space
 from rig import CONTROL, expect
 from spaces import states
 from world import Device, World
@@ -32,4 +35,28 @@ def revoke_after_a_tag_is_erased(revoker: str) -> str:
         documents = thief.crack(laptop.home, "--keys", thief.root / "keys")["documents"]
         figure = f"`revoke` exits {status} and says {states(lines)}; with the disk back, live keys read {documents} documents"
         expect("done" not in states(lines) or not documents, figure)
+        return figure
+
+
+def revoke_beside_an_unmarked_store(until: str) -> str:
+    """A store is removed in format 2. The laptop deletes its share from the empty mount point, and is then revoked."""
+    with World(2) as world:
+        old, thief = world.stores[1], Device(world, "thief")
+        ana, laptop = old_space(world, last_release(), "ana", "laptop")
+        install(ana, laptop)
+        settle(ana, laptop)
+        assert format_on(ana) == 2
+        backup = shutil.copytree(laptop.home, world.root / "backup", ignore=shutil.ignore_patterns("socket"))
+        ana.do("store", "remove", ana.folder, old.url)
+        disk = old.disk()
+        old.heal(None if CONTROL else {})
+        settle(laptop, ana)
+        revoke = ("revoke", laptop.name, "--since", "now", "--until", until)
+        status = ana.attempt(*revoke, timeout=40)[0]
+        old.heal(None if CONTROL else disk)
+        if status:
+            ana.do(*revoke, timeout=120)
+        is_opened = thief.crack(backup)["pickup_opened"]
+        figure = f"`revoke` exits {status}. With the disk back it has ended, and the backup {'opens' if is_opened else 'stays shut'}"
+        expect(not is_opened, figure)
         return figure

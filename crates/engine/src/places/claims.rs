@@ -1,6 +1,8 @@
 //! Whether a deletion on a store may be called one. `unshare`, `travel` and `passphrase` ask here. A
 //! revocation goes by the same looks and suspicions, and a card, which has no keys, by the *caveat*.
 
+use std::collections::BTreeSet;
+
 use cranny_format::{DeviceId, StoreId, card::Alarm, envelope::Place, pickup::Ticket};
 use cranny_protocol::revocation::Fault;
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -100,6 +102,20 @@ impl Space {
             }
         }
         failure.filter(|_| counted.len() < needed).map_or(Ok(counted), Err)
+    }
+
+    /// Fails if one of `homes` is removed and emptied, and may be another place. Its device may have had no sign to
+    /// go by when it retired a pickup there. A suspicion holds `done` back by itself.
+    #[boxed]
+    pub(crate) async fn require_removed_homes(&self, homes: &BTreeSet<StoreId>) -> Result<()> {
+        for &home in homes {
+            if self.with(|it| {
+                !it.is_live_store(home) && it.suspicions_of(home, Fault::Blank).is_empty()
+            }) {
+                self.require_own_contents(home).await?;
+            }
+        }
+        Ok(())
     }
 
     async fn require_pickup_on(&self, home: StoreId, ticket: &Ticket) -> Result<StoreId> {

@@ -207,6 +207,9 @@ impl Space {
         let places = try_concurrently(REQUESTS_AT_ONCE, places);
         let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
         for_good.and(lapsed).and(places)?;
+        if everywhere {
+            self.require_removed_homes(&homes).await?;
+        }
         if !is_told {
             // A device that moves its pickup needs a lease S after its announcement is saved. With no
             // notice to stop it sooner, every announcement that it can act on shows only now.
