@@ -7,7 +7,7 @@ use cranny_format::{DeviceId, DocId, DocPath, Format, Hash, encode, manifest::Fa
 
 use crate::{
     Batch, Error, Fetch, Result, Space,
-    state::{Update, store_notes::Note},
+    state::{Update, catalogue::BEGINNINGS, store_notes::Note},
     tables::{self, Key, Table},
     upgrade::NOTE_PREFIX,
 };
@@ -153,6 +153,11 @@ impl Space {
             }
         }
         Ok(false)
+    }
+
+    /// The author and sequence of each first version of a document that has been dropped here.
+    pub fn dropped_beginnings(&self, doc: DocId) -> Result<Vec<(DeviceId, u64)>> {
+        tables::values(&self.db, Table::Precautions.key((BEGINNINGS, doc))).collect()
     }
 
     /// States what this device has noted, with no wait for its next manifest.

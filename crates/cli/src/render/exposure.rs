@@ -115,8 +115,10 @@ fn held(exposure: &Exposed, list: bool) -> Vec<String> {
     let named = exposure.could_hold.iter().filter(|_| list);
     lines.extend(named.map(|(path, _)| format!("    {path}")));
     if exposure.could_hold_unnamed > 0 {
-        let files = words::count(exposure.could_hold_unnamed, "deleted file");
-        lines.push(format!("  It could also hold {files}, of which no name is kept any more."));
+        let files = words::count(exposure.could_hold_unnamed, "other file");
+        lines.push(format!(
+            "  It could also hold {files}, since deleted or perhaps moved. No earlier name is kept."
+        ));
     }
     lines.push(format!(
         "  It had the names of {}, and its keys opened them all.",

@@ -279,6 +279,9 @@ pub(crate) fn redate_end(update: &mut Update, version: VersionRef) -> Result<()>
     Ok(())
 }
 
+/// Begins the keys of the rows that say which manifest had a dropped first version.
+pub(crate) const BEGINNINGS: &str = "began";
+
 /// Forgets a version, and remembers that it is forgotten. Returns what was known of it.
 pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<VersionRow> {
     let row = read(update, version)?;
@@ -287,6 +290,10 @@ pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<Version
     }
     if let Some(path) = row.path() {
         crate::holdings::note_former_place(update, version.doc, path);
+    }
+    if let Some(first) = row.body.as_ref().filter(|body| body.parents.is_empty()) {
+        let key = Table::Precautions.key((BEGINNINGS, version));
+        update.tx.put(key, &(first.origin.author, first.origin.sequence));
     }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     doubts::{Doubts, unwitnessed},
     horizon::furthest,
-    lineage::{each_history, may_have_lain_in},
+    lineage::{beginnings, each_history, may_have_lain_in},
     rewrite::{Restored, Rewrite},
     tampering::review,
 };
@@ -36,7 +36,7 @@ pub struct Exposure {
     pub followed: Vec<Option<DocPath>>,
     /// The documents that it wrote or that were ever in those places, each with its latest size.
     pub could_hold: Vec<(DocPath, u64)>,
-    /// How many more it could hold, which were deleted and whose names went with their history.
+    /// How many more it could hold, deleted or perhaps moved, whose names then went with their history.
     #[serde(default)]
     pub could_hold_unnamed: u64,
     /// How many documents its keys opened. It knew their names, and a thief could fetch any of them
@@ -170,12 +170,18 @@ impl Suspects {
         let (mut rewrites, mut failure) = (Vec::new(), None);
         // A device that it let in and that is still there can read on.
         let horizon = furthest(space, enrolled.iter().copied().chain([self.device]))?;
-        let could_read = |one: &&Revision| {
-            let last = |heads: &Vector| heads.get(&one.author).copied().unwrap_or(0);
-            horizon.as_ref().is_none_or(|heads| one.sequence <= last(heads))
+        let could_read = |author: DeviceId, sequence: u64| {
+            let last = |heads: &Vector| heads.get(&author).copied().unwrap_or(0);
+            horizon.as_ref().is_none_or(|heads| sequence <= last(heads))
         };
         each_history(space, |history| {
-            let files = history.iter().filter(could_read);
+            let began = beginnings(space, history);
+            let was_there = began.is_empty() || began.iter().any(|it| could_read(it.0, it.1));
+            let is_readable = |one: &Revision| could_read(one.author, one.sequence);
+            // If all that it could read is dropped, the later versions stand for that.
+            let stands_in =
+                was_there && !history.iter().any(|it| it.path.is_some() && is_readable(it));
+            let files = history.iter().filter(|one| stands_in || is_readable(one));
             let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
             exposure.within_reach += u64::from(files.clone().next().is_some());
             if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path))
@@ -185,6 +191,9 @@ impl Suspects {
                     u64::from(history.iter().all(|it| it.path.is_none()));
                 let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
                 exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
+            } else if began.is_empty() && !exposure.followed.is_empty() {
+                // This device has not seen where it lay at first.
+                exposure.could_hold_unnamed += u64::from(files.clone().next().is_some());
             }
             match review(space, history, is_suspect, may_be_suspect) {
                 Ok((changed, undo)) => {

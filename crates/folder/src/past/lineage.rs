@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_engine::{Revision, Space, without_conflict_mark};
-use cranny_format::{DocPath, Hash, VersionId};
+use cranny_format::{DeviceId, DocPath, Hash, VersionId};
 
 use crate::Result;
 
@@ -57,6 +57,14 @@ pub fn may_have_lain_in(space: &Space, history: &[Revision], places: &[Option<Do
     let lay_in = |places| space.once_lay_in(history[0].version.doc, places).unwrap_or(true);
     let is_nameless = history.iter().all(|one| one.path.is_none());
     lay_in(places) || is_nameless && !places.is_empty() && !lay_in(&[None])
+}
+
+/// The author and sequence of a document's first versions, as far as this device has seen them.
+pub fn beginnings(space: &Space, history: &[Revision]) -> Vec<(DeviceId, u64)> {
+    let kept = history.iter().filter(|one| one.parents.is_empty());
+    let later = history.iter().find(|one| !one.parents.is_empty());
+    let dropped = later.and_then(|one| space.dropped_beginnings(one.version.doc).ok());
+    kept.map(|one| (one.author, one.sequence)).chain(dropped.unwrap_or_default()).collect()
 }
 
 /// When a version was made. A clock that ran ahead cannot put it after others saw it.
