@@ -104,6 +104,8 @@ pub enum Obstacle {
     NoLender,
     /// A device is in that another knows as revoked, and this admin's user has not said whether it stays.
     ForgottenRevocation,
+    /// The kit has let this device in, and its user has not said whether the other admins stay.
+    UnconfirmedAdmins,
     /// A home that was out when the kit let this device in knows of another use of the kit.
     EarlierRecovery,
 }
@@ -133,6 +135,9 @@ impl Obstacle {
             }
             Self::ForgottenRevocation => {
                 "saving is paused, because the stores may have forgotten a revocation. `cranny devices` names that device: an admin must revoke it again, or run `cranny devices --checked` if it belongs"
+            }
+            Self::UnconfirmedAdmins => {
+                "saving is paused after a recovery, until you say whether the other admins stay. `cranny devices` names them: revoke any that is lost, and run `cranny devices --checked` to keep the rest"
             }
             Self::EarlierRecovery => {
                 "saving is paused, because a store that was out knows of an earlier use of the recovery kit. With every store up, run `cranny recover --used-before` on another computer, or with another --home"

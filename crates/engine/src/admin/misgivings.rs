@@ -98,7 +98,11 @@ impl State {
         if self.has_rival_recovery() {
             return Err(Obstacle::EarlierRecovery.error());
         }
-        self.open_questions().next().map_or(Ok(()), |_| Err(Obstacle::ForgottenRevocation.error()))
+        match self.open_questions().map(|(_, witness)| witness != self.me).max() {
+            None => Ok(()),
+            Some(false) => Err(Obstacle::UnconfirmedAdmins.error()),
+            Some(true) => Err(Obstacle::ForgottenRevocation.error()),
+        }
     }
 }
 

@@ -8,7 +8,7 @@ use cranny_api::{
 use cranny_device::{Session, resolve};
 use cranny_engine::{Error, Recovery, StoreErrorKind};
 use cranny_folder::Selection;
-use cranny_format::{code::Kit, epoch::StoreSpec};
+use cranny_format::{DeviceId, code::Kit, epoch::StoreSpec};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
@@ -126,11 +126,21 @@ pub async fn run(args: Recover, cx: &Context) -> Result<()> {
 /// The space at `folder`, if its recovery was stopped before each other admin was kept or revoked.
 async fn awaiting_answers(kit: &Kit, folder: &Path, cx: &Context) -> Option<Session> {
     let slot = cx.device().slot_of(folder).ok();
-    let slot = slot.filter(|it| cx.will_ask() && it.space() == Some(kit.signpost.space))?;
+    let slot = slot.filter(|it| it.space() == Some(kit.signpost.space))?;
     // Whatever fails here fails a new recovery too, or is mended by it.
     let session = cx.within(cx.device().session(slot.id)).await?.ok()?;
     cx.within(session.space.refresh()).await?.ok()?;
-    (!session.space.questioned_devices().is_empty()).then_some(session)
+    let is_open = match cx.will_ask() {
+        true => !session.space.questioned_devices().is_empty(),
+        false => !unconfirmed_admins(&session).is_empty(),
+    };
+    is_open.then_some(session)
+}
+
+/// Those that only this device's own recovery has questioned.
+fn unconfirmed_admins(session: &Session) -> Vec<DeviceId> {
+    let all = session.space.questioned_devices().into_iter();
+    all.filter(|(_, witness)| *witness == session.space.device()).map(|(id, _)| id).collect()
 }
 
 /// All that follows the device's entry.
@@ -171,6 +181,9 @@ async fn may_miss_an_earlier_use(kit: &Kit, obstacle: &Obstacle, cx: &Context) -
 
 /// Asks which of the other admins stay, and cuts the rest off before anything is saved.
 async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
+    for admin in unconfirmed_admins(session).into_iter().filter(|_| cx.has_yes_to_all()) {
+        session.space.keep_device(admin)?;
+    }
     let mut going = Vec::new();
     for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
         cx.reply_once(Reply::OtherAdmins);
