@@ -1,5 +1,9 @@
 """Spaces of format 2, with the programs that made them still at work."""
 
+import runpy
+from pathlib import Path
+
+import folders
 from folders import put, stop, use_program
 from rig import need, program
 from world import Device, World
@@ -9,6 +13,12 @@ STOPPED = "needs-a-newer-version"
 
 def last_release() -> str:
     return need("cranny-0.2.0")
+
+
+def run_in_format_2(case: str) -> None:
+    """Runs another case in a space that stays in format 2, although all of its devices are updated."""
+    folders.founding_program = last_release()
+    runpy.run_path(str(Path(__file__).parent.parent / "cases" / f"{case}.py"))
 
 
 def old_device(world: World, old: str, name: str) -> Device:

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Format,
+    DeviceId,
     enrolment::Role,
     manifest::Fact,
     remark::{Keep, Kind, Remark},
@@ -57,7 +57,7 @@ impl State {
     fn has_untold_qualms(&self) -> bool {
         let told = self.remarks.all::<Qualms>().find(|it| it.author == self.me);
         self.is_acting_admin()
-            && self.format() >= Format::Three
+            && self.takes_wrapped_remarks()
             && !self.local.cloned
             && told.map(|it| it.value).unwrap_or_default() != self.qualms()
     }

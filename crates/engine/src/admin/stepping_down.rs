@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use cranny_format::{
-    DeviceId, Format,
+    DeviceId,
     enrolment::Role,
     remark::{Keep, Kind, Remark},
 };
@@ -76,7 +76,7 @@ impl Space {
     }
 
     async fn say_stepping_down(&self, until: u64) -> Result<()> {
-        match self.format() >= Format::Three {
+        match self.with(State::takes_wrapped_remarks) {
             true => self.remark(&SteppingDown { admin: self.me, until }).await,
             false => Ok(()),
         }

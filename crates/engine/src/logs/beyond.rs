@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    DeviceId, Format,
+    DeviceId,
     enrolment::Role,
     epoch::EpochId,
     manifest::{Fact, LogEntry},
@@ -67,7 +67,7 @@ impl State {
     fn writers_logs(&self) -> Vec<Log> {
         let may_save = |id| id != self.me && self.ever_was(id, Role::Writer);
         let logs = self.open_logs().into_iter().filter(|(_, id)| may_save(*id));
-        logs.filter(|_| self.format() >= Format::Three).collect()
+        logs.filter(|_| self.takes_wrapped_remarks()).collect()
     }
 }
 
@@ -152,7 +152,7 @@ impl Space {
         let (mut signs, tallies) = tokio::try_join!(biased; looks, self.tallies_of(tallied))?;
         signs.extend(tallies);
         self.with(|it| signs.retain(|((_, id), last)| it.chains.get(*id).head.sequence < *last));
-        if signs.is_empty() || self.format() < Format::Three {
+        if signs.is_empty() || !self.with(State::takes_wrapped_remarks) {
             return Ok(());
         }
         // The entries before it may only have been stale, or new.

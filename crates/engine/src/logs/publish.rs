@@ -4,7 +4,7 @@
 //! anything else. It stays in the outbox until a quorum has acknowledged it in time.
 
 use cranny_format::{
-    Format, Signed,
+    Signed,
     checkpoint::Closing,
     document::UploadId,
     enrolment::Role,
@@ -302,12 +302,10 @@ impl Space {
     /// Adds a manifest to this device's chain and outbox. It carries any unsaved manifests of
     /// earlier epochs, and releases the reservations that nothing in this run is using.
     fn compose(&self, state: &mut State, update: &mut Update, mut draft: Draft) -> Result<()> {
-        if draft.facts.iter().any(|fact| matches!(fact, Fact::Remark(_))) {
-            state.require_format(Format::Three, "this")?;
-        }
         let epoch = state.standing.top.id();
         let head = state.chains.get(self.me).head;
         let sequence = head.sequence + 1;
+        state.wrap_remarks(&mut draft.facts, sequence, update.wall)?;
         for entry in tables::values::<LogEntry>(&self.db, Table::Outbox.key(())) {
             let entry = entry?;
             let old = entry.manifest.unverified()?;

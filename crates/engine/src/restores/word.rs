@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{
-    DeviceId, Format, StoreId,
+    DeviceId, StoreId,
     enrolment::Role,
     epoch::StoreState,
     manifest::Fact,
@@ -80,7 +80,7 @@ impl State {
 
     /// What this admin has yet to say of the stores whose sweep it owes.
     fn untold_restores(&self) -> Vec<Fact> {
-        let may_tell = self.is_acting_admin() && self.format() >= Format::Three;
+        let may_tell = self.is_acting_admin() && self.takes_wrapped_remarks();
         let owed = self.restores.unswept.iter().filter(|_| may_tell);
         let words = owed.map(|(store, sweep)| GoneBack { store: *store, number: sweep.number });
         let is_told = |word: &GoneBack| {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId, Format, StoreId,
+    DeviceId, StoreId,
     enrolment::Role,
     epoch::EpochId,
     manifest::Fact,
@@ -92,10 +92,10 @@ impl State {
         self.remarks.all::<SeenEmpty>().map(|it| it.time).max()
     }
 
-    /// The emptied epochs of which no admin has told a full look. Before format 3, none can.
+    /// The emptied epochs of which no admin has told a full look. In format 1, none can.
     fn sampled_epochs(&self) -> BTreeSet<EpochId> {
         let mut rest = &self.standing.emptied - &self.seen_empty(|_| true);
-        rest.retain(|it| self.format() >= Format::Three && self.epochs.strata.contains_key(it));
+        rest.retain(|it| self.takes_wrapped_remarks() && self.epochs.strata.contains_key(it));
         rest
     }
 
@@ -103,7 +103,7 @@ impl State {
     pub(super) fn tell_of_full_look(&self, epochs: &BTreeSet<EpochId>) -> Option<Fact> {
         let all = &self.standing.emptied | epochs;
         let newest = &all - &self.epochs.ancestors_of_any(all.iter().copied());
-        (self.format() >= Format::Three && self.sampled_epochs().is_subset(epochs))
+        (self.takes_wrapped_remarks() && self.sampled_epochs().is_subset(epochs))
             .then(|| Fact::remark(&SeenEmpty(newest)))
     }
 }

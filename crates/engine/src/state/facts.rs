@@ -100,7 +100,7 @@ impl State {
             Fact::Holds(paths) => {
                 holdings::apply(update, author, paths);
                 paths.iter().for_each(|it| self.store_notes.apply(update, author, Note::at(it)));
-                return Ok(());
+                return self.apply_wrapped(update, author, paths);
             }
             Fact::Remark(remark) => {
                 self.remarks.apply(update, origin, remark);

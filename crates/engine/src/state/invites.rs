@@ -56,6 +56,19 @@ impl Remark for Spent {
     }
 }
 
+/// The same in format 2. A stolen admin's archive could forge it, so it only ever closes an invite.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Used(pub Spent);
+
+impl Remark for Used {
+    const KIND: Kind = Kind::new(375, Role::ReadOnly, Keep::All);
+    type Subject = InviteId;
+
+    fn subject(&self) -> InviteId {
+        self.0.subject()
+    }
+}
+
 /// Someone who may come to join, and has no entry to be named by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Entrant {
@@ -137,7 +150,9 @@ impl State {
 
     /// On whom its maker says that an invite is spent. `None` is a refusal.
     pub fn spent_on(&self, by: DeviceId, id: InviteId) -> impl Iterator<Item = Option<DeviceId>> {
-        self.remarks.about::<Spent>(&id).filter(move |it| it.author == by).map(|it| it.value.1)
+        let spent = self.remarks.about::<Spent>(&id).map(|it| (it.author, it.value));
+        let used = self.remarks.about::<Used>(&id).map(|it| (it.author, it.value.0));
+        spent.chain(used).filter(move |(author, _)| *author == by).map(|(_, it)| it.1)
     }
 
     /// Whether an invite is barred to someone. Any device may know a tag as lost, from another space.

@@ -47,6 +47,7 @@ pub(crate) mod uploads;
 pub(crate) mod vaults;
 mod wardens;
 mod wishes;
+mod wrapped;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -162,12 +163,14 @@ impl State {
             archive,
             jobs,
         };
+        state.load_wrapped(db)?;
         state.base_new_wishes();
         Ok(state)
     }
 
     /// Recomputes [`Self::standing`], and forgets what closed epochs no longer need.
     pub fn reconsider(&mut self, update: &mut Update) {
+        self.credit_wrapped();
         self.authority.presume(&self.epochs, &self.roster);
         let Self { authority, epochs, roster, archive, jobs, local, .. } = &*self;
         let standing = Standing::of(authority, epochs, roster, archive, jobs, local);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, Format, Hash, Name, StoreId, encode,
+    DeviceId, Hash, Name, StoreId, encode,
     enrolment::Role,
     epoch::{EpochId, StoreState},
     manifest::Fact,
@@ -243,7 +243,7 @@ impl State {
                 && self.remarks.about::<Settled>(id).all(|it| it.author != self.me)
         };
         let settled = self.places.settled.iter().filter(is_due);
-        let may_tell = self.is_acting_admin() && self.takes_remarks();
+        let may_tell = self.is_acting_admin() && self.takes_wrapped_remarks();
         let stand_ins =
             self.places.stand_ins().filter(|it| may_tell && !self.is_told(&it.subject()));
         let facts = stand_ins
@@ -254,7 +254,7 @@ impl State {
 
     /// The part of that which holds revocations back.
     pub fn untold_suspicions(&self) -> Vec<Fact> {
-        let may_tell = || self.is_acting_admin() && self.format() >= Format::Three;
+        let may_tell = || self.is_acting_admin() && self.takes_wrapped_remarks();
         let own = self.places.suspicions.iter();
         own.filter(|it| may_tell() && !self.is_told(&it.subject())).map(Fact::remark).collect()
     }
@@ -274,7 +274,7 @@ impl State {
             };
             is_due.then(|| Fact::remark(&FirstMarker { store, is_put }))
         };
-        let may_tell = self.is_acting_admin() && self.format() >= Format::Three;
+        let may_tell = self.is_acting_admin() && self.takes_wrapped_remarks();
         self.standing.top.stratum.stores.iter().filter(|_| may_tell).filter_map(word).collect()
     }
 

@@ -9,6 +9,7 @@ use cranny_format::{
     DeviceId, Format, Hash,
     checkpoint::Record,
     encode,
+    enrolment::Role,
     manifest::Fact,
     remark::{Keep, Kind, RawRemark, Remark},
 };
@@ -33,13 +34,20 @@ pub struct Said<T> {
     pub value: T,
 }
 
-/// The rows of [`Table::Remark`].
-pub(crate) struct Remarks(BTreeMap<Key, RemarkRow>);
+/// The rows of [`Table::Remark`], and the remarks that came [wrapped](super::wrapped).
+#[derive(Default)]
+pub(crate) struct Remarks {
+    kept: BTreeMap<Key, RemarkRow>,
+    /// The wrapped ones whose authors are not known to have had the role.
+    claimed: BTreeMap<(DeviceId, Role), Vec<RemarkRow>>,
+}
 
 #[derive(Serialize, Deserialize)]
 struct RemarkRow {
     origin: Origin,
     remark: RawRemark,
+    #[serde(skip)]
+    was_wrapped: bool,
 }
 
 impl State {
@@ -52,7 +60,8 @@ impl State {
 impl Remarks {
     pub fn load(db: &Arc<dyn Db>) -> Result<Self> {
         let rows = tables::values::<RemarkRow>(db, Table::Remark.key(()));
-        rows.map(|row| row.map(|row| (row.key(), row))).collect::<Result<_>>().map(Self)
+        let kept = rows.map(|row| row.map(|row| (row.key(), row))).collect::<Result<_>>()?;
+        Ok(Self { kept, ..Self::default() })
     }
 
     /// Every kept remark of one kind, in an order that all devices share.
@@ -69,24 +78,37 @@ impl Remarks {
     }
 
     pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, remark: &RawRemark) {
-        let new = RemarkRow { origin, remark: remark.clone() };
+        let new = RemarkRow { origin, remark: remark.clone(), was_wrapped: false };
         let key = new.key();
-        let gives_way = |old: &RemarkRow| match remark.kind.keep {
-            Keep::Latest => {
-                (old.origin.sequence, &old.remark.body) < (origin.sequence, &remark.body)
-            }
-            Keep::All | Keep::Signed => origin.sequence < old.origin.sequence,
-        };
-        if self.0.get(&key).is_none_or(gives_way) {
+        if self.kept.get(&key).is_none_or(|old| new.replaces(old)) {
             update.tx.put(key.clone(), &new);
             update.standing_changed = true;
-            self.0.insert(key, new);
+            self.kept.insert(key, new);
+        }
+    }
+
+    /// Notes a wrapped remark, which counts for nothing until its claim to a role is credited.
+    pub(super) fn claim(&mut self, origin: Origin, remark: RawRemark) {
+        let rows = self.claimed.entry((origin.author, remark.kind.role)).or_default();
+        rows.push(RemarkRow { origin, remark, was_wrapped: true });
+    }
+
+    pub(super) fn claims(&self) -> impl Iterator<Item = (DeviceId, Role)> {
+        self.claimed.keys().copied()
+    }
+
+    pub(super) fn credit(&mut self, claim: (DeviceId, Role)) {
+        for new in self.claimed.remove(&claim).unwrap_or_default() {
+            let key = new.key();
+            if self.kept.get(&key).is_none_or(|old| new.replaces(old)) {
+                self.kept.insert(key, new);
+            }
         }
     }
 
     fn below<T: Remark>(&self, prefix: Key) -> impl Iterator<Item = Said<T>> + use<'_, T> {
         let end = Key(prefix.end());
-        self.0.range(prefix..end).filter_map(|(_, row)| {
+        self.kept.range(prefix..end).filter_map(|(_, row)| {
             let Origin { author, sequence, time, .. } = row.origin;
             Some(Said { author, sequence, time, value: row.remark.open()? })
         })
@@ -95,7 +117,7 @@ impl Remarks {
 
 /// Every kept remark as an archive holds it. A signed one is there in its manifest instead.
 pub(super) fn records(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> + use<> {
-    let restate = |RemarkRow { origin, remark }| {
+    let restate = |RemarkRow { origin, remark, .. }| {
         let fact = Fact::Remark(remark);
         (!fact.is_membership()).then(|| restated(origin, vec![fact]))
     };
@@ -103,6 +125,16 @@ pub(super) fn records(db: &Arc<dyn Db>) -> impl Iterator<Item = Result<Record>> 
 }
 
 impl RemarkRow {
+    /// Whether it is kept in place of one with the same key. Wrapped ones are from before all others.
+    fn replaces(&self, old: &Self) -> bool {
+        let (sequence, old_sequence) = (self.origin.sequence, old.origin.sequence);
+        match self.remark.kind.keep {
+            _ if self.was_wrapped != old.was_wrapped => old.was_wrapped,
+            Keep::Latest => (old_sequence, &old.remark.body) < (sequence, &self.remark.body),
+            Keep::All | Keep::Signed => sequence < old_sequence,
+        }
+    }
+
     fn key(&self) -> Key {
         let RawRemark { kind, subject, body } = &self.remark;
         let place = (*kind, Hash::of(subject), self.origin.author);

@@ -14,7 +14,7 @@ use crate::{
     state::handouts::Handout,
     state::{
         State, Update,
-        invites::{Barred, Entrant, Spent, UnusedInvite},
+        invites::{Barred, Entrant, Spent, UnusedInvite, Used},
     },
     tables::{self, Key, Table},
     upkeep::litter::{Litter, When},
@@ -41,14 +41,21 @@ impl State {
         self.remarks.about::<UnusedInvite>(&self.me).map(|it| it.value.id).collect()
     }
 
-    /// Says on whom each of these invites is spent, of those that this device's log tells of.
+    /// Says on whom each of these invites is spent, of those that this device's log tells of or, in
+    /// format 2, would.
     pub(super) fn spending<'a>(
         &self,
         spent: impl IntoIterator<Item = (&'a Offered, Option<DeviceId>)>,
     ) -> Vec<Fact> {
         let made = self.invites_told();
-        let spent = spent.into_iter().map(|(offered, on)| Spent(InviteId::of(&offered.invite), on));
-        spent.filter(|it| made.contains(&it.0)).map(|it| Fact::remark(&it)).collect()
+        let word = |(offered, on): (&Offered, _)| {
+            let spent = Spent(InviteId::of(&offered.invite), on);
+            match self.format() {
+                Format::Two => offered.only.is_none().then(|| Fact::remark(&Used(spent))),
+                _ => made.contains(&spent.0).then(|| Fact::remark(&spent)),
+            }
+        };
+        spent.into_iter().filter_map(word).collect()
     }
 }
 
