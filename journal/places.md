@@ -40,7 +40,7 @@ A card can read none of that. So a blank place is given a *caveat* before any sh
 
 So `done` goes by secret tags, and only a card believes the caveat. A thief with live keys can make a card say anything in any case.
 
-In format 2, which has no remarks, `done` believes it too: a delay that `upgrade` ends is better than a false `done`.
+In format 2 `done` believes it too: a delay that `upgrade` ends is better than a false `done`.
 
 **Not covered.** A card's earlier pickups on former homes, from which the device deletes shares itself.
 

@@ -4,7 +4,7 @@
 
 **How it showed.** One admin refills an empty mount point in a space of format 2. Another says `done`, and live keys read a document once the disk is back.
 
-**Cause.** A suspicion is a remark, which that format lacks, and `done` does not go by the caveat.
+**Cause.** A suspicion is a remark, which that format lacked, and `done` does not go by the caveat.
 
 **Fix.** In that format every look heeds the caveat.
 

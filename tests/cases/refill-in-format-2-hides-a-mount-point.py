@@ -1,4 +1,4 @@
-"""In a space of format 2, a store's disk fails to mount. Ana's `sync` refills the empty folder, and the format lets her tell nobody.
+"""In a space of format 2, a store's disk fails to mount. Ana's `sync` refills the empty folder.
 Ben then revokes a laptop. He takes the mount point for the store, and says `done`, while the disk has all that the laptop's keys name.
 
 Right: `done` waits, or live keys read nothing once the disk is back (B6, RV3). CONTROL=1 leaves her `sync` out.
