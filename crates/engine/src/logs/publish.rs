@@ -4,7 +4,7 @@
 //! anything else. It stays in the outbox until a quorum has acknowledged it in time.
 
 use cranny_format::{
-    Signed,
+    Format, Signed,
     checkpoint::Closing,
     document::UploadId,
     enrolment::Role,
@@ -306,6 +306,9 @@ impl Space {
         let head = state.chains.get(self.me).head;
         let sequence = head.sequence + 1;
         state.wrap_remarks(&mut draft.facts, sequence, update.wall)?;
+        if draft.facts.iter().any(|fact| matches!(fact, Fact::Remark(_))) {
+            state.require_format(Format::Three, "this")?;
+        }
         for entry in tables::values::<LogEntry>(&self.db, Table::Outbox.key(())) {
             let entry = entry?;
             let old = entry.manifest.unverified()?;

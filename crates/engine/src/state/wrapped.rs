@@ -44,12 +44,12 @@ impl State {
         self.format() >= Format::Two
     }
 
-    /// Puts the facts for one of this device's manifests as the space's format has them.
+    /// Wraps those remarks for one of this device's manifests that need it, and can be.
     pub fn wrap_remarks(&self, facts: &mut [Fact], sequence: u64, time: u64) -> Result<()> {
-        for fact in facts.iter_mut().filter(|_| !self.takes_remarks()) {
+        for fact in facts.iter_mut().filter(|_| self.format() == Format::Two) {
             let Fact::Remark(remark) = fact else { continue };
-            if !(self.takes_wrapped_remarks() && can_be_wrapped(remark)) {
-                return self.require_format(Format::Three, "this");
+            if !can_be_wrapped(remark) {
+                continue;
             }
             if self.role(self.me) < remark.kind.role {
                 return Err(Error::Forbidden("this device's role does not allow that"));
