@@ -46,7 +46,11 @@ def check() -> str:
             for name, backup in ("late", "old"), ("ignored", "ignored~"), ("unread", "old"):
                 shell(f"mv {name} {backup}")
                 ben.do("sync")
-                shell(rf"printf '\0his {name}' > {name}; rm {backup}")
+                shell(rf"printf '\0his {name}' > {name}")
+                for device in ben, ana:
+                    device.do("sync")
+                expect(CONTROL or b"\0hers " + name.encode() in shown(ana.folder).values(), f"Ana's {name} is only in Ben's backup")
+                shell(f"rm {backup}")
             files = agree(ben, place, ana)
             meant = [f"\0{who} {name}".encode() for who in (["his"] if CONTROL else ["his", "hers"]) for name in NAMES]
             expect(sorted(it or b"" for it in files.values()) == sorted(meant) and "old" not in " ".join(files), f"everyone has {files}")

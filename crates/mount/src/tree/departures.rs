@@ -58,6 +58,7 @@ impl Tree {
         let (mut has_moved, mut is_backup) = (false, false);
         for earlier in self.departures.iter_mut().filter(is_it) {
             is_backup |= earlier.is_replaced && !earlier.is_removed
+                || path.as_str().ends_with('~')
                 || cranny_folder::is_backup(&earlier.from, path);
             (earlier.at, earlier.is_removed, has_moved) = (at, earlier.is_removed || ends, true);
         }
@@ -87,7 +88,7 @@ impl Tree {
         // An ignored backup keeps nothing for others. What is in the trash was put there on purpose.
         let is_ignored = self.drafts.iter().any(|(other, draft)| {
             draft.stays_here()
-                && cranny_folder::is_backup(path, other)
+                && other.parent() == path.parent()
                 && self.node_at(other).is_some_and(|it| it.origin.hash == victim.hash)
         });
         let is_lost = (is_removed || is_ignored) && self.is_doomed(&victim, path)?;
