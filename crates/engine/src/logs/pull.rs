@@ -354,7 +354,7 @@ impl Space {
         let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
         let is_urgent = self.with(|state| state.holds_up_request(log.1, self.now()));
-        let reading = self.reader.reading.clone();
+        let (reading, least) = (self.reader.reading.clone(), 1 + u64::from(self.reach.is_far()));
         while bytes < BYTES_AT_ONCE {
             let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
             let guess = if earlier.is_some() || is_urgent { room } else { (next - start) * growth };
@@ -362,7 +362,7 @@ impl Space {
             let guess = reported.map_or(guess, |left| left.saturating_add(1));
             let share = LONG_READ_AHEAD / (Arc::strong_count(&reading) as u64 - 1);
             let most = share.min((next - start) / 2).max(READ_AHEAD_MAX);
-            let window = next..next + guess.clamp(1, most.min(room));
+            let window = next..next + guess.max(least).min(most.min(room));
             let reads = window.map(|position| async move {
                 Ok((position, self.read_entry(log, position, need).await?))
             });

@@ -240,6 +240,7 @@ impl News<'_> {
             self.space.attend();
         }
         listener.attention = self.attention();
+        self.reach.set_far(self.is_far());
         if listener.is_resting {
             // The relays may have moved on to new keys.
             self.leases.hold_epoch_for(BOARD_PAUSE).await?;
@@ -366,7 +367,16 @@ impl News<'_> {
 
     fn route(&self) -> Route {
         let (devices, lease) = (self.with(State::headcount), self.reach.lease_length());
-        pace::route(devices, self.staleness(), lease, self.reach.mean_latency())
+        match self.reach.is_far() {
+            true => Route::Direct,
+            false => pace::route(devices, self.staleness(), lease, self.reach.mean_latency()),
+        }
+    }
+
+    fn is_far(&self) -> bool {
+        let (quickest, latency) = (self.reach.quickest_round_trip(), self.reach.mean_latency());
+        pace::is_far(self.with(State::headcount), quickest, latency)
+            && self.reach.are_homes_at_ease()
     }
 
     /// Whether requests are so slow or scarce that news must make do with what the promise needs.

@@ -1,6 +1,6 @@
 //! How often things are done, and why the 30 s promise still holds.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use cranny_format::news::DIGEST_SLOTS;
 
@@ -113,6 +113,21 @@ const ORDINARY_LATENCY: Duration = millis(150);
 
 /// With requests this slow, a link is congested or too long for quick polls to gain anything.
 pub(super) const SLOW_LATENCY: Duration = millis(1_000);
+
+/// A link whose requests take this long on average is too long for relays. Slower ones are queueing.
+const FAR_LATENCIES: Range<Duration> = millis(700)..millis(2_500);
+/// So are those on a link that has ever been quicker than this.
+const FAR_TRIP_MIN: Duration = millis(80);
+/// With more devices, their own sweeps would make such queues.
+const FAR_DEVICES_MAX: usize = 48;
+
+/// Whether a device that would follow relays keeps the promise only by its own sweeps, in few round trips.
+/// Its lease does not show that: it rests on the quickest requests, or is the long one.
+pub(super) fn is_far(devices: usize, quickest: Duration, latency: Duration) -> bool {
+    (SMALL_SPACE_DEVICES + 1..=FAR_DEVICES_MAX).contains(&devices)
+        && quickest >= FAR_TRIP_MIN
+        && FAR_LATENCIES.contains(&latency)
+}
 
 /// How long news may take to show: staleness, and on a slow link the round trips of a whole poll.
 pub(super) fn delay(staleness: Duration, lease: Duration) -> Duration {

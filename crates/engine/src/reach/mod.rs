@@ -76,6 +76,7 @@ pub(crate) struct Shared {
     renewal: SingleFlight,
     latency: Mutex<Latency>,
     troubled_at: Mutex<Option<Duration>>,
+    is_far: AtomicBool,
     large_reads: Semaphore,
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
@@ -131,6 +132,7 @@ impl Reach {
             renewal: SingleFlight::default(),
             latency: Mutex::default(),
             troubled_at: Mutex::default(),
+            is_far: AtomicBool::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
             stopped: Signal::new(None),
             changed: Signal::new(0),
@@ -284,6 +286,15 @@ impl Reach {
     /// How long a small request takes on average.
     pub fn mean_latency(&self) -> Duration {
         self.latency.lock().mean()
+    }
+
+    /// Whether a round trip is worth more requests: to another store at once, and a position further in a log.
+    pub fn is_far(&self) -> bool {
+        self.is_far.load(Relaxed)
+    }
+
+    pub fn set_far(&self, is_far: bool) {
+        self.is_far.store(is_far, Relaxed);
     }
 
     /// How long a small request is given before it counts as slow.

@@ -188,7 +188,8 @@ impl Reach {
         let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
         // The few reads that every save waits for take the quickest answers, from all the stores.
         let is_urgent = Urgency::current() == Urgency::CutOff && !self.are_homes_short();
-        let mut hedges = usize::from(need == Need::Wary || need == Need::Quorum && is_urgent);
+        let is_wide = need == Need::Wary || need == Need::Quorum && is_urgent || self.is_far();
+        let mut hedges = usize::from(is_wide);
         let (mut flight, mut counted) = (FuturesUnordered::new(), 0);
         let may_have_it = |call: &Call| call.stage == Stage::Awaited && call.was_up;
         let mut hedge_at = Duration::ZERO;

@@ -83,8 +83,7 @@ fn relays_leave_a_drained_epoch_alone_through_later_rotations() {
 }
 
 #[test]
-#[should_panic(expected = "a file is late")]
-fn limit_files_are_late_among_thirty_busy_devices_whose_requests_take_a_second() {
+fn files_are_in_time_among_thirty_busy_devices_whose_requests_take_a_second() {
     let profile = StoreProfile {
         latency: secs(1),
         latency_tail: secs(8),
