@@ -88,12 +88,15 @@ impl Space {
     }
 
     /// Whether a blob has too few pieces, and none on `store`, which could hold one. It reads no content.
+    ///
+    /// A mere glance waits for no other store that is out, and takes that to hold what it should.
     #[boxed]
     pub(crate) async fn lacks_copy_on(
         &self,
         store: StoreId,
         blob: BlobId,
         traffic: Traffic,
+        is_glance: bool,
     ) -> Result<bool> {
         let (row, mut is_short) = (self.upload_row(blob.upload)?, false);
         for epoch in self.with(|state| state.holders(&row)) {
@@ -109,11 +112,16 @@ impl Space {
             let mut pieces = 0;
             for other in sites.into_iter().filter(|site| *site != store) {
                 // A store for content only answers for its own pieces, in its own rare looks.
-                let is_presumed = self.reach.is_content_only(other)
-                    && layout.stores.iter().take(layout.scheme.kept).any(|it| *it == other);
-                pieces += usize::from(
-                    is_presumed || holds(other).await.or_else(Error::unless_transient)?,
-                );
+                let should = layout.stores.iter().take(layout.scheme.kept).any(|it| *it == other);
+                pieces += usize::from(match other {
+                    _ if should && self.reach.is_content_only(other) => true,
+                    _ if !is_glance => holds(other).await.or_else(Error::unless_transient)?,
+                    _ if self.reach.is_shunned(other) => should,
+                    _ => {
+                        let answer = self.clock().timeout(self.reach.lease_length(), holds(other));
+                        answer.await.and_then(Result::ok).unwrap_or(should)
+                    }
+                });
                 if pieces >= layout.scheme.kept {
                     return Ok(false);
                 }

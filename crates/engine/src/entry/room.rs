@@ -109,7 +109,7 @@ impl Space {
         }
         let is_missed = |blob: BlobId| async move {
             let is_missed = self.upload_row(blob.upload)?.complete.is_some()
-                && self.lacks_copy_on(home, blob, Traffic::Control).await?;
+                && self.lacks_copy_on(home, blob, Traffic::Control, false).await?;
             self.note_shortfalls(is_missed.then_some(Shortfall::Blob(blob))).map(|()| is_missed)
         };
         for blobs in self.first_to_give_way(homes, home)?.chunks(WHOLE_IN_A_ROW) {

@@ -53,7 +53,7 @@ impl Space {
             }
         }
         for is_last_look in [false, true] {
-            blobs = self.short_on(store, blobs.into_iter().map(Ok), Traffic::Control).await?;
+            blobs = self.short_on(store, blobs.into_iter().map(Ok), true).await?;
             records = self.lacking_on(store, records).await?;
             if blobs.is_empty()
                 && self.reach.holds(store, marker, Traffic::Move).await?
@@ -111,7 +111,7 @@ impl Space {
         if is_home {
             self.mend_shares(store).await?;
         }
-        let short = self.short_on(store, self.expected_blobs(), Traffic::Move).await?;
+        let short = self.short_on(store, self.expected_blobs(), false).await?;
         self.note_shortfalls(short.into_iter().map(Shortfall::Blob))?;
         // With its marker back, no device would see that the store had forgotten this epoch.
         Box::pin(self.tell_former_sole_homes()).await?;
@@ -221,15 +221,17 @@ impl Space {
         &self,
         store: StoreId,
         blobs: impl Iterator<Item = Result<BlobId>> + Send,
-        traffic: Traffic,
+        is_glance: bool,
     ) -> Result<Vec<BlobId>> {
+        let traffic = if is_glance { Traffic::Control } else { Traffic::Move };
         let look = |blob: Result<BlobId>| async move {
             let blob = blob?;
             // A move makes every copy anew.
             let is_in_hand = self.with(State::owes_move)
                 || self.has_shortfall(Shortfall::Blob(blob))?
                 || self.is_lost(blob)?;
-            Ok((!is_in_hand && self.lacks_copy_on(store, blob, traffic).await?).then_some(blob))
+            Ok((!is_in_hand && self.lacks_copy_on(store, blob, traffic, is_glance).await?)
+                .then_some(blob))
         };
         let looks = stream::iter(blobs).map(look).buffered(BLOBS_AT_ONCE);
         looks.try_filter_map(|short| future::ready(Ok(short))).boxed().try_collect().await
