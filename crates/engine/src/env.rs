@@ -35,6 +35,10 @@ pub struct Env {
     pub loan_bytes: u64,
     /// As a running admin, how many log entries or small blobs it leaves before it bundles them.
     pub loose_max: u64,
+    /// From this size an upload can be resumed, a move copies ahead, and an archive takes another layer.
+    pub bulk_bytes: u64,
+    /// From this many blobs a move is shared. Fewer are quicker for one device.
+    pub shared_blobs_min: u64,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -59,6 +63,8 @@ impl Env {
             folder_name: String::new(),
             loan_bytes: cranny_protocol::vault::WINDOW_BYTES,
             loose_max: 8000,
+            bulk_bytes: 16 << 20,
+            shared_blobs_min: 200,
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }
@@ -116,4 +122,18 @@ pub enum Safeguard {
     LedgerRead,
     /// No move leaves a common copy of a vaulted upload where later moves do not look.
     VaultedOnce,
+    /// A move deletes a blob only on the strength of a copy that outlasts the deletion.
+    OtherCopy,
+    /// A blob stays on its mover's disk until it has been read again after the deletion.
+    Escrow,
+    /// A bundle is taken back if its author was demoted before it counted.
+    BundleJudged,
+    /// Nobody compacts on an archive alone, which may hold part of a manifest.
+    LogsAfterArchive,
+    /// A save never calls an upload empty that an earlier attempt has put blobs of.
+    TakenUp,
+    /// `done` asks again for bundled files' names that an earlier sweep saw gone.
+    MembersAgain,
+    /// A blob is put only while it is kept, and where a later move will look.
+    Permit,
 }

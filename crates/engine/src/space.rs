@@ -297,6 +297,7 @@ impl Space {
             is_caught_up: self.is_caught_up(),
             first_sequence: self.writer.first_sequence(),
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
+            judges_bundles_again: self.keeps(Safeguard::BundleJudged),
             heads: BTreeMap::new(),
             versions: Vec::new(),
             paths: BTreeSet::new(),

@@ -5,7 +5,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use cranny_sim::{Options, Sweep, Threat, Totals, sweep};
+use cranny_sim::{Naps, Options, Sweep, Threat, Totals, sweep};
 use serde_json::{Map, Value, json};
 
 /// Runs seeded simulations, and exits 0 if every promise held.
@@ -27,6 +27,9 @@ pub struct Args {
     /// Gives every space stores for content only, and not just one in twenty.
     #[arg(long)]
     drives: bool,
+    /// Draws runs in which a device falls asleep at some request, and others finish whole operations.
+    #[arg(long, conflicts_with_all = ["against", "dense", "lenders", "drives"])]
+    naps: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZero<usize>>,
@@ -43,7 +46,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         std::panic::set_hook(Box::new(|_| {}));
     }
     let Args { dense, lenders, drives, narrate, .. } = args;
-    let options = Options { threat: args.against, dense, lenders, drives, narrate, adapt: None };
+    let naps = args.naps.then(Naps::default);
+    let options =
+        Options { threat: args.against, dense, lenders, drives, naps, narrate, adapt: None };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
         println!("seed {seed} ({}): {why}", options.threat_of(seed));
@@ -55,8 +60,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let dense = if args.dense { " --dense" } else { "" };
         let lenders = if args.lenders { " --lenders" } else { "" };
         let drives = if args.drives { " --drives" } else { "" };
+        let naps = if args.naps { " --naps" } else { "" };
         eprintln!(
-            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{drives} --narrate`."
+            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{drives}{naps} --narrate`."
         );
     }
     println!("{}", report(&totals, began));

@@ -32,6 +32,6 @@ mod world;
 pub use cluster::{Adapt, Cluster, NOW, Node, Setup, Snapshot};
 pub use promises::{Excuse, Promise, Threat};
 pub use records::Trick;
-pub use scenario::{Options, Summary, run_seed};
+pub use scenario::{Naps, Operation, Options, Summary, run_seed};
 pub use sweep::{Sweep, Totals, sweep};
 pub use world::*;

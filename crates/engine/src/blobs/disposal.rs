@@ -27,7 +27,7 @@ use futures::{FutureExt, future::join_all};
 
 use super::{LOOKS, escrow::Deposit, remains::Finding};
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic,
     reach::{Object, leeway::Leeway},
     state::{State, bundles, uploads::UploadRow},
     tasks::try_concurrently,
@@ -203,7 +203,7 @@ impl Space {
         let Some(holder) = needed.first().map(holder_of) else {
             return self.prove_by_records(pieces, ground).await;
         };
-        if holder != needed[0].0.blob {
+        if holder != needed[0].0.blob && self.keeps(Safeguard::BundleJudged) {
             self.flush().await?;
             self.with(|state| state.check_bundle_counts(&self.db, holder.upload))?;
         }
@@ -215,6 +215,9 @@ impl Space {
         if let Ground::Moved(job) = ground {
             let leaves = |name: BlobName| job.from.contains(&name.epoch) && self.is_common(name);
             refuges.retain(|it| !leaves(it.name()));
+            if !self.keeps(Safeguard::OtherCopy) {
+                refuges = self.with(|state| state.refuges(&row, holder, &BTreeSet::new()));
+            }
         }
         let Some(plain) = self.read_any(refuges, &row, holder).await? else {
             self.refund_move(size);
@@ -225,6 +228,10 @@ impl Space {
             let now = (name, self.upload_row(name.blob.upload)?);
             let is_inside = name.blob == holder || self.cut_from_bundle(&now.1, &plain).is_some();
             proven.extend((holder_of(&now) == holder && is_inside).then_some(name));
+        }
+        // It would make up for the lack of the other.
+        if !self.keeps(Safeguard::Escrow) || !self.keeps(Safeguard::OtherCopy) {
+            return Ok(Proof::of(proven, None));
         }
         Ok(Proof::of(proven, Some(self.deposit(holder, plain, doomed).await?)))
     }

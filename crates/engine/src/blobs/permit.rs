@@ -116,7 +116,9 @@ impl Space {
     }
 
     fn check_permit(&self, permit: &Permit) -> Result<()> {
-        if matches!(permit.warrant, Warrant::Move(_)) && !self.keeps(Safeguard::VaultedOnce) {
+        if matches!(permit.warrant, Warrant::Move(_)) && !self.keeps(Safeguard::VaultedOnce)
+            || !self.keeps(Safeguard::Permit)
+        {
             return Ok(());
         }
         let row = uploads::row(&*self.db, permit.blob.upload)?.ok_or(UNRECORDED)?;

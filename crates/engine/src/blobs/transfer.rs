@@ -30,8 +30,8 @@ use super::{
     way::{self, SmallSave},
 };
 use crate::{
-    BlobKeeper, Error, Event, Result, Space, Traffic,
-    content::{Blobs, Budget, Item, LARGE_FILE_BYTES, Reservation, SMALL_SHIFT, offload},
+    BlobKeeper, Error, Event, Result, Safeguard, Space, Traffic,
+    content::{Blobs, Budget, Item, Reservation, SMALL_SHIFT, offload},
     state::uploads::{self, UploadRow, unfinished_blobs},
     tables::{self, Table},
 };
@@ -132,7 +132,7 @@ impl Transfer {
         is_new: bool,
     ) -> Result<()> {
         self.blob_keeper = item.source.blob_keeper().or(self.blob_keeper.take());
-        if item.source.size() >= LARGE_FILE_BYTES {
+        if item.source.size() >= self.space.reach.env.bulk_bytes {
             let file = Arc::new(LargeFile::new(&self.space, item, path, is_new)?);
             if let Some(upload) = file.upload() {
                 self.space.claims.large.lock().insert(self.claim(upload), file.clone());
@@ -150,7 +150,8 @@ impl Transfer {
             return self.give_up(upload.id).map(|()| None);
         }
         // Only its reservation names what the earlier attempts put. It is resumed or abandoned later.
-        let is_taken_up = self.large_file(upload.id).is_some_and(|file| file.is_taken_up);
+        let is_taken_up = self.large_file(upload.id).is_some_and(|file| file.is_taken_up)
+            && self.space.keeps(Safeguard::TakenUp);
         // The epoch tells it from one that is [hollow](UploadRow::hollow).
         let empty = Upload { epochs: vec![self.space.top().id()], ..upload };
         Ok((!is_taken_up).then_some(Fact::Upload(empty)))
@@ -460,7 +461,7 @@ impl Blobs for Transfer {
     }
 
     fn stays_large(&self, item: usize) -> bool {
-        self.kept_large.contains(&item)
+        self.kept_large.contains(&item) || self.large.contains_key(&item)
     }
 
     fn large_shift(&self) -> u8 {

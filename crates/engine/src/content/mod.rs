@@ -34,7 +34,7 @@ pub(crate) use self::{
     buffer::Buffer,
     codec::Decoder,
     load::{load, placed},
-    plan::{LARGE_FILE_BYTES, Reservation},
+    plan::Reservation,
     rebuild::{Extent, rebuild},
     store::store,
     window::{Budget, Window},

@@ -6,7 +6,7 @@ use super::SMALL_SHIFT;
 pub(super) const SEGMENT_BYTES: u64 = 4 << 20;
 
 /// From this size a file has an upload to itself, so that deleting it frees whole blobs.
-pub(crate) const LARGE_FILE_BYTES: u64 = 16 << 20;
+const LARGE_FILE_BYTES: u64 = 16 << 20;
 
 /// Files from this size, such as photos, share large blobs when there are enough to fill some.
 pub(super) const MEDIUM_FILE_BYTES: u64 = 2 << 20;

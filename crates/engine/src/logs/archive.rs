@@ -17,9 +17,9 @@ use cranny_format::{
 };
 use futures::StreamExt;
 
-use super::{Draft, layers::LAYER_BYTES};
+use super::Draft;
 use crate::{
-    Error, Obstacle, Result, Source, Space,
+    Error, Obstacle, Result, Safeguard, Source, Space,
     blobs::Transfer,
     content::{self, Item},
     reach::Need,
@@ -247,7 +247,9 @@ impl Space {
             // A reader that lacks any manifest may lack some of the ledger.
             writer.covers = closing.heads.iter().map(|(id, head)| (*id, head.sequence)).collect();
             writer.push_all(self.with(|state| state.ledger(&self.db))?).await?;
-            writer.push(self.with(State::end_of_snapshot)).await?;
+            if self.keeps(Safeguard::LogsAfterArchive) {
+                writer.push(self.with(State::end_of_snapshot)).await?;
+            }
         } else {
             closing.layers.extend(layers.cloned());
             let rows = tables::values::<ManifestRow>(&self.db, Table::Manifest.key(()));
@@ -415,9 +417,10 @@ impl<'a> LayerWriter<'a> {
     async fn push(&mut self, record: Record) -> Result<()> {
         self.page_bytes += encode(&record).len();
         self.records.push(record);
-        if self.page_bytes >= PAGE_BYTES {
+        let layer_bytes = self.space.reach.env.bulk_bytes as usize;
+        if self.page_bytes >= PAGE_BYTES.min(layer_bytes) {
             self.finish_page();
-            if self.pages.iter().map(|(page, _)| page.len()).sum::<usize>() >= LAYER_BYTES {
+            if self.pages.iter().map(|(page, _)| page.len()).sum::<usize>() >= layer_bytes {
                 self.finish_layer().await?;
             }
         }

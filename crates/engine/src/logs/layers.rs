@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// A layer is held in memory while it is written or read. Smaller ones are read together up to this size.
-pub(super) const LAYER_BYTES: usize = 16 << 20;
+const LAYER_BYTES: usize = 16 << 20;
 const LAYERS_AT_ONCE: usize = 128;
 
 struct Discard;

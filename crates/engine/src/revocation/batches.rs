@@ -11,7 +11,7 @@ use cranny_format::{Hash, StoreId, content_only::Size, encode, epoch::EpochId};
 use futures::{FutureExt, StreamExt};
 
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic,
     blobs::Ground,
     content::offload,
     reach::{Object, leeway::Leeway},
@@ -228,7 +228,13 @@ impl Space {
         epochs: &BTreeSet<EpochId>,
         stores: &[StoreId],
     ) -> Result<()> {
-        let batches = self.batches(epochs).await?;
+        let mut batches = self.batches(epochs).await?;
+        // This look would make up for the lack of permits.
+        if !self.keeps(Safeguard::MembersAgain) || !self.keeps(Safeguard::Permit) {
+            let is_swept =
+                |round| matches!(self.db.get(&Table::SweptRound.key(round).0), Ok(Some(_)));
+            batches.retain(|it| !matches!(it.subject, Subject::Members(round) if is_swept(round)));
+        }
         let sweeps = batches.iter().map(|batch| self.sweep_batch(batch, stores));
         try_concurrently(BATCHES_AT_ONCE, sweeps).boxed().await.map(drop)
     }

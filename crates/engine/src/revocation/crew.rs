@@ -9,15 +9,13 @@ use cranny_format::{
 
 use super::turns::draw;
 use crate::{
-    Obstacle, Overwrite, Result, Space,
+    Env, Obstacle, Overwrite, Result, Space,
     reach::Need,
     state::{State, jobs::HELPERS_MAX},
     upkeep::Next,
     waits::Wait,
 };
 
-/// Less than this is quicker for one device to move than to share out.
-const BLOBS_WORTH_SHARING: u64 = 200;
 /// For how long a volunteer watches for its job, which may wait for an earlier one.
 const WATCH_TIME: Duration = Duration::from_secs(180);
 /// A move of more than this for each helper is worth waiting for idle devices to wake.
@@ -57,7 +55,7 @@ impl State {
 
     /// Tells whether a device offers to move what lies below an epoch. [`HELPERS_MAX`] or so are drawn from
     /// those that hear of it at once, and as many from all, for a move that is worth waiting for them.
-    fn draw_crew(&self, epoch: EpochId, now: Duration) -> impl Fn(DeviceId) -> bool {
+    fn draw_crew(&self, env: &Env, epoch: EpochId, now: Duration) -> impl Fn(DeviceId) -> bool {
         let is_recent = move |heard: &&Duration| now < **heard + AWAKE_FOR;
         let awake = self.chains.heard.values().filter(is_recent).count();
         let all = self.roster.devices.len().saturating_sub(self.standing.revoked.len());
@@ -66,7 +64,7 @@ impl State {
             let is_awake =
                 role == Role::Admin || self.chains.heard.get(&device).filter(is_recent).is_some();
             let odds = HELPERS_MAX as f64 / if is_awake { awake.min(all) } else { all } as f64;
-            self.totals.blobs >= BLOBS_WORTH_SHARING
+            self.totals.blobs >= env.shared_blobs_min
                 && !self.jobs.is_solitary
                 && self.epochs.strata.get(&epoch).is_none_or(|it| it.receives_moves)
                 && draw("volunteer", self.crew_name(epoch), device) < odds
@@ -79,8 +77,8 @@ impl State {
     }
 
     /// The devices whose offers may still come.
-    fn awaited_volunteers(&self, epoch: EpochId, now: Duration) -> Vec<DeviceId> {
-        let is_drawn = self.draw_crew(epoch, now);
+    fn awaited_volunteers(&self, env: &Env, epoch: EpochId, now: Duration) -> Vec<DeviceId> {
+        let is_drawn = self.draw_crew(env, epoch, now);
         let is_awaited =
             |id: &DeviceId| *id != self.me && is_drawn(*id) && !self.has_offered(*id, epoch);
         self.active().filter(is_awaited).collect()
@@ -99,8 +97,8 @@ impl Space {
         self.state.lock().jobs.is_solitary = is_solitary;
         let wanted = self.with(|state| {
             let epoch = state.coming_move()?;
-            let is_wanted =
-                state.draw_crew(epoch, self.now())(self.me) && !state.has_offered(self.me, epoch);
+            let is_wanted = state.draw_crew(&self.reach.env, epoch, self.now())(self.me)
+                && !state.has_offered(self.me, epoch);
             is_wanted.then(|| state.crew_name(epoch))
         });
         if let Some(epoch) = wanted.filter(|_| self.is_resident() && self.is_caught_up()) {
@@ -166,7 +164,8 @@ impl Space {
     /// Reads the offers that no relay has brought yet. One that is slow to come is done without.
     #[boxed]
     pub(super) async fn hear_volunteers(&self, epoch: EpochId) {
-        let awaited = self.with(|state| state.awaited_volunteers(epoch, self.now()));
+        let awaited =
+            self.with(|state| state.awaited_volunteers(&self.reach.env, epoch, self.now()));
         let logs = awaited.into_iter().map(|device| (epoch, device));
         self.clock()
             .timeout(2 * self.reach.patience(), self.scan(logs.collect(), Need::Quorum))
@@ -183,7 +182,9 @@ impl Space {
                     && crew < HELPERS_MAX as u64 / 2)
                     .then(|| state.drain_time()),
             };
-            worth.filter(|_| state.awaited_volunteers(epoch, self.now()).len() as u64 > crew / 4)
+            worth.filter(|_| {
+                state.awaited_volunteers(&self.reach.env, epoch, self.now()).len() as u64 > crew / 4
+            })
         });
         self.wait_left(worth?, Wait::Drain, epoch)
     }

@@ -145,6 +145,9 @@ impl Space {
     ) -> Result<()> {
         // If the closing is this device's own, the logs must not go before the stores have it.
         trace::step(self.me, "pieces begun");
+        if job.moves && job.helpers.len() > 1 {
+            self.reach.rare("a move was shared");
+        }
         self.flush().await?;
         self.release_ripe_deposits().await?;
         self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;

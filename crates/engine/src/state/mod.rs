@@ -118,6 +118,8 @@ pub(crate) struct Update {
     pub first_sequence: Option<u64>,
     /// False only in a test of the checkers.
     pub keeps_high_water: bool,
+    /// The same.
+    pub judges_bundles_again: bool,
     pub heads: BTreeMap<DeviceId, u64>,
     pub versions: Vec<VersionRef>,
     pub paths: BTreeSet<DocPath>,

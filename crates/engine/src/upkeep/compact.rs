@@ -264,7 +264,9 @@ impl Space {
             closed => closed?,
         }
         // An archive that an earlier release wrote anew can hold part of a manifest that came meanwhile.
-        while std::mem::replace(&mut followed, closings()) != followed {
+        while std::mem::replace(&mut followed, closings()) != followed
+            && self.keeps(Safeguard::LogsAfterArchive)
+        {
             self.refresh().await?;
         }
         let survey = self.survey(self.view_of(self.me)?, &run.silenced)?;

@@ -1,11 +1,13 @@
 //! What a user does at a device. Each act goes into the history.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use cranny_engine::Blocker;
-use cranny_engine::{Change, Compaction, Entry, Error, Outcome, Result, Stage, Target, VersionRef};
+use cranny_engine::{
+    Change, Compaction, Entry, Error, Outcome, Result, Source, Stage, Target, VersionRef,
+};
 use cranny_format::epoch::StoreSpec;
-use cranny_format::{DeviceId, DocPath, document::Attributes};
+use cranny_format::{DeviceId, DocPath, Hash, document::Attributes};
 
 use super::{Node, history::Write};
 use crate::promises;
@@ -22,6 +24,30 @@ pub(super) struct Edit {
     pub base: Vec<VersionRef>,
     /// The new file, or `None` to delete.
     pub file: Option<(DocPath, Arc<Vec<u8>>)>,
+}
+
+/// A file on a disk, which a later save knows again.
+struct LocalFile {
+    bytes: Arc<Vec<u8>>,
+    is_there: bool,
+}
+
+impl Source for LocalFile {
+    fn size(&self) -> u64 {
+        self.bytes.size()
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.is_there {
+            self.bytes.read_at(offset, buffer)
+        } else {
+            Err(io::ErrorKind::NotFound.into())
+        }
+    }
+
+    fn identity(&self) -> Option<Hash> {
+        Some(Hash::of(&self.bytes))
+    }
 }
 
 impl Node {
@@ -73,14 +99,37 @@ impl Node {
         Ok(self.save(vec![Edit { base: base.collect(), file }]).await?[0])
     }
 
+    /// Creates a note, and a file whose upload a later call can resume. That may have gone by the time it is read.
+    pub(crate) async fn write_resumably(
+        &self,
+        path: &str,
+        bytes: &Arc<Vec<u8>>,
+        is_there: bool,
+    ) -> Result<()> {
+        let note = (format!("note on the {path}"), Arc::new(path.into()));
+        let files = [note, (path.to_owned(), bytes.clone())];
+        let edits =
+            files.map(|(path, it)| Edit { base: Vec::new(), file: Some((doc_path(&path), it)) });
+        let open = |it| Arc::new(LocalFile { is_there: is_there || it != *bytes, bytes: it }) as _;
+        self.save_from(edits.into(), open).await.map(drop)
+    }
+
     /// Saves several changes in one manifest.
     pub(super) async fn save(&self, edits: Vec<Edit>) -> Result<Vec<VersionRef>> {
+        self.save_from(edits, |bytes| bytes).await
+    }
+
+    async fn save_from(
+        &self,
+        edits: Vec<Edit>,
+        open: impl Fn(Arc<Vec<u8>>) -> Arc<dyn Source>,
+    ) -> Result<Vec<VersionRef>> {
         let changes = edits.iter().map(|Edit { base, file }| Change {
             base: base.clone(),
-            target: file.clone().map_or(Target::Deleted, |(path, source)| Target::File {
+            target: file.clone().map_or(Target::Deleted, |(path, bytes)| Target::File {
                 path,
                 attributes: Attributes::default(),
-                source,
+                source: open(bytes),
             }),
         });
         let changes = changes.collect();

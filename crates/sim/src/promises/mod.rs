@@ -2,6 +2,7 @@
 //! users were told, and the stores.
 
 pub(crate) mod clones;
+mod copies;
 pub(crate) mod delivery;
 mod excuses;
 mod harm;

@@ -12,11 +12,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use cranny_engine::VersionRef;
 use cranny_format::{
     DeviceId, Hash, Name, Signed, StoreId, VaultId,
     chain::Commit,
     code::Kit,
+    decode,
     document::{BlobId, UploadId},
     enrolment::Role,
     envelope::{Place, unwrap},
@@ -54,6 +56,7 @@ pub(crate) struct Records {
     pub entries: Vec<Entry>,
     /// The key of each vault that any epoch names.
     vaults: BTreeMap<VaultId, VaultKey>,
+    keys: BTreeMap<DeviceId, DeviceKeys>,
 }
 
 /// One epoch whose commit was sent.
@@ -157,7 +160,7 @@ impl Records {
             }
         }
         records.entries.sort_by_key(|entry| entry.at);
-        records
+        Self { keys, ..records }
     }
 
     /// Every manifest in every entry.
@@ -186,6 +189,18 @@ impl Records {
         self.rotations.iter().flat_map(move |epoch| {
             self.vaults.values().map(move |key| (key.blob(epoch.id, blob).name, epoch))
         })
+    }
+
+    /// Every name that a blob can have.
+    pub fn names_of(&self, blob: BlobId) -> impl Iterator<Item = Name> {
+        let common = self.rotations.iter().map(move |epoch| epoch.blob(blob));
+        common.chain(self.in_vaults(blob).map(|(name, _)| name))
+    }
+
+    /// The blob in a file of a device's escrow.
+    pub fn deposited(&self, device: DeviceId, file: Name, sealed: Bytes) -> Option<BlobId> {
+        let plain = self.keys.get(&device)?.deposit(file).open_bytes(sealed).ok()?;
+        decode::<(BlobId, (StoreId, Name), Bytes)>(&plain).ok().map(|(blob, ..)| blob)
     }
 
     /// Whether the epoch `later` follows `earlier`.

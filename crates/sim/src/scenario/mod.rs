@@ -5,6 +5,7 @@ mod faults;
 mod forgery;
 mod lending;
 mod membership;
+mod naps;
 mod plan;
 mod workload;
 
@@ -16,6 +17,7 @@ use std::{
 
 use cranny_engine::Entry;
 use cranny_format::{DeviceId, enrolment::Role};
+pub use naps::{Naps, Operation};
 use plan::{Plan, Step};
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -58,6 +60,9 @@ pub struct Options {
     pub drives: bool,
     /// Draws more kinds of step into each run, and the uncommon ones more often.
     pub dense: bool,
+    /// Draws another kind of run, in which devices sleep across whole operations. It meets no threat,
+    /// and has no lenders or drives.
+    pub naps: Option<Naps>,
     /// Prints each step and each uncommon path to standard error.
     pub narrate: bool,
     /// As [`crate::Setup::adapt`].
@@ -67,7 +72,7 @@ pub struct Options {
 impl Options {
     /// What a seed's run is up against.
     pub fn threat_of(&self, seed: u64) -> Threat {
-        self.threat.unwrap_or(Threat::of_seed(seed))
+        self.naps.map(|_| Threat::Faults).or(self.threat).unwrap_or(Threat::of_seed(seed))
     }
 }
 
@@ -78,6 +83,9 @@ impl Options {
 /// If a promise is broken.
 pub fn run_seed(seed: u64, options: &Options) -> Summary {
     simulate(seed, async |world| {
+        if let Some(naps) = options.naps {
+            return summarise(&naps::run(&world, options, naps).await);
+        }
         let mut rng = world.fork_rng();
         let mut plan = Plan::draw(options.threat_of(seed), options.dense, &mut rng);
         plan.setup.narrate = options.narrate;

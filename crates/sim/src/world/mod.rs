@@ -11,7 +11,7 @@ mod xray;
 
 use std::{
     any::Any,
-    panic::{AssertUnwindSafe, resume_unwind},
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
     sync::Arc,
     time::Duration,
 };
@@ -45,8 +45,9 @@ pub fn simulate<T>(seed: u64, test: impl AsyncFnOnce(World) -> T) -> T {
         .expect("a runtime without I/O always starts");
     runtime.block_on(async {
         let world = World::new(seed);
-        // A rule's filter may hold the world, which would keep both alive.
+        // A rule's filter or a watcher may hold the world, which would keep both alive.
         let _rules = Finally(|| world.release_all());
+        let _watcher = Finally(|| drop(world.0.deletion_watcher.lock().take()));
         let payload = tokio::select! {
             biased;
             () = world.0.panicked.notified() => {
@@ -78,6 +79,8 @@ impl<F: FnMut()> Drop for Finally<F> {
 #[derive(Clone)]
 pub struct World(Arc<Shared>);
 
+type Watcher = Box<dyn FnMut(Request) + Send>;
+
 struct Shared {
     began: Instant,
     rng: Mutex<SimRng>,
@@ -87,6 +90,7 @@ struct Shared {
     capacity: Mutex<capacity::Capacity>,
     log: Mutex<Vec<Exchange>>,
     ledger: Mutex<Ledger>,
+    deletion_watcher: Mutex<Option<Watcher>>,
     remarks: Mutex<Vec<String>>,
     panic: Mutex<Option<Box<dyn Any + Send>>>,
     panicked: Notify,
@@ -103,6 +107,7 @@ impl World {
             capacity: Mutex::default(),
             log: Mutex::default(),
             ledger: Mutex::default(),
+            deletion_watcher: Mutex::default(),
             remarks: Mutex::default(),
             panic: Mutex::default(),
             panicked: Notify::new(),
@@ -152,6 +157,22 @@ impl World {
         look(&self.0.ledger.lock())
     }
 
+    /// Calls `watcher` the moment that a store has deleted an object. A panic in it ends the simulation.
+    pub(crate) fn watch_deletions(&self, watcher: impl FnMut(Request) + Send + 'static) {
+        *self.0.deletion_watcher.lock() = Some(Box::new(watcher));
+    }
+
+    fn note_deletion(&self, request: Request) {
+        if let Some(watcher) = &mut *self.0.deletion_watcher.lock() {
+            catch_unwind(AssertUnwindSafe(|| watcher(request))).unwrap_or_else(|it| self.fail(it));
+        }
+    }
+
+    fn fail(&self, payload: Box<dyn Any + Send>) {
+        self.0.panic.lock().get_or_insert(payload);
+        self.0.panicked.notify_one();
+    }
+
     /// Adds to what a failing run will say of itself.
     pub(crate) fn remark(&self, remark: String) {
         self.0.remarks.lock().push(remark);
@@ -162,8 +183,7 @@ impl World {
         let world = self.clone();
         tokio::spawn(async move {
             if let Err(payload) = AssertUnwindSafe(task).catch_unwind().await {
-                world.0.panic.lock().get_or_insert(payload);
-                world.0.panicked.notify_one();
+                world.fail(payload);
             }
         });
     }

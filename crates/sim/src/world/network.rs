@@ -189,7 +189,12 @@ impl Flight {
             }
             _ => {}
         }
+        let Request { store, verb, name, .. } = self.request;
+        let removes = verb == Verb::Delete && self.world.store(store).peek(name).is_some();
         let mut reply = self.serve(action == Some(Action::Stale));
+        if removes && reply.is_ok() {
+            self.world.note_deletion(self.request);
+        }
         if let Some(Action::Lie(lie)) = action {
             reply = reply.map(|found| lie.told_of(found?));
         }

@@ -269,6 +269,14 @@ impl SimStore {
         self.with(|state| state.objects.clone())
     }
 
+    /// What the names that it no longer holds last held.
+    pub(crate) fn deleted(&self) -> Backup {
+        self.with(|State { deleted, objects, .. }| {
+            let gone = deleted.iter().filter(|(name, _)| !objects.contains_key(name));
+            gone.map(|(name, (_, bytes))| (*name, bytes.clone())).collect()
+        })
+    }
+
     /// Replaces its disk with a backup.
     pub fn restore(&self, backup: Backup) {
         let now = Some(self.world.now());

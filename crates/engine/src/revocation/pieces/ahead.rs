@@ -18,8 +18,8 @@ use crate::{
     tasks::concurrently,
 };
 
-/// Less is not worth a second pass, and the stores must hold this much twice.
-const BYTES: [u64; 2] = [16 << 20, 1 << 30];
+/// The stores must hold this much twice.
+const BYTES_MAX: u64 = 1 << 30;
 const BLOBS_AT_ONCE: usize = 48;
 /// How long the copies that are on their way may keep the job waiting.
 const GRACE: Duration = Duration::from_secs(2);
@@ -44,11 +44,12 @@ impl Ahead {
 }
 
 impl State {
-    /// The move that this admin will do alone once it has closed the older epochs.
-    fn coming_job(&self) -> Option<Job> {
+    /// The move that this admin will do alone once it has closed the older epochs, unless it is too small
+    /// to be worth a second pass.
+    fn coming_job(&self, bytes_min: u64) -> Option<Job> {
         let top = &self.standing.top.stratum;
         let is_coming = top.receives_moves
-            && self.totals.bytes >= BYTES[0]
+            && self.totals.bytes >= bytes_min
             && !self.has_vault()
             && self.undrained().iter().any(|epoch| epoch.id() == top.id)
             && self.check_writable().is_ok();
@@ -64,11 +65,12 @@ impl Space {
     #[boxed]
     pub(in crate::revocation) async fn copy_ahead(&self) -> Result<Arc<Ahead>> {
         let ahead = Arc::<Ahead>::default();
-        let Some(job) = &self.with(State::coming_job).filter(|_| self.is_caught_up()) else {
+        let coming_job = || self.with(|state| state.coming_job(self.reach.env.bulk_bytes));
+        let Some(job) = &coming_job().filter(|_| self.is_caught_up()) else {
             return Ok(ahead);
         };
-        let is_coming = &|| self.with(State::coming_job).is_some_and(|it| it.below == job.below);
-        let (mut blobs, mut room) = (BTreeMap::new(), BYTES[1]);
+        let is_coming = &|| coming_job().is_some_and(|it| it.below == job.below);
+        let (mut blobs, mut room) = (BTreeMap::new(), BYTES_MAX);
         for row in uploads::stored(&self.db) {
             let row = Arc::new(row?);
             for blob in row.blobs().filter(|_| row.id.shift >= SHARDED_SHIFT_MIN) {
@@ -93,6 +95,7 @@ impl Space {
                     let copy =
                         async move { round.move_blob(piece_of(&blob), &row, blob, &from).await };
                     if self.reach.apart(copy).await == Ok(true) {
+                        self.reach.rare("a blob was copied ahead of the closing");
                         copied.lock().insert(blob);
                     }
                 }

@@ -32,7 +32,8 @@ impl State {
         row: &ManifestRow,
         manifest: &Manifest,
     ) -> Result<()> {
-        if bundles(manifest).next().is_some()
+        if update.judges_bundles_again
+            && bundles(manifest).next().is_some()
             && manifest.sequence > self.chains.get(manifest.author).archived
             && self.reduced_role(manifest, row.epoch).is_some()
             && !self.archive.unread.values().any(|closing| {
