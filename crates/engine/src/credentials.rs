@@ -8,6 +8,7 @@
 //! its server can widen it later. Each revocation tries those.
 
 pub(crate) mod holders;
+mod neighbours;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -197,8 +198,7 @@ impl State {
                 let is_own = credential.secret.is_empty()
                     && logins.iter().any(|(_, login)| login.store == store.id);
                 let matters = is_own || credential.can_undelete || self.is_live_store(store.id);
-                // A pickup may be older than the present homes.
-                let was_home = self.epochs.strata.values().any(|s| s.homes.contains(&store.id));
+                let was_home = self.was_home(store.id);
                 let delays =
                     if credential.can_undelete && was_home { Stage::CutOff } else { Stage::Done };
                 (is_held && matters && store.state != StoreState::Destroyed)
@@ -233,6 +233,11 @@ impl State {
         let stores = self.standing.stores.values();
         let pairs = stores.flat_map(|store| devices.iter().map(move |device| (*device, store)));
         pairs.filter(|(id, store)| self.has_login(*id, store.id, None)).collect()
+    }
+
+    /// Whether a pickup may be on a store. It may be older than the present homes.
+    fn was_home(&self, store: StoreId) -> bool {
+        self.epochs.strata.values().any(|it| it.homes.contains(&store))
     }
 
     /// Whether some epoch that is not emptied keeps objects on a store.

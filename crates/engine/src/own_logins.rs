@@ -35,6 +35,8 @@ pub(crate) enum Finding {
     UnusedUndeletes,
     /// Of a replaced credential: its store still lets it in, and it can neither list nor undelete.
     WorksNarrowly,
+    /// Of a store's credential: it can list or undelete on another of the space's stores.
+    OpensNeighbour,
 }
 
 /// The row that every database has whose logins are checked.

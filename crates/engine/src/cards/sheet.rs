@@ -65,7 +65,7 @@ impl Space {
             let Some(shared) = self.reach.spec(own.id) else { continue };
             let replaced = self.working_narrow_credentials(&shared)?;
             let further = [shared].into_iter().chain(replaced).zip(further_ids(own.id));
-            let further = further.filter(|(it, _)| is_unused(it) && suits_cards(it));
+            let further = further.filter(|(it, _)| is_unused(it) && self.may_tell_card(it));
             stores.extend(further.map(|(it, id)| StoreSpec { id, ..it }));
         }
         let (is_announced, is_delayed) = self.with(|state| {
@@ -112,6 +112,10 @@ impl Space {
         homes
     }
 
+    fn may_tell_card(&self, login: &StoreSpec) -> bool {
+        suits_cards(login) && self.has_found(Finding::OpensNeighbour, login) == Ok(false)
+    }
+
     /// Those of these stores that a card may know, with this device's own login where that is narrow.
     pub(super) fn stores_for_card<'a>(
         &self,
@@ -126,7 +130,8 @@ impl Space {
             let is_narrow = self.has_found(Finding::PowersTold, &own) == Ok(true)
                 && self.with(|state| state.strong_login(self.me, &shared).is_none());
             let is_usable = is_narrow || own == shared || !shared.credential.is_empty();
-            Some(if is_narrow { own } else { shared }).filter(|it| is_usable && suits_cards(it))
+            Some(if is_narrow { own } else { shared })
+                .filter(|it| is_usable && self.may_tell_card(it))
         };
         BTreeSet::from_iter(stores).into_iter().filter_map(describe).collect()
     }

@@ -21,7 +21,8 @@ pub(crate) const RETRIAL_PERIOD: Duration = Duration::from_secs(3600);
 pub(crate) const RETRIAL_PATIENCE: Duration = Duration::from_secs(4);
 
 impl Space {
-    /// Whether a store's shared credential gets objects, and can neither list nor undelete.
+    /// Whether a store's shared credential gets objects, and can neither list nor undelete, there or on a
+    /// neighbour.
     #[boxed]
     pub async fn may_hand_out(&self, store: &StoreSpec) -> Result<bool> {
         self.require_working(store).await?;
@@ -42,7 +43,16 @@ impl Space {
         }
         let (lists, undeletes) =
             (self.allows(store, Power::List), self.allows(store, Power::Undelete));
-        Ok(tokio::try_join!(biased; lists, undeletes)? == (false, false))
+        Ok(tokio::try_join!(biased; lists, undeletes)? == (false, false)
+            && !self.opens_a_neighbour(store).await?)
+    }
+
+    /// Whether a shared credential that this disk has, other than a store's present one, can undelete there.
+    #[boxed]
+    pub(crate) async fn can_other_undelete(&self, store: &StoreSpec) -> Result<bool> {
+        let all = Vec::from_iter(self.stores().iter().map(|it| it.id));
+        Ok(self.can_former_undelete(store).await?
+            || self.can_neighbour_undelete(store, &all).await?)
     }
 
     /// Whether a credential that the space no longer uses can still undelete on a store.
@@ -159,14 +169,16 @@ impl Space {
             let trial = async {
                 Result::Ok(
                     is_unused && self.can_still_undelete(store, store).await?
-                        || self.can_former_undelete(store).await?,
+                        || self.can_other_undelete(store).await?,
                 )
             };
-            let (can, sorted) = tokio::join!(
+            let (can, sorted, noted) = tokio::join!(
                 biased;
                 self.clock().timeout(RETRIAL_PATIENCE, trial),
-                self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store))
+                self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store)),
+                self.try_on_neighbours(std::slice::from_ref(store))
             );
+            noted?;
             let Some(Ok::<_, Error>(can)) = can else { return Ok(()) };
             if sorted == Some(Ok(())) {
                 due.lock().insert(store.id, (epoch, now + RETRIAL_PERIOD));

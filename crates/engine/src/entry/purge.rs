@@ -75,7 +75,7 @@ impl Space {
             }
             let trial = async {
                 Ok(self.grants(store, Power::Undelete, Traffic::Control).await?
-                    || self.can_former_undelete(store).await?)
+                    || self.can_other_undelete(store).await?)
             };
             Ok(match self.reach.patiently(store.id, trial).await {
                 Ok(keeps) => keeps.then_some((store.id, Keeping::Tried)),

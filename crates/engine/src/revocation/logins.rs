@@ -23,6 +23,10 @@ fn too_open(store: &StoreSpec, message: String) -> Error {
     Error::Unavailable { url: store.url.clone(), cause }
 }
 
+fn deed_of(power: Power) -> &'static str {
+    if power == Power::Undelete { "undelete on" } else { "list" }
+}
+
 impl Space {
     /// Whether a replaced credential is of no more use on its store. It must be refused twice, a while
     /// apart, since a cancellation may reach a provider's servers one by one.
@@ -91,11 +95,41 @@ impl Space {
             } else {
                 "the credential of the removed store"
             };
-            let deed = if power == Power::Undelete { "undelete on" } else { "list" };
+            let deed = deed_of(power);
             return Err(too_open(
                 &store,
                 format!("{whose} {} can {deed} it; cancel that one", old.url),
             ));
+        }
+        Ok(())
+    }
+
+    /// Fails while a credential that a lost device has for another store in use has one of these powers on `store`.
+    #[boxed]
+    pub(super) async fn require_neighbours_harmless(
+        &self,
+        store: StoreId,
+        powers: &[Power],
+    ) -> Result<()> {
+        let Some(store) = self.reach.spec(store) else { return Ok(()) };
+        for &power in powers {
+            for other in self.unawaited_neighbours(&store, power) {
+                if self.power_of(&other, &store, &[power]).await?.is_none() {
+                    continue;
+                }
+                let (url, deed) = (&other.url, deed_of(power));
+                let is_in_use = self.reach.spec(other.id).is_some_and(|it| it == other);
+                let message = match is_in_use {
+                    true => format!(
+                        "the credential of {url} can {deed} it; give that store one that reaches no \
+                         other, with `cranny store credential FOLDER URL`, and cancel the old one"
+                    ),
+                    false => {
+                        format!("a replaced credential of {url} can {deed} it; cancel that one")
+                    }
+                };
+                return Err(too_open(&store, message));
+            }
         }
         Ok(())
     }

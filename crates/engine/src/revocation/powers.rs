@@ -21,13 +21,27 @@ fn is_known(store: &StoreSpec, power: Power) -> bool {
 }
 
 impl Space {
+    /// [`Self::confirm_own_powers`], which also tries what a lost device has for the stores' neighbours.
+    #[boxed]
+    pub(super) async fn confirm_powers(
+        &self,
+        stores: BTreeSet<StoreId>,
+        powers: &[Power],
+        traffic: Traffic,
+    ) -> Result<()> {
+        self.confirm_own_powers(stores.clone(), powers, traffic).await?;
+        let stores = self.reach.existing(&Vec::from_iter(stores));
+        let checks = stores.iter().map(|store| self.require_neighbours_harmless(*store, powers));
+        try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
+    }
+
     /// Fails unless the newest epoch knows of each of these `powers` that one of `stores` grants. An
     /// admin has the next epoch record what it finds, and every device then waits for the credential
     /// to be cancelled.
     ///
     /// It must be called after the deletions that it is to vouch for.
     #[boxed]
-    pub(super) async fn confirm_powers(
+    pub(super) async fn confirm_own_powers(
         &self,
         stores: BTreeSet<StoreId>,
         powers: &[Power],

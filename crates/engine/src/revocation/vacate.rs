@@ -185,7 +185,7 @@ impl Space {
     }
 
     async fn clear_shares(&self, store: StoreId, shares: Vec<(StoreId, Name)>) -> Result<()> {
-        self.confirm_powers([store].into(), &[Power::Undelete], Traffic::Move).await?;
+        self.confirm_own_powers([store].into(), &[Power::Undelete], Traffic::Move).await?;
         let deletions =
             shares.iter().map(|(_, name)| self.reach.erase(store, *name, Traffic::Move));
         try_concurrently(PICKUPS_AT_ONCE, deletions).await?;

@@ -124,6 +124,11 @@ async fn home_stores(
     sessions: &[Session],
     cx: &Context,
 ) -> Result<(Vec<StoreSpec>, Vec<String>), Failure> {
+    for space in sessions.iter().map(|it| &it.space) {
+        let stores = space.stores();
+        let tried = space.try_on_neighbours(&stores);
+        cx.showing(|| Progress::TryingStores, tried).await.map_err(anyhow::Error::from)?;
+    }
     let mut choices = Vec::from_iter(sessions.iter().map(|it| it.space.homes_for_card()));
     let remote =
         |homes: &[StoreSpec]| homes.iter().filter(|it| !it.url.starts_with("file:")).count();

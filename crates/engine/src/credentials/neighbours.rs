@@ -1,0 +1,115 @@
+//! One credential often opens several stores of its server. So it is tried on each of the space's that is
+//! there, and not only on the one that it was given for.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    StoreId,
+    epoch::{StoreSpec, StoreState, StrongCredential},
+};
+use futures::future::join_all;
+
+use super::holders::RETRIAL_PATIENCE;
+use crate::{Power, Result, Space, own_logins::Finding, state::State, suits_cards};
+
+impl Space {
+    /// The space's other stores in use on a store's server.
+    fn neighbours(&self, store: &StoreSpec) -> Vec<StoreSpec> {
+        let mut stores = self.stores();
+        stores.retain(|it| {
+            it.id != store.id
+                && it.state == StoreState::Active
+                && self.reach.env.connector.share_logins(it, store)
+        });
+        stores
+    }
+
+    /// Whether a store's credential can list or undelete on one of its neighbours.
+    #[boxed]
+    pub(super) async fn opens_a_neighbour(&self, store: &StoreSpec) -> Result<bool> {
+        if store.credential.is_empty() {
+            return Ok(false);
+        }
+        for neighbour in self.neighbours(store) {
+            if neighbour.credential == store.credential && !suits_cards(&neighbour) {
+                return Ok(true);
+            }
+            self.require_working(&neighbour).await?;
+            let there = StoreSpec { credential: store.credential.clone(), ..neighbour };
+            if self.allows(&there, Power::List).await?
+                || self.allows(&there, Power::Undelete).await?
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Notes which of this device's credentials for these stores no card may have, because of a neighbour.
+    /// Where a trial is left open, the last finding stands.
+    #[boxed]
+    pub async fn try_on_neighbours(&self, stores: &[StoreSpec]) -> Result<()> {
+        let mut logins = Vec::new();
+        for shared in stores.iter().filter_map(|it| self.reach.spec(it.id)) {
+            logins.extend([shared.with_own(&self.reach.env.own_credentials), shared]);
+        }
+        logins.dedup();
+        let trials = logins.iter().map(async |login| {
+            match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login)).await {
+                Some(Ok(true)) => self.record_finding(Finding::OpensNeighbour, login),
+                Some(Ok(false)) => self.forget_finding(Finding::OpensNeighbour, login),
+                _ => Ok(()),
+            }
+        });
+        join_all(trials).await.into_iter().collect()
+    }
+
+    /// Whether the present credential of one of these other stores can undelete on `store`.
+    #[boxed]
+    pub(crate) async fn can_neighbour_undelete(
+        &self,
+        store: &StoreSpec,
+        among: &[StoreId],
+    ) -> Result<bool> {
+        for StoreSpec { id, credential, .. } in self.neighbours(store) {
+            let is_other = among.contains(&id) && ![&*store.credential, ""].contains(&&*credential);
+            let there = StoreSpec { credential, can_undelete: false, ..store.clone() };
+            if is_other && self.can_still_undelete(&there, store).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A store's neighbours, under each present or strong credential that a lost device may have. One whose
+    /// cancellation is awaited as soon as `power` would ask is left out.
+    pub(crate) fn unawaited_neighbours(&self, store: &StoreSpec, power: Power) -> Vec<StoreSpec> {
+        let mut all = self.neighbours(store);
+        self.with(|state| {
+            let strong = state.strong_credentials();
+            let listed = Vec::from_iter(strong.iter().filter_map(|old| {
+                let neighbour = all.iter().find(|it| it.id == old.store)?.clone();
+                Some(StoreSpec { credential: old.secret.clone(), ..neighbour })
+            }));
+            all.extend(listed);
+            all.retain(|it| {
+                ![&*store.credential, ""].contains(&&*it.credential)
+                    && !strong
+                        .iter()
+                        .any(|old| old.secret == it.credential && state.needs_no_trial(old, power))
+            });
+        });
+        all
+    }
+}
+
+impl State {
+    fn needs_no_trial(&self, listed: &StrongCredential, power: Power) -> bool {
+        let lost = self.standing.revoked.iter().chain(self.local.intents.keys());
+        let is_awaited = match power {
+            Power::Undelete => listed.can_undelete && self.was_home(listed.store),
+            _ => self.is_live_store(listed.store),
+        };
+        is_awaited || BTreeSet::from_iter(lost.copied()).is_subset(&listed.denied)
+    }
+}
