@@ -14,6 +14,9 @@ pub struct Share {
     pub follow: bool,
     /// Whether it outlasts the loss of a store.
     pub redundant: bool,
+    /// With a [`Link::id`], that link is updated, and none is made.
+    #[serde(default)]
+    pub only: Option<String>,
 }
 
 /// Makes a link that opens in a browser, to a file or a folder as it is now.

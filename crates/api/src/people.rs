@@ -39,6 +39,8 @@ pub enum Reply {
     },
     /// This many links have ended, since a demoted admin knew their keys.
     LinksEnded(usize),
+    /// This many are to end for that reason, and wait for one of their keepers.
+    LinksEnding(usize),
     Roster(Roster),
     RosterUnknown(LocalPath, Failure),
 }

@@ -102,6 +102,7 @@ impl Folder {
         let mut state = State::new(selection, stranded.clone());
         state.hindsight = Hindsight::new(index.deletions()?);
         state.transfers.is_paused = index.is_paused()?;
+        space.pause_links(state.transfers.is_paused);
         let (path, owner) = (root.to_owned(), owner(&space));
         space.use_local_files(move || Some(Arc::new(Tree::open(&path, Some(&owner), 0).ok()?)));
         let shared = Arc::new(Shared {

@@ -248,6 +248,23 @@ test("updating a redundant link updates that link, and makes no other", async (t
   assert.equal(ana.read("../opened"), "The source is unnamed.\n");
 });
 
+test("Update acts on its row's link, though this person has another to the file", async (t) => {
+  const { ana } = await newsroom(t, { "story.txt": "The source is Ms Rao.\n" });
+  const ben = await admit(t, ana, "ben", "laptop");
+  await ben.json("sync");
+  await ana.json("share", `${ana.space}/story.txt`);
+  const [{ link }] = await ben.json("share", `${ben.space}/story.txt`);
+  ana.write({ "story.txt": "The source is unnamed.\n" });
+  await ana.json("sync");
+  await ana.json("share", `${ana.space}/story.txt`);
+  const tab = await open(t, await ana.url());
+  await tab.press("Links");
+  await tab.press("Update");
+  await tab.code();
+  await ana.json("open", `${link}`, "opened");
+  assert.equal(ana.read("../opened"), "The source is unnamed.\n");
+});
+
 test("saying that they all belong covers no device that comes while that is on its way", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
   const ben = await admit(t, ana, "ben", "laptop", "--admin");

@@ -56,7 +56,7 @@ impl Args {
         let Self { file, follow, redundant, web, expires, with_key, .. } = self;
         match web {
             true => Request::ShareOnWeb(ShareOnWeb { path: file.into(), life: expires, with_key }),
-            false => Request::Share(Share { file: file.into(), follow, redundant }),
+            false => Request::Share(Share { file: file.into(), follow, redundant, only: None }),
         }
     }
 }

@@ -37,6 +37,11 @@ pub fn show(reply: Reply, out: &mut Printer) {
             "This ends {} whose keys a demoted admin knew. Share again what is still needed.",
             words::count(links, "link")
         )),
+        Reply::LinksEnding(links) => out.warn(format!(
+            "{} whose keys a demoted admin knew may still open. `cranny sync` on a device of the \
+             sharer's or of an admin's ends that, and `cranny status` lists what is left.",
+            words::count(links, "link")
+        )),
         Reply::Roster(it) => roster(it, out),
         Reply::RosterUnknown(folder, failure) => {
             out.explain(format!("{folder}\n  Unknown: {}.", words::safe(failure)))

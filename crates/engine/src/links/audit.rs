@@ -53,7 +53,7 @@ impl Space {
                 waits.push(wait);
                 continue;
             }
-            let _alone = self.keeper.putting.lock().await;
+            let _alone = self.keeper.turns.take(kept.id).await;
             let is_spoiled = self.is_spoiled(&kept).await?;
             let next = Audit { since: self.now(), readings: audit.readings + 1 };
             let goes_on = next.readings < PAUSES.len();
@@ -75,7 +75,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn mend_links(&self) -> Result<()> {
         for kept in self.kept_links() {
-            let alone = self.keeper.putting.lock().await;
+            let alone = self.keeper.turns.take(kept.id).await;
             let is_spoiled = match self.is_spoiled(&kept).await {
                 Err(error) if error.is_transient() => self.doubt_link(kept.id).map(|()| false)?,
                 answer => answer?,
@@ -84,7 +84,9 @@ impl Space {
                 self.edit_link(kept.id, |row| row.unswept = true)?;
                 drop(alone);
                 self.reach.wake_duties();
-                let _ = self.keep_links().await;
+                let _ = tokio::join!(biased; self.keep_links(), self.keep_large_links());
+                // The duty may have come first.
+                self.keeper.turns.take(kept.id).await;
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use cranny_format::{
     pin::Rank,
 };
 
-use super::{Kept, open::parse_head};
+use super::{BUSY_PAUSE, Kept, open::parse_head};
 use crate::{
     Error, LinkStage, Obstacle, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
@@ -182,7 +182,7 @@ impl Space {
     /// any of that under the link, which takes a keeper.
     #[boxed]
     pub async fn clear_link_of(&self, id: LinkId, doc: DocId) -> Result<bool> {
-        let alone = self.keeper.putting.lock().await;
+        let alone = self.keeper.turns.take(id).await;
         let Some(kept) = self.kept_links().into_iter().find(|it| it.id == id) else {
             return Ok(false);
         };
@@ -270,6 +270,9 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
+        if name != ticket.link_key().head().name {
+            self.heed_limit(id, (bytes.len() * self.link_stores(ticket).len()) as u64).await;
+        }
         let (space, open) = (self.clone(), ticket.clone());
         let cover = Cover::renewed(self.check_link_open(id, ticket).await?, move || {
             let (space, ticket) = (space.clone(), open.clone());
@@ -290,6 +293,18 @@ impl Space {
         results.into_iter().take(write_quorum(stores.len())).collect()
     }
 
+    /// Waits until the user's limit lets `bytes` go, or the link is no longer open.
+    async fn heed_limit(&self, id: LinkId, bytes: u64) {
+        let mut paid = std::pin::pin!(self.pay_for_upload(bytes));
+        while self.is_link_open(id) && self.clock().timeout(BUSY_PAUSE, &mut paid).await.is_none() {
+        }
+    }
+
+    fn is_link_open(&self, id: LinkId) -> bool {
+        self.with(|state| state.links.all.get(&id).map(|row| state.link_stage(row)))
+            == Some(LinkStage::Open)
+    }
+
     /// Fails unless a look for the link's notice, sent within its lease, found none. Says until when
     /// the link's objects may be put.
     async fn check_link_open(&self, id: LinkId, ticket: &Ticket) -> Result<Duration> {
@@ -303,9 +318,7 @@ impl Space {
         if !notice.values.is_empty() {
             self.give_link_up(id)?;
         }
-        if self.with(|state| state.links.all.get(&id).map(|row| state.link_stage(row)))
-            != Some(LinkStage::Open)
-        {
+        if !self.is_link_open(id) {
             self.reach.rare("a link ended while it was being renewed");
             return Err(Error::Waiting("the link has just been ended"));
         }

@@ -32,7 +32,7 @@ impl Space {
     /// Takes the first step for the user's requests to unshare, which no other duty's trouble holds up.
     #[boxed]
     pub async fn take_up_unshares(&self) -> Result<()> {
-        let _alone = self.keeper.putting.lock().await;
+        let _alone = self.keeper.choosing.lock().await;
         self.state_unshares().await
     }
 
@@ -62,6 +62,7 @@ impl Space {
                 row.stage != LinkStage::Ended
                     && row.doc().is_some_and(|doc| is_meant(docs, **id, doc))
             });
+            self.keeper.unshared.lock().extend(wanted.clone().map(|(id, _)| *id));
             Ok(Draft::from(Vec::from_iter(
                 wanted.map(|(id, _)| Fact::Unshare { link: *id, finished: false }),
             )))
@@ -71,6 +72,14 @@ impl Space {
             Ok(())
         };
         self.publish_with(draft, forget).await
+    }
+
+    /// Fails if the user has unshared a link while it was being put. Another try would make a new one.
+    pub(super) fn require_still_wanted(&self, ticket: &Ticket) -> Result<()> {
+        match self.keeper.unshared.lock().contains(&ticket.link_signer().id()) {
+            true => Err(Error::Invalid("it was unshared before its link was ready".into())),
+            false => Ok(()),
+        }
     }
 
     /// Destroys links' copies, and says so. One that fails does not stop the others.

@@ -21,17 +21,21 @@ const PURGES_AT_ONCE: usize = 16;
 const RETRIAL_PAUSE: Duration = Duration::from_secs(15);
 
 impl Space {
-    /// Whether no holder can undelete the copy of a link that somebody asked to end. If one can, the
+    /// Whether no holder can undelete the copy of a link that is ending. If one can, the
     /// link is left alone for a while, and holds no other work up.
     #[boxed]
     pub(super) async fn is_end_final(&self, kept: &Kept, ticket: &Ticket) -> Result<bool> {
+        let is_asked = kept.row.stage == LinkStage::Ending && !self.is_gone_for_good(kept)?;
         // A revocation waits for such a credential itself.
-        if kept.row.stage != LinkStage::Ending || self.is_gone_for_good(kept)? {
+        if kept.is_reported || !is_asked && self.with(|state| state.is_known_to_revoked(&kept.row))
+        {
             return Ok(true);
         }
         let stores = ticket.homes.iter().filter_map(|home| self.reach.spec(*home));
         for store in Vec::from_iter(stores.filter(|it| it.state == StoreState::Active)) {
-            let Some(step) = self.step_against_undeleting(kept, &store).await? else { continue };
+            let Some(step) = self.step_against_undeleting(kept, ticket, &store).await? else {
+                continue;
+            };
             if !self.purge_copy(ticket, &store).await? {
                 let step = format!("{} to stop giving holders its copy back: {step}", store.url);
                 self.keeper.held_up.lock().insert(kept.id, (self.now() + RETRIAL_PAUSE, step));
@@ -50,6 +54,7 @@ impl Space {
     async fn step_against_undeleting(
         &self,
         kept: &Kept,
+        ticket: &Ticket,
         store: &StoreSpec,
     ) -> Result<Option<&'static str>> {
         if self
@@ -70,10 +75,17 @@ impl Space {
         let last: StoreSpec = tables::get(&*self.db, &key)?.unwrap_or_else(|| store.clone());
         let can = !last.credential.is_empty() && self.can_still_undelete(&last, store).await?
             || self.can_former_undelete(store).await?;
-        self.db.write(Batch::from([(key.0, can.then(|| encode(&last)))]), can)?;
-        Ok(can.then_some(
-            "replace its credential with `cranny store credential FOLDER URL`, and cancel every earlier one",
-        ))
+        let step = if can {
+            Some(
+                "replace its credential with `cranny store credential FOLDER URL`, and cancel every earlier one",
+            )
+        } else {
+            self.can_neighbour_undelete(store, &ticket.homes).await?.then_some(
+                "give the link's other stores on that server credentials that do not reach it, and cancel the earlier ones",
+            )
+        };
+        self.db.write(Batch::from([(key.0, step.map(|_| encode(&last)))]), step.is_some())?;
+        Ok(step)
     }
 
     async fn purge_copy(&self, ticket: &Ticket, store: &StoreSpec) -> Result<bool> {

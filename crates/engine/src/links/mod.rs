@@ -19,6 +19,7 @@ mod snapshot;
 mod snapshot_reader;
 mod source;
 mod stale;
+mod turns;
 mod unpinned;
 
 use std::{
@@ -30,20 +31,23 @@ use cranny_format::{
     DeviceId, DocId, DocPath, StoreId, VersionId,
     enrolment::Role,
     epoch::{StoreSpec, StoreState},
-    link::{LinkId, Shared},
-    pickup::Ticket,
+    link::{Edition, LinkId, Shared},
+    pickup::{Ticket, read_quorum},
     pin::Pin,
     snapshot::Snapshot,
 };
 use parking_lot::Mutex;
 
-use self::audit::Audit;
 pub(crate) use self::choice::Linked;
+use self::{
+    audit::Audit,
+    turns::{Turn, Turns},
+};
 pub use self::{open::open_link, packing::Selection, snapshot_reader::SnapshotReader};
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,
     state::{State, handouts::Handout, links::LinkRow},
-    tasks::concurrently,
+    tasks::{Signal, concurrently},
     upkeep::{Duty, Next},
 };
 
@@ -51,12 +55,20 @@ use crate::{
 const TAKEOVER_STEP: Duration = Duration::from_secs(5);
 /// Each holds a part of its file in memory.
 const LINKS_AT_ONCE: usize = 4;
+/// The copy of a larger file holds up no link's end, and no smaller copy.
+const SMALL_BYTES_MAX: u64 = 1 << 20;
+/// How soon a link is looked at again that another task is at work on.
+const BUSY_PAUSE: Duration = Duration::from_secs(1);
 
 /// What one run keeps about the links that it renews and ends.
 #[derive(Default)]
 pub(crate) struct Keeper {
-    /// Editions reuse names, so they are put, read back and ended one pass at a time.
-    putting: tokio::sync::Mutex<()>,
+    /// Held while requests to unshare are saved, and while `share` settles which link it means.
+    choosing: tokio::sync::Mutex<()>,
+    turns: Turns,
+    /// The links that this device's user has asked to end.
+    unshared: Mutex<BTreeSet<LinkId>>,
+    is_paused: Signal<bool>,
     /// When each link was first seen to need renewing or ending.
     noticed: Mutex<BTreeMap<LinkId, Duration>>,
     /// When the latest head that this device put must have become visible.
@@ -167,6 +179,18 @@ impl Space {
         found.collect()
     }
 
+    /// Those of them that a holder cannot open with only their other stores in use.
+    pub fn links_that_need(&self, store: StoreId) -> Vec<LinkInfo> {
+        let needs_it = |ticket: Ticket| {
+            let others = self.link_stores(&ticket).iter().filter(|it| it.id != store).count();
+            ticket.homes.contains(&store) && others < read_quorum(ticket.homes.len())
+        };
+        let mut links = self.kept_links();
+        links
+            .retain(|it| it.stage == LinkStage::Open && self.link_ticket(it).is_some_and(needs_it));
+        links.into_iter().map(|kept| self.describe_link(kept)).collect()
+    }
+
     /// Records durably that every link to a document is to end. [`Self::run`] or [`Self::tend`]
     /// carries it out, and [`Self::unsharing`] says what it waits for.
     pub fn unshare(&self, doc: DocId) -> Result<()> {
@@ -206,36 +230,29 @@ impl Space {
         Some(trouble.map_or(step.into(), |trouble| format!("{step}, but {trouble}")))
     }
 
-    /// Renews and ends the links that need it, where it is this device's turn.
+    /// Stops copying files for links unasked, or goes on with that. Links end all the same.
+    pub fn pause_links(&self, is_paused: bool) {
+        self.keeper.is_paused.change(|it| *it = is_paused);
+        self.reach.wake_duties();
+    }
+
+    /// Renews and ends the links that need it, where it is this device's turn and no large file is copied.
     #[boxed]
     pub(crate) async fn keep_links(&self) -> Result<Next> {
         if !self.is_caught_up() {
             return Ok(Next::Idle);
         }
-        let _alone = self.keeper.putting.lock().await;
-        self.state_unshares().await?;
-        let (now, mut due, mut waits) =
-            (self.now(), Vec::new(), Vec::from_iter(self.next_expiry()));
+        if self.with(|state| !state.local.unshares.is_empty()) {
+            self.take_up_unshares().await?;
+        }
+        let (now, mut waits) = (self.now(), Vec::from_iter(self.next_expiry()));
         let retrials = Vec::from_iter(self.keeper.held_up.lock().values().map(|(due, _)| *due));
         waits.extend(retrials.into_iter().filter(|due| *due > now).map(|due| due - now));
-        let mut noticed = std::mem::take(&mut *self.keeper.noticed.lock());
-        for kept in self.links_owed()? {
-            let since = noticed.remove(&kept.id).unwrap_or(now);
-            self.keeper.noticed.lock().insert(kept.id, since);
-            match (since + self.turn_to_keep(&kept)).saturating_sub(now) {
-                Duration::ZERO => due.push(kept),
-                wait => waits.push(wait),
-            }
-        }
+        let (due, _turns) = self.take_due(|| self.links_to_keep(false), &mut waits)?;
         if due.is_empty() {
-            for (kept, wait) in self.untidy_links()? {
-                match wait {
-                    Duration::ZERO => due.push(kept),
-                    wait => waits.push(wait),
-                }
-            }
-            if !due.is_empty() {
-                return self.look_for_leftovers(&due).await.map(|()| Next::Again);
+            let (untidy, _turns) = self.take_due(|| self.untidy_links(), &mut waits)?;
+            if !untidy.is_empty() {
+                return self.look_for_leftovers(&untidy).await.map(|()| Next::Again);
             }
             return Ok(waits.into_iter().min().map_or(Next::Idle, Next::After));
         }
@@ -245,6 +262,91 @@ impl Space {
         let renewed =
             concurrently(LINKS_AT_ONCE, open.iter().map(|kept| self.renew_link(kept))).await;
         [ended].into_iter().chain(renewed).collect::<Result<()>>().map(|()| Next::Again)
+    }
+
+    /// Renews the links that [`Self::keep_links`] leaves out.
+    #[boxed]
+    pub(crate) async fn keep_large_links(&self) -> Result<Next> {
+        if !self.is_caught_up() {
+            return Ok(Next::Idle);
+        }
+        let mut waits = Vec::new();
+        let (due, turns) = self.take_due(|| self.links_to_keep(true), &mut waits)?;
+        if due.is_empty() {
+            return Ok(waits.into_iter().min().map_or(Next::Idle, Next::After));
+        }
+        // One that waits for a place holds no turn, so it can be ended meanwhile.
+        drop(turns);
+        let renewals = due.iter().map(|first| async move {
+            let list = || {
+                let mut all = self.links_to_keep(true)?;
+                all.retain(|(kept, _)| kept.id == first.id);
+                Ok(all)
+            };
+            let (due, _turn) = self.take_due(list, &mut Vec::new())?;
+            match due.first() {
+                Some(kept) => self.renew_link(kept).await,
+                None => Ok(()),
+            }
+        });
+        tokio::select! {
+            biased;
+            _ = self.keeper.is_paused.wait_for(|it| *it) => Ok(Next::Again),
+            renewed = concurrently(LINKS_AT_ONCE, Vec::from_iter(renewals)) => {
+                renewed.into_iter().collect::<Result<()>>().map(|()| Next::Again)
+            }
+        }
+    }
+
+    /// The links that are owed something, with or without a large copy, each with the time until this
+    /// device's turn.
+    fn links_to_keep(&self, large: bool) -> Result<Vec<(Kept, Duration)>> {
+        let (now, owed, mut found) = (self.now(), self.links_owed()?, Vec::new());
+        let ids = BTreeSet::from_iter(owed.iter().map(|kept| kept.id));
+        self.keeper.noticed.lock().retain(|id, _| ids.contains(id));
+        for kept in owed {
+            let since = *self.keeper.noticed.lock().entry(kept.id).or_insert(now);
+            if self.bytes_to_copy(&kept)?.is_some_and(|bytes| bytes > SMALL_BYTES_MAX) == large {
+                let wait = (since + self.turn_to_keep(&kept)).saturating_sub(now);
+                found.push((kept, wait));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Those that `list` says are due and that no other task has, with their turns. Adds when to look again.
+    fn take_due(
+        &self,
+        list: impl Fn() -> Result<Vec<(Kept, Duration)>>,
+        waits: &mut Vec<Duration>,
+    ) -> Result<(Vec<Kept>, Vec<Turn>)> {
+        let mut turns = BTreeMap::new();
+        for (kept, wait) in list()? {
+            match wait.is_zero().then(|| self.keeper.turns.take_if_free(kept.id)) {
+                Some(Some(turn)) => drop(turns.insert(kept.id, turn)),
+                Some(None) => waits.push(BUSY_PAUSE),
+                None => waits.push(wait),
+            }
+        }
+        if turns.is_empty() {
+            return Ok(Default::default());
+        }
+        // The task that had a link before may have finished since the first look.
+        let due = list()?.into_iter();
+        Ok(due.filter_map(|(kept, _)| turns.remove(&kept.id).map(|turn| (kept, turn))).unzip())
+    }
+
+    /// The size of the file that a link's renewal would copy, if any.
+    fn bytes_to_copy(&self, kept: &Kept) -> Result<Option<u64>> {
+        let is_put = kept.stage == LinkStage::Open
+            && kept.snapshot.is_none()
+            && !self.owes_pin(kept)
+            && !self.is_gone_for_good(kept)?
+            && !self.is_homeless(kept, |it| !suits_links(it));
+        let version = if is_put { self.version_to_show(kept, kept.last_shown())? } else { None };
+        let Some(version) = version else { return Ok(None) };
+        let size = self.version_row(version)?.content().map(|it| it.size());
+        Ok(size.filter(|size| *size <= Edition::FILE_BYTES_MAX))
     }
 
     /// Whether [`Self::keep_links`] has anything to do.
@@ -279,7 +381,10 @@ impl Space {
             };
             let is_held_up =
                 self.keeper.held_up.lock().get(&kept.id).is_some_and(|(due, _)| *due > self.now());
-            if (owes || kept.row.unswept) && !is_held_up {
+            if (owes || kept.row.unswept)
+                && !is_held_up
+                && !(self.keeper.is_paused.get() && self.bytes_to_copy(&kept)?.is_some())
+            {
                 owed.push(kept);
             }
         }

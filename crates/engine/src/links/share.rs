@@ -14,7 +14,7 @@ use cranny_format::{
 };
 use futures::TryFutureExt;
 
-use super::{Kept, suits_links, unpinned::hold_still};
+use super::{Kept, suits_links, turns::Turn, unpinned::hold_still};
 use crate::{Error, LinkStage, LinkTerms, Result, Revision, Space, VersionRef, state::State};
 
 /// How long a store may take to show that it can have a new link.
@@ -22,12 +22,17 @@ const ANSWER_TIME: Duration = Duration::from_secs(8);
 
 const NO_STORE: Error = Error::Forbidden(
     "a link carries a store's shared credential, and every store of this space lets that list or \
-     undelete, or has none; add one whose credential only puts, gets and deletes",
+     undelete, there or on another store of its server, or has none; add one whose credential only \
+     puts, gets and deletes",
 );
 
 const OUTGROWN: Error = Error::Forbidden(
     "the link is updated, but is not printed again: its store's credential can now list or undelete, \
      or is refused; replace that with `cranny store credential FOLDER URL`, and cancel it",
+);
+
+const NOT_KEPT: Error = Error::Forbidden(
+    "that link has ended, or only its sharer or an admin can update it; share the file for a new one",
 );
 
 impl Space {
@@ -36,34 +41,57 @@ impl Space {
     /// If this device keeps a link to the file on these terms already, that one is updated and returned.
     #[boxed]
     pub async fn share(&self, version: VersionRef, terms: LinkTerms) -> Result<Link> {
+        self.share_by(None, version, terms).await
+    }
+
+    /// The same. With `only`, it updates that link or fails.
+    #[boxed]
+    pub async fn share_by(
+        &self,
+        only: Option<LinkId>,
+        version: VersionRef,
+        terms: LinkTerms,
+    ) -> Result<Link> {
         // Until the pin is in the chain, no view may release the version.
         let _reuse = self.claims.begin_reuse();
         self.catch_up_once().await?;
         let file = self.shareable(version, terms)?;
-        let alone = self.keeper.putting.lock().await;
-        self.state_unshares().await?;
-        if self.link_to_update(&file, terms).is_some() {
-            // The pin must rank above that of every share which has finished.
-            self.read_saved().await?;
-        }
-        let (mut ticket, mut full) = (self.link_to_update(&file, terms), BTreeSet::new());
-        let is_update = ticket.is_some();
+        let (mut alone, mut taken) = loop {
+            let alone = self.keeper.choosing.lock().await;
+            self.state_unshares().await?;
+            if self.link_to_update(only, &file, terms).is_some() {
+                // The pin must rank above that of every share which has finished.
+                self.read_saved().await?;
+            }
+            let Some(ticket) = self.link_to_update(only, &file, terms) else {
+                break only.map_or(Ok((Some(alone), None)), |_| Err(NOT_KEPT))?;
+            };
+            let id = ticket.link_signer().id();
+            if let Some(turn) = self.keeper.turns.take_if_free(id) {
+                break (Some(alone), Some((ticket, turn)));
+            }
+            drop(alone);
+            self.keeper.turns.take(id).await;
+        };
+        let (is_update, mut full) = (taken.is_some(), BTreeSet::new());
         let ticket = loop {
             let format = self.format();
-            let chosen = match ticket.take() {
-                Some(ticket) => self.pin_again(&ticket, &file, terms).await.map(|()| ticket)?,
+            let (chosen, turn) = match taken.take() {
+                Some(taken) => self.pin_again(&taken.0, &file, terms).await.map(|()| taken)?,
                 None => self.begin_link(&file, terms, &full).await?,
             };
-            match self.put_edition(&chosen, version).await {
+            drop(alone.take());
+            let put = self.put_edition(&chosen, version).await;
+            self.require_still_wanted(&chosen)?;
+            match put {
                 // The upgrade may have pinned the edition before this one.
-                Ok(()) if self.format() != format => ticket = Some(chosen),
+                Ok(()) if self.format() != format => taken = Some((chosen, turn)),
                 Ok(()) => break chosen,
                 Err(error) => self.leave_full_store(&chosen, error, &mut full).await?,
             }
         };
         // A later pin or save may have arrived meanwhile.
         self.reach.wake_duties();
-        drop(alone);
         let mut stores = self.link_stores(&ticket);
         if is_update {
             let visible = self.now() + self.staleness();
@@ -97,7 +125,12 @@ impl Space {
     }
 
     /// The ticket of an open link to a file on these terms. One that this person made comes first.
-    fn link_to_update(&self, file: &Revision, terms: LinkTerms) -> Option<Ticket> {
+    fn link_to_update(
+        &self,
+        only: Option<LinkId>,
+        file: &Revision,
+        terms: LinkTerms,
+    ) -> Option<Ticket> {
         // The shared side of a conflict may have left the document, to go on under another name.
         let has_left = |kept: &Kept| {
             let heirs = self.heirs_of_shared(kept).unwrap_or_default().files;
@@ -119,11 +152,12 @@ impl Space {
         };
         let mut links = self.kept_links();
         links.retain(|kept| kept.stage == LinkStage::Open && is_to_file(kept));
+        links.retain(|kept| only.is_none_or(|id| id == kept.id));
         self.with(|State { roster, .. }| {
             links.sort_by_key(|kept| roster.owner(kept.sharer) != roster.owner(self.me));
         });
         let mut tickets = links.iter().filter_map(|kept| self.link_ticket(kept));
-        tickets.find(|it| is_as_wide(it) && !self.link_stores(it).is_empty())
+        tickets.find(|it| (only.is_some() || is_as_wide(it)) && !self.link_stores(it).is_empty())
     }
 
     async fn pin_again(&self, ticket: &Ticket, file: &Revision, terms: LinkTerms) -> Result<()> {
@@ -180,7 +214,7 @@ impl Space {
         file: &Revision,
         terms: LinkTerms,
         full: &BTreeSet<StoreId>,
-    ) -> Result<Ticket> {
+    ) -> Result<(Ticket, Turn)> {
         self.settle().await?;
         let top = self.hold_clean_epoch().await?.epoch;
         let mut stores = self.stores_for_links();
@@ -204,11 +238,12 @@ impl Space {
         doc: DocId,
         homes: Vec<StoreId>,
         shows: &(dyn Fn(LinkId) -> Vec<Fact> + Sync),
-    ) -> Result<Ticket> {
+    ) -> Result<(Ticket, Turn)> {
         let mut rng = self.rng();
         let ticket =
             Ticket { seed: Secret::random(&mut rng), homes, lease: self.reach.lease_length() };
         let id = ticket.link_signer().id();
+        let turn = self.keeper.turns.take(id).await;
         let draft = |state: &State| {
             state.check_writable()?;
             let owner = &state.local.member_key;
@@ -223,7 +258,7 @@ impl Space {
             Ok(facts.into())
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
-        Ok(ticket)
+        Ok((ticket, turn))
     }
 
     /// The first of these stores that answer, and whose credential may be handed out. A link cannot leave

@@ -44,7 +44,7 @@ impl Space {
         let _reuse = self.claims.begin_reuse();
         self.with(|state| state.require_format(Format::Three, "a link for a browser"))?;
         self.catch_up_once().await?;
-        let _alone = self.keeper.putting.lock().await;
+        let alone = self.keeper.choosing.lock().await;
         // An earlier request must not end this link too.
         self.state_unshares().await?;
         self.settle().await?;
@@ -56,7 +56,8 @@ impl Space {
             [vec![Fact::remark(&snapshot)], selection.inventories(link, is_presigned)].concat()
         };
         let doc = selection.doc.unwrap_or_else(|| DocId::random(&mut self.rng()));
-        let ticket = self.record_link(&top, doc, vec![store], &shows).await?;
+        let (ticket, _turn) = self.record_link(&top, doc, vec![store], &shows).await?;
+        drop(alone);
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         // The duty ends the link unless its head is put first.
         self.edit_link(signer.id(), |row| row.unswept = true)?;
@@ -66,7 +67,8 @@ impl Space {
             self.with(|state| state.made_with(Handout::Link(signer.id()), &[store])),
         ])
         .await?;
-        self.put_snapshot(&ticket, selection, permit).await?;
+        let put = self.put_snapshot(&ticket, selection, permit).await;
+        self.require_still_wanted(&ticket).and(put)?;
         Ok(Link { key, signer, stores: self.link_stores(&ticket) })
     }
 

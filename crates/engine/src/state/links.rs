@@ -102,10 +102,7 @@ impl State {
     /// How far a link has come. One that a revoked device or a demoted admin could know is ending, with
     /// no need for anyone to say so.
     pub fn link_stage(&self, row: &LinkRow) -> LinkStage {
-        let exposed = || {
-            self.standing.revoked.iter().any(|device| self.could_know(*device, row))
-                || self.is_known_to_demoted(row)
-        };
+        let exposed = || self.is_known_to_revoked(row) || self.is_known_to_demoted(row);
         match row.stage {
             LinkStage::Open if row.shared.is_none() || exposed() => LinkStage::Ending,
             LinkStage::Ended if row.unswept || self.doubts_end(row) => LinkStage::Ending,
@@ -164,6 +161,10 @@ impl State {
                 .all
                 .values()
                 .any(|row| self.could_know(device, row) && self.link_stage(row) != LinkStage::Ended)
+    }
+
+    pub fn is_known_to_revoked(&self, row: &LinkRow) -> bool {
+        self.standing.revoked.iter().any(|device| self.could_know(*device, row))
     }
 
     /// Whether a link is from before the last demotion, and some demoted admin is not its sharer's.

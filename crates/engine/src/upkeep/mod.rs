@@ -56,6 +56,7 @@ pub(crate) enum Duty {
     Litter,
     Escrow,
     Links,
+    LargeLinks,
     LinkAudit,
     Pickup,
     Card,
@@ -113,7 +114,7 @@ pub(crate) enum Next {
 }
 
 impl Duty {
-    const ALL: [Self; 40] = [
+    const ALL: [Self; 41] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -136,6 +137,7 @@ impl Duty {
         Self::Litter,
         Self::Escrow,
         Self::Links,
+        Self::LargeLinks,
         Self::LinkAudit,
         Self::Pickup,
         Self::Card,
@@ -166,7 +168,8 @@ impl Duty {
             | Self::Repacks
             | Self::Admit
             | Self::Forward
-            | Self::Links => Urgency::Save,
+            | Self::Links
+            | Self::LargeLinks => Urgency::Save,
             Self::News | Self::Report | Self::Lend | Self::Pleas => Urgency::News,
             Self::Credentials
             | Self::Witnesses
@@ -247,6 +250,7 @@ impl Duty {
                 Box::pin(async { Ok(space.tend_escrow().await.map_or(Next::Idle, Next::After)) })
             }
             Self::Links => Box::pin(space.keep_links()),
+            Self::LargeLinks => Box::pin(space.keep_large_links()),
             Self::LinkAudit => Box::pin(space.audit_links()),
             Self::Pickup => Box::pin(space.mend_pickup()),
             Self::Card => Box::pin(async {
@@ -412,7 +416,7 @@ impl Space {
                 troubles.remove(&Duty::Report);
                 troubles.remove(&Duty::Forgotten);
                 troubles.retain(|duty, _| ![Duty::Lend, Duty::Shelve].contains(duty));
-                troubles.retain(|duty, error| *duty != Duty::Links || !lacks_content(error));
+                troubles.retain(|duty, error| !lacks_content(*duty, error));
                 troubles.into_values().chain(cut_offs).find(is_failure)
             };
             failure.map_or(Ok(()), Err)?;
@@ -471,7 +475,7 @@ impl Space {
             || self.with(State::owes_former_homes_a_report)
                 && !self.duties.troubles().contains_key(&Duty::Report)
             || self.owes_links()?
-                && !self.duties.troubles().get(&Duty::Links).is_some_and(lacks_content)
+                && !self.duties.troubles().iter().any(|(duty, it)| lacks_content(*duty, it))
             || !self.missed_manifests()?.is_empty())
     }
 
@@ -554,8 +558,9 @@ impl State {
 }
 
 /// Whether a link cannot be renewed until a lender is back, or its file is. Nothing else waits for that.
-fn lacks_content(error: &Error) -> bool {
-    *error == Obstacle::NoLender.error() || *error == Error::Missing
+fn lacks_content(duty: Duty, error: &Error) -> bool {
+    matches!(duty, Duty::Links | Duty::LargeLinks)
+        && (*error == Obstacle::NoLender.error() || *error == Error::Missing)
 }
 
 /// Keeps the duties running for as long as any such guard lives.

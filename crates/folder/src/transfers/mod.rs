@@ -162,6 +162,7 @@ impl Folder {
         self.0.index.set_paused(is_paused)?;
         state.transfers.is_paused = is_paused;
         drop(state);
+        self.0.space.pause_links(is_paused);
         self.0.rescan();
         Ok(())
     }

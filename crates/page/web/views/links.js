@@ -31,7 +31,7 @@ export const share = (folder, path, isFolder) => {
     const [full, life] = [join(folder, path), duration(86400 * Number(days.value.slice(1)))];
     return opener.value === "web"
       ? { ShareOnWeb: { path: full, life, with_key: withKey.box.checked } }
-      : { Share: { file: full, follow: follow.box.checked, redundant: false } };
+      : { Share: { file: full, follow: follow.box.checked, redundant: false, only: null } };
   };
   formDialog(
     `Share ${baseName(path)}`,
@@ -121,7 +121,7 @@ const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, is_
         : shows[showing],
     showing === "Earlier" &&
       !is_ending &&
-      button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: is_redundant } })),
+      button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: is_redundant, only: id } })),
     button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } })),
   );
 };

@@ -10,6 +10,10 @@ import { warning } from "../parts/blocks.js";
 export const people = {
   LinksEnded: (links) =>
     warning(`This ends ${count(links, "link")} whose keys a demoted admin knew. Share again what is still needed.`),
+  LinksEnding: (links) =>
+    warning(
+      `${count(links, "link")} whose keys a demoted admin knew may still open, until the sharer or an admin syncs.`,
+    ),
   RoleSet: ({ device, role }) => `${device} is now ${roleName(role)}.`,
   Roster: () => null,
   RosterUnknown: ([folder, why]) => warning(`Who is in ${folder} is not known: ${why.message}.`),

@@ -37,9 +37,11 @@ pub async fn run(args: SetRole, cx: &Context) -> Result<()> {
     if role < Role::Admin {
         check_an_admin_stays(&session, &devices, cx).await?;
     }
-    let open_links =
-        || session.space.links().iter().filter(|it| it.stage == LinkStage::Open).count();
-    let were_open = open_links();
+    let links_at = |stage| {
+        let links = session.space.links().into_iter().filter(|it| it.stage == stage);
+        BTreeSet::from_iter(links.map(|it| it.id))
+    };
+    let were_open = links_at(LinkStage::Open);
     let is_planned = |id| session.space.planned_role(id).is_some();
     let members = BTreeSet::from_iter(devices.iter().filter(|_| args.member).map(|it| it.member));
     let mut due = devices.clone();
@@ -65,8 +67,11 @@ pub async fn run(args: SetRole, cx: &Context) -> Result<()> {
         due.retain(|it| devices.iter().all(|known| known.id != it.id));
         devices.extend(due.iter().cloned());
     }
-    if let ended @ 1.. = were_open.saturating_sub(open_links()) {
+    if let ended @ 1.. = were_open.intersection(&links_at(LinkStage::Ended)).count() {
         cx.reply(Reply::LinksEnded(ended));
+    }
+    if let ending @ 1.. = were_open.intersection(&links_at(LinkStage::Ending)).count() {
+        cx.reply(Reply::LinksEnding(ending));
     }
     for device in
         session.space.devices().iter().filter(|now| devices.iter().any(|d| d.id == now.id))

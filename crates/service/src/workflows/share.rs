@@ -34,7 +34,10 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
             .hint("Nothing was shared. Fetch it with `cranny get`, look at it, and share it again.")
             .into());
     }
-    let shared = cx.retry(|| session.space.share(version, terms));
+    let find = |id: &String| before.iter().find(|it| it.id.to_string() == *id).map(|it| it.id);
+    let unknown = || Failure::error("the space has no such link");
+    let only = args.only.as_ref().map(|id| find(id).ok_or_else(unknown)).transpose()?;
+    let shared = cx.retry(|| session.space.share_by(only, version, terms));
     let link = cx.showing(|| Progress::CopyingForLink, shared).await?;
     let lent = link.stores.iter().filter(|store| !store.credential.is_empty());
     cx.reply(Reply::Shared {

@@ -1,4 +1,7 @@
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use anyhow::Result;
 use cranny_api::{
@@ -54,8 +57,9 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     for path in &paths {
         docs.extend(linked(&session.folder, path)?);
         let drafted = session.mount.drafted_document(path)?;
-        let links = space.links().into_iter().filter(|link| link.stage != LinkStage::Ended);
-        docs.extend(links.map(|link| link.doc).filter(|doc| Some(*doc) == drafted));
+        for link in unended(space).filter(|link| !link.follows && Some(link.doc) == drafted) {
+            docs.extend(requests_for(space, link.doc, path));
+        }
     }
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
@@ -76,7 +80,7 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
         docs.extend(more);
     }
     if docs.is_empty() {
-        require_unshown(space, &path, Grounds::AsCopy, cx).await?;
+        require_unshown(space, &path, &docs, cx).await?;
         if is_unshared_folder(space, &path) {
             cx.reply(Reply::NoLink { path: Text::of(path), was_shared: true });
             return Ok(());
@@ -91,7 +95,7 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     }
 
     await_end(space, &docs, cx).await?;
-    require_unshown(space, &path, Grounds::UntilRenewed, cx).await?;
+    require_unshown(space, &path, &docs, cx).await?;
     cx.reply(Reply::Ended(Text::of(&path)));
     let mut others = space.links().into_iter().filter(|link| link.stage == LinkStage::Open);
     if others.any(|link| link.path.is_some_and(|it| it != path && it.is_within(&path))) {
@@ -125,7 +129,17 @@ async fn await_end(space: &Space, docs: &BTreeSet<DocId>, cx: &Context) -> Resul
     let waiting_for = || docs.iter().find_map(|doc| space.unsharing(*doc));
     let step = || async {
         space.take_up_unshares().await?;
-        space.tend().await?;
+        // Tending would see another link's copy through, which can take hours.
+        let is_over = async {
+            while waiting_for().is_some() || !space.is_copying_for_link() {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            tended = space.tend() => tended?,
+            () = is_over => {}
+        }
         if waiting_for().is_some() {
             tokio::time::sleep(LOOK_EVERY).await;
             space.refresh().await?;
@@ -148,12 +162,10 @@ async fn await_end(space: &Space, docs: &BTreeSet<DocId>, cx: &Context) -> Resul
     Ok(())
 }
 
-/// Says which links no other store has.
+/// Says which links cannot be opened without a store.
 pub fn name_those_that_end_with(session: &Session, store: &StoreSpec, cx: &Context) {
-    let links = session.space.links_on(store.id).into_iter();
-    let paths = BTreeSet::from_iter(
-        links.filter_map(|(it, is_elsewhere)| it.path.filter(|_| !is_elsewhere)),
-    );
+    let links = session.space.links_that_need(store.id).into_iter();
+    let paths = BTreeSet::from_iter(links.filter_map(|it| it.path));
     if !paths.is_empty() {
         cx.reply(Reply::EndWithStore(paths.iter().map(Text::of).collect()));
     }
@@ -168,15 +180,20 @@ fn is_unshared_folder(space: &Space, path: &DocPath) -> bool {
         && !shared.any(|it| it.is_within(path))
 }
 
-/// Fails if a link to something else may show what is at or below `path`, on these grounds or surer ones.
+/// Fails if a link to something else may show what is at or below `path`, or a file that was just `unshared`.
 /// Where that link is only out of date, it is put again instead, if this device can.
 async fn require_unshown(
     space: &Space,
     path: &DocPath,
-    weakest: Grounds,
+    unshared: &BTreeSet<DocId>,
     cx: &Context,
 ) -> Result<()> {
     let mut links = space.links();
+    let is_unshared = |it: &&LinkInfo| {
+        let is_asked = unshared.contains(&it.doc) || unshared.contains(&it.handle());
+        is_asked && !it.follows && folder_of(it).is_none()
+    };
+    let mut files = BTreeMap::from_iter(links.iter().filter(is_unshared).map(|it| (it.doc, true)));
     // A link to what lies inside is listed under a path that the user can see.
     let is_inner = |it: &DocPath| it != path && it.is_within(path);
     links.retain(|it| it.stage != LinkStage::Ended && !it.path.as_ref().is_some_and(is_inner));
@@ -196,9 +213,11 @@ async fn require_unshown(
     }
     let entries = space.entry(path)?.map(Ok).into_iter().chain(space.entries(Some(path)));
     for entry in entries.collect::<Result<Vec<_>, _>>()? {
-        let doc = entry.version.doc;
+        *files.entry(entry.version.doc).or_default() |= entry.path == *path;
+    }
+    for (doc, is_named) in files {
         // Folders often have a file in common.
-        let weakest = if entry.path == *path { weakest } else { Grounds::UntilRenewed };
+        let weakest = if is_named { Grounds::AsCopy } else { Grounds::UntilRenewed };
         for (id, grounds) in space.links_showing(doc)? {
             let Some(link) = links.iter().find(|it| it.id == id && grounds <= weakest) else {
                 continue;
@@ -243,33 +262,52 @@ async fn locate(args: &Unshare, cx: &Context) -> Result<(Session, DocPath, Optio
     Ok((session, path, None))
 }
 
-/// The documents with a link that are at `path` in the space or on the disk, were there last, or
-/// were shared there.
+/// What to unshare for the links that follow `path`, and for those whose files are at `path` in the space or
+/// on the disk, were there last, or were shared there.
 fn linked(folder: &Folder, path: &DocPath) -> Result<BTreeSet<DocId>> {
     let space = folder.space();
     let shown = space.entry(path)?.map(|entry| entry.version.doc);
     let showing = shown.map_or(Ok(Vec::new()), |doc| space.links_showing(doc))?;
-    let mut docs = BTreeSet::new();
-    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
-        let paths = [link.path, link.shared_as];
-        if shown == Some(link.doc)
-            || showing.contains(&(link.id, Grounds::AsShared))
-            || paths.iter().flatten().any(|it| it == path)
-            || folder.holds_at(path, link.doc)?
-        {
-            docs.insert(link.doc);
+    let mut requests = BTreeSet::new();
+    for link in unended(space) {
+        let is_here = [&link.path, &link.shared_as].into_iter().flatten().any(|it| it == path);
+        let is_to_shown = shown == Some(link.doc);
+        let is_for_doc = if link.follows {
+            requests.extend(is_here.then(|| link.handle()));
+            is_here && is_to_shown
+        } else {
+            is_here
+                || is_to_shown
+                || showing.contains(&(link.id, Grounds::AsShared))
+                || folder.holds_at(path, link.doc)?
+        };
+        if is_for_doc {
+            requests.extend(requests_for(space, link.doc, path));
         }
     }
-    Ok(docs)
+    Ok(requests)
 }
 
-/// The documents with a link that have ever had `path`.
+/// What to unshare for the links whose files have ever had `path`.
 fn once_linked(space: &Space, path: &DocPath) -> Result<BTreeSet<DocId>> {
-    let mut docs = BTreeSet::new();
-    for link in space.links().into_iter().filter(|link| link.stage != LinkStage::Ended) {
+    let mut requests = BTreeSet::new();
+    for link in unended(space).filter(|link| !link.follows) {
         if space.history(link.doc)?.iter().any(|one| one.path.as_ref() == Some(path)) {
-            docs.insert(link.doc);
+            requests.extend(requests_for(space, link.doc, path));
         }
     }
-    Ok(docs)
+    Ok(requests)
+}
+
+/// What to unshare for a document's links. That is the document, which covers links that are not known yet,
+/// unless a link that follows another path began with it.
+fn requests_for(space: &Space, doc: DocId, path: &DocPath) -> Vec<DocId> {
+    let (others, meant): (Vec<_>, Vec<_>) = unended(space)
+        .filter(|link| link.doc == doc)
+        .partition(|link| link.follows && link.shared_as.as_ref() != Some(path));
+    if others.is_empty() { vec![doc] } else { meant.iter().map(LinkInfo::handle).collect() }
+}
+
+fn unended(space: &Space) -> impl Iterator<Item = LinkInfo> {
+    space.links().into_iter().filter(|link| link.stage != LinkStage::Ended)
 }
