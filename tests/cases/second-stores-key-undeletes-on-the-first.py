@@ -33,7 +33,7 @@ def check() -> str:
         keep_versions(endpoint, "main")
         desk.do("store", "check", desk.folder)
         status, lines = desk.attempt("revoke", "laptop", "--since", "now", "--timeout", "60s")
-        states = sorted({line.get("state") for line in lines} & {"cut-off", "done"})
+        states = sorted({line.get("state", "") for line in lines} & {"cut-off", "done"})
         if not states:
             expect(not CONTROL, f"narrow keys hold the revocation up: {desk.stderr}")
             expect("s3://spare" in desk.stderr, f"it does not name the key: {desk.stderr}")
