@@ -77,6 +77,14 @@ impl Tree {
         }
     }
 
+    /// Notes that a program is removing a file that it knows. An earlier removal there began no save.
+    pub(super) fn forget_removal(&mut self, path: &DocPath) {
+        let is_over = |it: &mut Departure| it.from == *path && it.is_removed && !it.is_replaced;
+        if self.departures.extract_if(.., is_over).count() > 0 {
+            self.store_departures();
+        }
+    }
+
     /// Notes that a program is about to put a file at an empty path.
     pub(super) fn resume_save(&mut self, path: &DocPath, program: Program) -> Result<Resumed> {
         let now = self.runtime.wall();

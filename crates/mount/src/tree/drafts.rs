@@ -96,8 +96,9 @@ impl Tree {
                 false => WaitReason::DeletionBrake,
             });
             self.inherited.push(path.clone());
-            self.drafts
-                .insert(path, Draft { waits_for, ..Draft::new(lineage, self.runtime.now()) });
+            let draft = Draft { waits_for, ..Draft::new(lineage, self.runtime.now()) };
+            self.drafts.insert(path.clone(), draft);
+            self.restore_sight(&path)?;
         }
         Vec::from_iter(self.names.values().copied()).into_iter().for_each(|ino| self.rely(ino));
         Ok(())

@@ -114,6 +114,22 @@ impl Tree {
         Ok(Sight { last, programs: Vec::new() })
     }
 
+    /// Fits a path's sight to its draft from an earlier run. A save may have let go of the version
+    /// that this spares, and then only the sight has been stored.
+    pub(super) fn restore_sight(&mut self, path: &DocPath) -> Result<()> {
+        let Lineage { shown, seen: Some(seen), .. } = &self.drafts[path].lineage else {
+            return Ok(());
+        };
+        if self.node_at(path).is_some_and(|node| node.origin.hash.is_none())
+            && let Some(mut sight) = self.recorded_sight(path)?
+            && sight.last.hash == shown.hash
+        {
+            sight.advance(shown, seen);
+            self.sights.insert(path.clone(), Some(sight));
+        }
+        Ok(())
+    }
+
     /// Whether a colleague has saved these bytes since the space was first mounted.
     fn is_news(&self, base: &Base) -> Result<bool> {
         let Some((doc, hash)) = doc(base).zip(base.hash) else { return Ok(false) };
@@ -251,7 +267,10 @@ impl Tree {
     /// read is removed on purpose.
     pub(super) fn spare_unseen_backup(&mut self, path: &DocPath, program: Program) -> Result<()> {
         let basis = self.basis(path);
-        let Some(start) = self.start_for(program, path)? else { return Ok(()) };
+        let Some(start) = self.start_for(program, path)? else {
+            self.forget_removal(path);
+            return Ok(());
+        };
         self.draft(path).awaits_rewrite = true;
         if self.keep_ousted(path, program)? {
             return Ok(());
