@@ -49,7 +49,9 @@ const held = (it) => {
     ),
     bullets(it.could_hold.map(([path]) => path)),
     it.could_hold_unnamed > 0 &&
-      p(`It could also hold ${count(it.could_hold_unnamed, "other file")}, since deleted or perhaps moved. No earlier name is kept.`),
+      p(
+        `It could also hold ${count(it.could_hold_unnamed, "other file")}, since deleted or perhaps moved. No earlier name is kept.`,
+      ),
     it.has_mounted &&
       p(
         "It had mounted the space, so any other file could be in its encrypted cache. That stays shut unless somebody used the device, unlocked, before it was cut off.",
