@@ -149,6 +149,8 @@ async fn finish(session: &Session, cx: &Context) -> Result<()> {
     review_admins(session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
     let synced = cx.showing(|| progress(session), fetched).await;
+    // Only now does it know its owner's other entries, whose cards must hear of it.
+    super::card::own::cover(session, cx).await;
     let synced = synced
         .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
         .map(|files| check_in_step(session, &files));
