@@ -144,9 +144,11 @@ impl Space {
                 && !self.allows(&old, Power::List).await?
                 && !self.allows(&old, Power::Undelete).await?;
             self.require_working(store).await?;
-            match works {
-                true => self.record_finding(Finding::WorksNarrowly, &old)?,
-                false => self.forget_finding(Finding::WorksNarrowly, &old)?,
+            let is_unfit = if works { self.try_neighbours(&old).await? } else { Some(true) };
+            match is_unfit {
+                Some(false) => self.record_finding(Finding::WorksNarrowly, &old)?,
+                Some(true) => self.forget_finding(Finding::WorksNarrowly, &old)?,
+                None => {}
             }
         }
         Ok(())

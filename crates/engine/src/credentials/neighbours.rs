@@ -10,7 +10,7 @@ use cranny_format::{
 use futures::future::join_all;
 
 use super::holders::RETRIAL_PATIENCE;
-use crate::{Power, Result, Space, own_logins::Finding, state::State, suits_cards};
+use crate::{Error, Power, Result, Space, own_logins::Finding, state::State, suits_cards};
 
 impl Space {
     /// The space's other stores in use on a store's server.
@@ -24,25 +24,44 @@ impl Space {
         stores
     }
 
-    /// Whether a store's credential can list or undelete on one of its neighbours.
+    /// Whether a store's credential can list or undelete on one of its neighbours. `None` if that rests on
+    /// what is recorded of one that has the same credential, and is out.
+    #[boxed]
+    pub(super) async fn try_neighbours(&self, store: &StoreSpec) -> Result<Option<bool>> {
+        if store.credential.is_empty() {
+            return Ok(Some(false));
+        }
+        let trials = self.neighbours(store).into_iter().map(|neighbour| async move {
+            let works = self.require_working(&neighbour);
+            if neighbour.credential != store.credential {
+                works.await?;
+            } else if !suits_cards(&neighbour) {
+                return Ok(Some(true));
+            } else if self.clock().timeout(RETRIAL_PATIENCE, works).await != Some(Ok(())) {
+                return Ok(None);
+            }
+            let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
+            Result::Ok(Some(
+                self.allows(&there, Power::List).await?
+                    || self.allows(&there, Power::Undelete).await?,
+            ))
+        });
+        let answers = join_all(Vec::from_iter(trials)).await;
+        if answers.contains(&Ok(Some(true))) {
+            return Ok(Some(true));
+        }
+        Ok(Result::<Vec<_>>::from_iter(answers)?.iter().all(Option::is_some).then_some(false))
+    }
+
+    /// The same, where the last finding stands for such a neighbour.
     #[boxed]
     pub(super) async fn opens_a_neighbour(&self, store: &StoreSpec) -> Result<bool> {
-        if store.credential.is_empty() {
-            return Ok(false);
+        match self.try_neighbours(store).await? {
+            Some(true) => self.record_finding(Finding::OpensNeighbour, store)?,
+            Some(false) => self.forget_finding(Finding::OpensNeighbour, store)?,
+            None => {}
         }
-        for neighbour in self.neighbours(store) {
-            if neighbour.credential == store.credential && !suits_cards(&neighbour) {
-                return Ok(true);
-            }
-            self.require_working(&neighbour).await?;
-            let there = StoreSpec { credential: store.credential.clone(), ..neighbour };
-            if self.allows(&there, Power::List).await?
-                || self.allows(&there, Power::Undelete).await?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
+        self.has_found(Finding::OpensNeighbour, store)
     }
 
     /// Notes which of this device's credentials for these stores no card may have, because of a neighbour.
@@ -56,8 +75,7 @@ impl Space {
         logins.dedup();
         let trials = logins.iter().map(async |login| {
             match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login)).await {
-                Some(Ok(true)) => self.record_finding(Finding::OpensNeighbour, login),
-                Some(Ok(false)) => self.forget_finding(Finding::OpensNeighbour, login),
+                Some(Err(error @ Error::Disk(_))) => Err(error),
                 _ => Ok(()),
             }
         });
