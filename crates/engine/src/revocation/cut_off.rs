@@ -207,7 +207,8 @@ impl Space {
         let places = try_concurrently(REQUESTS_AT_ONCE, places);
         let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
         for_good.and(lapsed).and(places)?;
-        if everywhere {
+        // No verdict waits for a repeat, so it would only hold up this admin's commands.
+        if everywhere && !self.with(|state| state.only_repeats_cut(device)) {
             self.require_removed_homes(&homes).await?;
         }
         if !is_told {
