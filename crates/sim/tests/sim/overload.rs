@@ -96,3 +96,50 @@ fn a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins() {
         cluster.settle().await;
     });
 }
+
+/// A model of 2,000 devices: a crowd's roster, a save every second, a revocation
+/// every 7 s, and stores that serve this many requests a second for each running device.
+fn storm_in_a_crowd(seed: u64, allowance: u32) {
+    simulate(seed, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let (admin, members) = team(&cluster, [Writer; 39]).await;
+        let founder = admin.space();
+        let join = |number: usize| {
+            cranny_sim::envelope::ask_to_join(&world, &founder, 100 + number, Writer)
+        };
+        join_all((0..120).map(join)).await;
+        until(&cluster, "all are in", || founder.devices().len() >= 160).await;
+        let (writers, lost) = (&members[..10], &members[29..]);
+        let saves = |seconds: usize| {
+            let world = &world;
+            join_all((0..).zip(writers.iter().cycle()).take(seconds).map(
+                async move |(at, writer)| {
+                    world.sleep(secs(at)).await;
+                    drop(writer.write(&format!("note-{}", world.now().as_millis()), "news").await);
+                },
+            ))
+        };
+        saves(100).await;
+        world.limit_requests(allowance * 40);
+        let revocations = async {
+            for device in lost {
+                admin.revoke(device).await.unwrap();
+                world.sleep(secs(7)).await;
+            }
+        };
+        tokio::join!(biased; saves(90), revocations);
+        world.sleep(PAST_THE_PROMISE).await;
+    });
+}
+
+#[test]
+fn a_stream_of_revocations_makes_no_news_late_in_a_crowd_whose_stores_have_room() {
+    storm_in_a_crowd(1, 1000);
+}
+
+/// A known issue, which `journal/bugs/crowd-is-late-in-a-stream-of-revocations.md` describes.
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn limit_a_stream_of_revocations_makes_news_late_in_a_crowd_whose_stores_are_at_their_limit() {
+    seeds(4).for_each(|seed| storm_in_a_crowd(seed, 10));
+}
