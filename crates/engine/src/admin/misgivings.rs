@@ -123,6 +123,11 @@ impl Space {
         })
     }
 
+    /// Drops what this device's own recovery has asked. That is no word on a revocation that another knows of.
+    pub fn waive_own_questions(&self) -> Result<()> {
+        self.edit_misgivings(|it| it.questioned.retain(|_, witness| *witness != self.me))
+    }
+
     /// Has the kit leave the device that it lets in what it put as its own grant of this number.
     pub(crate) fn remember_kits_grant(&self, number: u32, homes: Vec<StoreId>) -> Result<()> {
         let name = self.keys.pair(&self.keys.identity()).grant(self.me, self.me, number);

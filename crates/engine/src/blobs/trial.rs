@@ -90,12 +90,12 @@ impl Space {
         }
         let _room = self.freight.trying.admit_blob(name.blob).await;
         let answer = match self.tried_answer(&layout, rank).await {
-            // Nothing is deleted on this finding, so where no trial can be put, a full-length answer counts.
+            // Nothing is deleted on this finding, and a repair may wait for it. So where no trial can be put,
+            // any answer counts: it is a full store that cuts objects short.
             Err(Error::Unavailable { cause, .. })
                 if matches!(cause.kind, StoreErrorKind::Full | StoreErrorKind::Refused) =>
             {
-                let answer = self.best_answer(&layout, rank).await?;
-                self.require_full_length(&layout, rank, answer)?
+                self.best_answer(&layout, rank).await?
             }
             // What spoils answers on their way would have spoiled the trial's too.
             Err(error) if error == UNSERVED => None,
@@ -129,7 +129,7 @@ impl Space {
         let homes = self.reach.existing(&self.top().stratum.homes);
         for other in homes.into_iter().filter(|it| *it != store) {
             match ask(other).await {
-                Err(error) if error.is_transient() => {}
+                Err(error) if error.is_transient() && error != self.arrives_spoiled(other) => {}
                 answer => return self.require_full_length(layout, rank, answer?).or(Err(refusal)),
             }
         }

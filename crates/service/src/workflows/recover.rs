@@ -8,7 +8,7 @@ use cranny_api::{
 use cranny_device::{Session, resolve};
 use cranny_engine::{Error, Recovery, StoreErrorKind};
 use cranny_folder::Selection;
-use cranny_format::{DeviceId, code::Kit, epoch::StoreSpec};
+use cranny_format::{code::Kit, epoch::StoreSpec};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 
@@ -130,17 +130,8 @@ async fn awaiting_answers(kit: &Kit, folder: &Path, cx: &Context) -> Option<Sess
     // Whatever fails here fails a new recovery too, or is mended by it.
     let session = cx.within(cx.device().session(slot.id)).await?.ok()?;
     cx.within(session.space.refresh()).await?.ok()?;
-    let is_open = match cx.will_ask() {
-        true => !session.space.questioned_devices().is_empty(),
-        false => !unconfirmed_admins(&session).is_empty(),
-    };
-    is_open.then_some(session)
-}
-
-/// Those that only this device's own recovery has questioned.
-fn unconfirmed_admins(session: &Session) -> Vec<DeviceId> {
-    let all = session.space.questioned_devices().into_iter();
-    all.filter(|(_, witness)| *witness == session.space.device()).map(|(id, _)| id).collect()
+    let is_open = |(_, witness)| cx.will_ask() || witness == session.space.device();
+    session.space.questioned_devices().into_iter().any(is_open).then_some(session)
 }
 
 /// All that follows the device's entry.
@@ -183,8 +174,8 @@ async fn may_miss_an_earlier_use(kit: &Kit, obstacle: &Obstacle, cx: &Context) -
 
 /// Asks which of the other admins stay, and cuts the rest off before anything is saved.
 async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
-    for admin in unconfirmed_admins(session).into_iter().filter(|_| cx.has_yes_to_all()) {
-        session.space.keep_device(admin)?;
+    if cx.has_yes_to_all() {
+        session.space.waive_own_questions()?;
     }
     let mut going = Vec::new();
     for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
