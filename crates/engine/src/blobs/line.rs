@@ -114,16 +114,6 @@ impl Space {
                 .change(|flow| (flow.bytes_per_second, flow.paid_at) = (limit, Default::default()));
         }
     }
-
-    /// Waits until that limit lets an upload of so many bytes go, which is no blob.
-    #[boxed]
-    pub(crate) async fn pay_for_upload(&self, bytes: u64) {
-        let line = &self.freight.up;
-        if line.0.get().bytes_per_second.is_some() {
-            let rank = (bytes.max(1).ilog2(), line.open_lane());
-            line.pay(self, rank, bytes, bytes <= PROMPT_BYTES_MAX).await;
-        }
-    }
 }
 
 impl Lane {
@@ -153,7 +143,12 @@ impl Line {
     pub async fn admit(&self, space: &Space, lane: &Lane, bytes: u64, cost: u64) -> Pass {
         let _turn = lane.turn.lock().await;
         let total = lane.bytes.get().copied().unwrap_or(u64::MAX);
-        let age = lane.age.get_or_init(|| self.open_lane());
+        let age = lane.age.get_or_init(|| {
+            self.0.change(|flow| {
+                flow.lanes_opened += 1;
+                flow.lanes_opened
+            })
+        });
         let (rank, is_prompt) = ((total.max(1).ilog2(), *age), lane.is_prompt());
         if cost > 0 && self.0.get().bytes_per_second.is_some() {
             self.pay(space, rank, cost, is_prompt).await;
@@ -169,13 +164,6 @@ impl Line {
             flow.set_out(power, bytes)
         });
         Pass { flow: self.0.clone(), bytes, power, queue, set_out_at, _lane: lane.passes.clone() }
-    }
-
-    fn open_lane(&self) -> u64 {
-        self.0.change(|flow| {
-            flow.lanes_opened += 1;
-            flow.lanes_opened
-        })
     }
 
     /// A blob is paid for after it has set out. A prompt one waits only for others like it.

@@ -12,7 +12,7 @@ use cranny_format::{
     pin::Rank,
 };
 
-use super::{BUSY_PAUSE, Kept, open::parse_head};
+use super::{Kept, open::parse_head};
 use crate::{
     Error, LinkStage, Obstacle, Result, Space, Traffic, VersionRef,
     blobs::Transfer,
@@ -270,9 +270,6 @@ impl Space {
         name: Name,
         bytes: Bytes,
     ) -> Result<()> {
-        if name != ticket.link_key().head().name {
-            self.heed_limit(id, (bytes.len() * self.link_stores(ticket).len()) as u64).await;
-        }
         let (space, open) = (self.clone(), ticket.clone());
         let cover = Cover::renewed(self.check_link_open(id, ticket).await?, move || {
             let (space, ticket) = (space.clone(), open.clone());
@@ -291,13 +288,6 @@ impl Space {
         }
         results.sort_by_key(Result::is_err);
         results.into_iter().take(write_quorum(stores.len())).collect()
-    }
-
-    /// Waits until the user's limit lets `bytes` go, or the link is no longer open.
-    async fn heed_limit(&self, id: LinkId, bytes: u64) {
-        let mut paid = std::pin::pin!(self.pay_for_upload(bytes));
-        while self.is_link_open(id) && self.clock().timeout(BUSY_PAUSE, &mut paid).await.is_none() {
-        }
     }
 
     fn is_link_open(&self, id: LinkId) -> bool {

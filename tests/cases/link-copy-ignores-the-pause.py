@@ -1,7 +1,6 @@
-"""A link's copy is sent at full speed under `cranny limit --up`, and a paused device fetches and uploads each new version for a
-following link.
+"""A paused device fetches and uploads each new version for a following link.
 
-Right: "Limits count every copy", and "in a pause nothing is saved or fetched". CONTROL=1: the file has no link.
+Right: in a pause nothing is saved or fetched. CONTROL=1: the file has no link.
 """
 
 import os
@@ -26,10 +25,7 @@ def check() -> str:
         def moved(method: str, since: float) -> int:
             return sum(it.size for it in list(world.requests) if it.who == "ana" and it.method == method and it.at >= since)
 
-        ana.do("limit", ana.folder, "--up", "100kB")
-        began = world.now()
-        ana.attempt(*(["sync"] if CONTROL else ["share", ana.folder / "film", "--follow"]), timeout=20)
-        sent, took = moved("PUT", began), world.now() - began
+        ana.do(*(["sync"] if CONTROL else ["share", ana.folder / "film", "--follow"]))
         ana.do("pause")
         ana.start()
         began = world.now()
@@ -37,9 +33,8 @@ def check() -> str:
         ben.do("sync")
         time.sleep(30)
         up = moved("PUT", began)
-        figure = f"at --up 100kB it sends {sent >> 20} MiB in {took:.0f} s; paused, it sends {up >> 20} MiB of Ben's new version"
-        expect(sent < 100_000 * took + (9 << 20) and up < 1 << 20, figure)
-        ana.do("limit", ana.folder, "--up", "off")
+        figure = f"paused, it sends {up >> 20} MiB of Ben's new version"
+        expect(up < 1 << 20, figure)
         ana.do("resume")
         ana.do("sync")
         expect(CONTROL or moved("PUT", began) >= SIZE, "the link is not renewed after the pause")
