@@ -35,6 +35,7 @@ mod links;
 mod lock_outs;
 mod members;
 mod merge;
+mod naps;
 mod news;
 mod one_shots;
 mod outages;

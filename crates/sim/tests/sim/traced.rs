@@ -218,3 +218,22 @@ fn an_erased_entry_that_a_sleeper_has_read_still_arrives_after_the_gap_was_passe
         assert_eq!(sleeper.read("behind").await.unwrap(), b"a source");
     });
 }
+
+/// The link cannot end until an admin says that the store was wiped, and the revocation names only the link.
+#[test]
+fn limit_a_revocation_that_waits_for_a_link_on_a_wiped_store_does_not_name_the_store() {
+    play(setup(), async |cluster| {
+        let (admin, [lost]) = team(cluster, [Writer]).await;
+        lost.write("plan", "a source").await.unwrap();
+        lost.share("plan").await.unwrap();
+        cluster.world().sleep(secs(60)).await;
+        let store = cluster.store(2);
+        store.wipe();
+        admin.revoke(&lost).await.unwrap();
+        cluster.world().sleep(secs(600)).await;
+        let awaited = admin.space().revocation(lost.id()).unwrap().waiting_for;
+        assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::Links));
+        admin.space().declare_restored(store.spec().id).unwrap();
+        admin.reach(&lost, Stage::Done).await;
+    });
+}

@@ -16,7 +16,10 @@ use operations::{BULK_BYTES, LOOSE_MAX, Office, WRITER};
 use rand::RngExt;
 
 use super::{Options, plan::one_of};
-use crate::{Action, Cluster, Node, Setup, SimRng, StoreProfile, Threat, World, world::Finally};
+use crate::{
+    Action, Cluster, Node, Setup, SimRng, StoreProfile, Threat, World, promises::demand,
+    world::Finally,
+};
 
 const ROUNDS: usize = 2;
 
@@ -49,7 +52,10 @@ pub(super) async fn run(world: &World, options: &Options, naps: Naps) -> Cluster
     office.restaff().await;
     office.perform(Operation::Revoke, None).await;
     cluster.tell(format_args!("healing"));
-    cluster.settle().await;
+    for member in cluster.settle().await {
+        let lost = member.space().lost_files().expect("its disk works");
+        demand!(Retention, lost.is_empty(), "{member} calls whole files lost: {lost:?}");
+    }
     cluster.clone()
 }
 

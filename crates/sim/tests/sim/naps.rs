@@ -1,0 +1,113 @@
+//! Drawn runs in which a device sleeps at some request, while others finish whole operations.
+//!
+//! Most tests leave out the fix of a bug that only testers of the real program had found. They name the
+//! operations, and the seed draws the stores, the devices, the request and the moment of waking. Which seeds
+//! find a bug changes with every request that the engine makes, so each searches far beyond the first few.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
+
+use cranny_engine::{Safeguard, Stage};
+use cranny_format::enrolment::Role;
+use cranny_sim::{
+    Action, Naps, Operation, Operation::*, Options, Setup, Threat, Verb, run_seed, sweep,
+};
+
+use crate::script::{caught, play, secs, sees, setup, team};
+
+const LAST_COPY: &str = "deleted the last copy";
+const FALSE_DONE: &str = "done, but its keys open a Blob";
+
+/// Demands a seed that fails with these words, and only without the safeguard.
+fn find(safeguard: Safeguard, during: Operation, across: &'static [Operation], words: &str) {
+    let with = Options { naps: Some(Naps { during: Some(during), across }), ..Options::default() };
+    let adapt = Arc::new(move |env: &mut cranny_engine::Env| env.sabotage = Some(safeguard));
+    let without = Options { adapt: Some(adapt), ..with.clone() };
+    let fails = |seed: &u64| {
+        let panic = catch_unwind(AssertUnwindSafe(|| run_seed(*seed, &without))).err();
+        panic.is_some_and(|it| it.downcast_ref::<String>().is_some_and(|why| why.contains(words)))
+    };
+    run_seed((0..400).find(fails).expect("some seed finds the bug"), &with);
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_what_takes_a_large_space() {
+    let options = Options { naps: Some(Naps::default()), ..Options::default() };
+    let totals = &sweep(0..32, 4, &options, |_, _| {})[&Threat::Faults];
+    assert_eq!(totals.failed, [].into());
+    for path in [
+        "a device slept at a drawn request",
+        "a move was shared",
+        "a blob was copied ahead of the closing",
+        "small blobs were bundled",
+        "an upload was resumed",
+        "the archive was rewritten",
+    ] {
+        assert!(totals.rare.contains_key(path), "no run found that {path}");
+    }
+}
+
+#[test]
+fn seeds_find_the_move_that_deletes_the_only_copies_of_restored_stores() {
+    find(Safeguard::Escrow, Revoke, &[GoBack], LAST_COPY);
+}
+
+#[test]
+fn seeds_find_the_demoted_bundler_that_deletes_small_files() {
+    find(Safeguard::BundleJudged, Bundle, &[Demote], "cannot read");
+}
+
+#[test]
+fn seeds_find_the_rewritten_archive_that_makes_a_new_save_garbage() {
+    find(Safeguard::LogsAfterArchive, Compact, &[Rewrite], LAST_COPY);
+}
+
+#[test]
+fn seeds_find_the_resumed_upload_that_ends_empty_and_outlasts_done() {
+    find(Safeguard::TakenUp, Resume, &[Revoke], FALSE_DONE);
+}
+
+#[test]
+fn seeds_find_the_woken_mover_that_puts_bundled_files_past_every_move() {
+    find(Safeguard::Permit, Revoke, &[Bundle, Revoke], FALSE_DONE);
+}
+
+#[test]
+fn seeds_find_the_woken_repair_that_puts_bundled_files_past_done() {
+    find(Safeguard::Permit, Repair, &[Bundle], FALSE_DONE);
+}
+
+#[test]
+fn seeds_find_the_done_that_misses_bundled_files_which_a_store_got_back() {
+    find(Safeguard::MembersAgain, Save, &[Undelete], FALSE_DONE);
+}
+
+/// The restore takes the grants and the commit. The admin puts the commit on every home again to begin the
+/// drain, so its move finds nothing amiss and deletes the old way in.
+#[test]
+fn limit_a_restore_just_after_a_change_of_keys_strands_a_device_until_it_is_declared() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let (admin, [colleague, lost]) = team(cluster, [Role::Writer, Role::Writer]).await;
+        // Its first look at the store is over then.
+        cluster.world().sleep(secs(60)).await;
+        let (store, before) = (cluster.store(0), admin.space().status().epoch);
+        let (backup, from) = (store.backup(), admin.machine().id());
+        let space = admin.space();
+        let drain = cluster.world().rule(Action::Defer, move |it| {
+            (it.from, it.verb) == (from, Verb::Put) && space.status().epoch != before
+        });
+        colleague.machine().pause();
+        admin.revoke(&lost).await.unwrap();
+        caught(cluster, &drain, 1).await;
+        store.restore(backup);
+        drain.release();
+        admin.reach(&lost, Stage::Done).await;
+        colleague.machine().resume();
+        admin.write("later", "saved under the new keys").await.unwrap();
+        assert!(!cluster.world().until(secs(600), || colleague.entry("later").is_some()).await);
+        admin.space().declare_restored(store.spec().id).unwrap();
+        sees(cluster, &colleague, "later").await;
+    });
+}
