@@ -14,4 +14,5 @@ The admin's hourly look asks for its grants, as does `store restored`.
 with any number of stores.
 
 **Tests.** `limit_a_restore_just_after_a_change_of_keys_strands_a_device_until_it_is_declared`, in `crates/sim/tests/sim/naps.rs`. It pins the stranding, and not the false `done`.
-In drawn runs the admins now declare the restore, as the manual says, but only once the operation under way is over.
+In drawn runs the admins now declare the restore, as the manual says, but only once the operation under way is over. Three seeds of 1,050 still meet the false `done`:
+483, 520 and 562, where a stranded device puts a log entry, a commit of its own or news under the old keys.

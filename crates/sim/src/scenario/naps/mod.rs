@@ -30,6 +30,8 @@ pub struct Naps {
     pub during: Option<Operation>,
     /// Those that it sleeps across, if any are given.
     pub across: &'static [Operation],
+    /// One that it never sleeps across. A save takes its place.
+    pub never: Option<Operation>,
 }
 
 /// Runs one seed to its end.
@@ -91,7 +93,8 @@ async fn play_round(office: &Office, naps: Naps, rng: &mut SimRng) -> bool {
     if across.is_empty() {
         across.extend((0..one_of(rng, &[1, 1, 2, 3])).map(|_| one_of(rng, Operation::MEANWHILE)));
     }
-    // The stores go back last, since what was saved or revoked in between may be lost.
+    across.iter_mut().filter(|it| naps.never == Some(**it)).for_each(|it| *it = Operation::Save);
+    // Nothing else happens then, since the backup would lack it.
     let goes_back = across.contains(&Operation::GoBack);
     if goes_back {
         across = vec![Operation::GoBack];
