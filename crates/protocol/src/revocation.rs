@@ -286,8 +286,10 @@ impl Evidence {
             return Verdict::Pending(blocker);
         }
         let absent = || (!self.absent.is_empty()).then(|| Blocker::Witnesses(self.absent.clone()));
-        let Some(blocker) =
-            self.work_left().or_else(|| credential(Stage::Done)).or(suspect).or_else(absent)
+        // No link ends on a store that may be another place.
+        let is_blank = self.suspect.as_ref().is_some_and(|it| it.fault == Fault::Blank);
+        let work = self.work_left().filter(|it| !(is_blank && *it == Blocker::Links));
+        let Some(blocker) = work.or_else(|| credential(Stage::Done)).or(suspect).or_else(absent)
         else {
             return Verdict::Done(Done(()));
         };

@@ -219,9 +219,9 @@ fn an_erased_entry_that_a_sleeper_has_read_still_arrives_after_the_gap_was_passe
     });
 }
 
-/// The link cannot end until an admin says that the store was wiped, and the revocation names only the link.
+/// The link cannot end until an admin says that the store was wiped.
 #[test]
-fn limit_a_revocation_that_waits_for_a_link_on_a_wiped_store_does_not_name_the_store() {
+fn a_revocation_that_waits_for_a_link_on_a_wiped_store_names_the_store() {
     play(setup(), async |cluster| {
         let (admin, [lost]) = team(cluster, [Writer]).await;
         lost.write("plan", "a source").await.unwrap();
@@ -232,7 +232,11 @@ fn limit_a_revocation_that_waits_for_a_link_on_a_wiped_store_does_not_name_the_s
         admin.revoke(&lost).await.unwrap();
         cluster.world().sleep(secs(600)).await;
         let awaited = admin.space().revocation(lost.id()).unwrap().waiting_for;
-        assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::Links));
+        let blocker = awaited.unwrap().blocker;
+        assert!(
+            matches!(&blocker, Blocker::Suspect(url, ..) if *url == store.spec().url),
+            "{blocker:?}"
+        );
         admin.space().declare_restored(store.spec().id).unwrap();
         admin.reach(&lost, Stage::Done).await;
     });
