@@ -8,6 +8,9 @@
 
 **Fix.** Each time-out quarters the speed that is asked for, down to 2 KiB/s, and a quick put restores it. Progress cannot be watched, since rclone takes the bytes before it sends them.
 
-**Cost.** The first put on a slow line is still sent twice. After an outage, a silent request is waited for longer.
+The first put was then still sent twice, which took 96 s of the case's 100, so it failed now and then in CI. That was first blamed on a change that repeats large pieces, until the
+earlier build proved to send as much. Now, until a put has been quick, the first MiB of each may move at 8 KiB/s.
+
+**Cost.** A run's first silent put is waited for up to 96 s longer. A large first put on a slow line is still sent twice. After an outage, a silent request is waited for longer.
 
 **Tests.** The case `rclone-never-saves-on-a-slow-line`.

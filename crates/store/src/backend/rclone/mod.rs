@@ -18,7 +18,7 @@ use std::{
     process::Stdio,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -76,6 +76,9 @@ const SLOWNESS_MAX: u64 = 16;
 /// The time that a smaller request takes says little of the line.
 const TELLING_BYTES_MIN: usize = 32 << 10;
 
+/// So much of a put may move at 8 KiB/s over a line whose speed is not known yet.
+const UNTRIED_BYTES_MAX: usize = 1 << 20;
+
 /// One rclone. It ends with the last request that holds it.
 struct Process {
     sender: http2::SendRequest<Full<Bytes>>,
@@ -105,6 +108,8 @@ pub(super) struct Rclone {
     spacing: Spacing,
     /// By how much less than 32 KiB/s a request may move. It grows when one runs out of time.
     slowness: AtomicU64,
+    /// Whether a put has been quick. Until then the line may be slow, and one that is given up is sent twice.
+    was_quick: AtomicBool,
     running: Mutex<Option<Arc<Process>>>,
     /// The remote's type, as of the latest start.
     kind: parking_lot::Mutex<String>,
@@ -119,6 +124,7 @@ impl Rclone {
             content_only,
             spacing,
             slowness: AtomicU64::new(1),
+            was_quick: AtomicBool::new(false),
             running,
             kind,
         }
@@ -211,7 +217,10 @@ impl Rclone {
         // rclone takes a put's bytes long before it has sent them, so its progress cannot be seen.
         let slowness = self.slowness.load(Relaxed);
         let allowed = |slowness| time_allowed(bytes as u64 * slowness / 8);
-        let reply = timeout(allowed(slowness), exchange).await;
+        let is_untried = matches!(verb, Verb::Put(..)) && !self.was_quick.load(Relaxed);
+        let untried = if is_untried { bytes.min(UNTRIED_BYTES_MAX) } else { 0 };
+        let patience = allowed(slowness).max(time_allowed(untried as u64 / 2));
+        let reply = timeout(patience, exchange).await;
         if bytes >= TELLING_BYTES_MIN && reply.is_err() {
             self.slowness.store((4 * slowness).min(SLOWNESS_MAX), Relaxed);
         } else if bytes >= TELLING_BYTES_MIN
@@ -219,6 +228,7 @@ impl Rclone {
             && sent_at.elapsed() < (allowed(1) - allowed(0)) / 2
         {
             self.slowness.store(1, Relaxed);
+            self.was_quick.store(true, Relaxed);
         }
         let complaints = asked.as_ref().map(|it| it.complaints.clone()).unwrap_or_default();
         if let Some(process) = asked.filter(|it| reply.is_err() && !it.is_pausing()) {
