@@ -1,6 +1,6 @@
 # A restore just after a change of keys strands a device (open)
 
-**Found by.** Drawn runs [with naps](../naps.md), which a model traced. It has been shown only in the simulator.
+**Found by.** Drawn runs [with naps](../naps.md), which a model traced. The real program [also leaks files](restore-after-a-change-of-keys-leaves-a-save-under-done.md).
 
 **How it showed.** Every store went back to a backup from before a revocation, and nobody ran `store restored`. A device that had not yet read its grant called its epoch abandoned,
 and saw no save in the next 20 minutes, though the admin was running. That was 3 of 80 runs of any kind. In one other, such a device put the old epoch's log back just after the move had

@@ -1,6 +1,6 @@
 # A revocation names a link, and not the wiped store that holds it up
 
-**Found by.** An ordinary drawn run, `cranny-lab sim --seeds 198` at 0361ae78, which a model traced. It has been shown only in the simulator.
+**Found by.** An ordinary drawn run, `cranny-lab sim --seeds 198` at 0361ae78, which a model traced.
 
 **How it showed.** One store of three was wiped, and a device that had shared a link was revoked. The revocation stayed at `cut off` for good, waiting for "the links that the device could know to end".
 
@@ -11,4 +11,4 @@ other work. So the one step that would end the wait was never shown.
 
 **Cost.** None.
 
-**Tests.** `a_revocation_that_waits_for_a_link_on_a_wiped_store_names_the_store`, in `crates/sim/tests/sim/traced.rs`.
+**Tests.** `a_revocation_that_waits_for_a_link_on_a_wiped_store_names_the_store`, in `crates/sim/tests/sim/traced.rs`, and the case of this name, which failed before the fix.
