@@ -527,7 +527,12 @@ pub async fn depart(session: &Session, force: bool, cx: &Context) -> Result<Depa
 /// Refuses to strand a revocation or the recovery kit, or to leave with no way back.
 pub async fn check_can_leave(cx: &Context, session: &Session) -> Result<()> {
     let folder = words::path(session.root());
-    let failure = match cx.retry(|| session.space.hindrance_to_leaving()).await? {
+    let mut hindrance = cx.retry(|| session.space.hindrance_to_leaving()).await?;
+    // A running device may not have heard yet that a new admin has entered.
+    if hindrance == Some(Hindrance::NoWayBack) && session.space.refresh().await.is_ok() {
+        hindrance = cx.retry(|| session.space.hindrance_to_leaving()).await?;
+    }
+    let failure = match hindrance {
         // The other admins may leave too, each counting on another to print it.
         None if session.signpost_owed()?.is_some() => charged_with(Charge::Signpost, session.root()),
         None => return Ok(()),
