@@ -135,24 +135,6 @@ impl Harm {
         hidden.map(|(_, hidden)| hidden).max_by_key(|hidden| hidden.until)
     }
 
-    /// What hid the record of the pickup that one of a device's machines began to make with this put.
-    pub(super) fn pickup(&self, device: DeviceId, share: &Mark) -> Option<Hidden> {
-        let enrols = |it: &Statement| it.claims.contains(&Claim::Enrol(device));
-        let is_later = |entry: &Entry| entry.at > share.at;
-        let announces = |entry: &Entry, it: &Statement| {
-            (entry.from, it.author) == (share.request.from, device)
-                && it.claims.contains(&Claim::Pickup)
-        };
-        let mut seen = BTreeSet::new();
-        let firsts = self.records.statements().filter(|(_, it)| seen.insert(it.hash));
-        let (later, earlier): (Vec<_>, Vec<_>) = firsts.partition(|(entry, _)| is_later(entry));
-        let announcement = earlier.iter().rfind(|(entry, it)| announces(entry, it));
-        let (_, record) = announcement.or_else(|| later.iter().find(|(_, it)| enrols(it)))?;
-        // Waymarks lead to a moved pickup, if the first one is known.
-        let is_unmarked = announcement.is_none() || self.enrolment(device).is_some();
-        self.manifests.get(&record.hash).copied().filter(|_| is_unmarked)
-    }
-
     /// What hid the manifest of a version.
     pub(super) fn version(&self, wanted: VersionRef) -> Option<Hidden> {
         self.claim(|_, claim| matches!(claim, Claim::Version { version, .. } if *version == wanted))

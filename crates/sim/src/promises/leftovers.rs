@@ -132,7 +132,7 @@ impl Leftover<'_> {
                 let is_twins = self.moment == Moment::Leaving
                     && from != node.machine().id()
                     && history.cloned_at.get(&self.target).is_some_and(|at| *at < self.put.at);
-                self.is_of_a_hidden_pickup(history).or(is_twins.then_some(TwinUnaware))
+                is_twins.then_some(TwinUnaware)
             }
             Kind::Link => {
                 let id = history.link_names.get(&name);
@@ -147,14 +147,6 @@ impl Leftover<'_> {
             }),
         };
         hidden.or_else(|| harm.in_lost_epoch(name))
-    }
-
-    /// What hid the one record that names this share's pickup: its announcement, or the enrolment.
-    fn is_of_a_hidden_pickup(&self, history: &History) -> Option<Excuse> {
-        let case = history.cases.get(&self.target);
-        let since = case.and_then(|case| case.asked_at).unwrap_or(self.world.now());
-        let hidden = history.harm(self.world).pickup(self.target, self.marks.first()?);
-        hidden.filter(|it| it.until > since).map(|it| it.excuse)
     }
 
     /// A device that is cut off runs again if its shares come back, and writes where nobody reads.

@@ -119,7 +119,6 @@ pub(crate) enum Claim {
     Revoke(DeviceId),
     /// The same by a device that is no admin, which puts out only its owner's devices.
     RevokeOwn(DeviceId),
-    Pickup,
     Link(LinkId),
     /// That some of the move out of the epochs below this one is finished.
     Moved(EpochId),
@@ -384,7 +383,6 @@ fn claims(fact: &Fact) -> Vec<Claim> {
         }
         Fact::Enrol(joiner) => vec![Claim::Enrol(joiner.identity.id())],
         Fact::Revoke(revocations) => revocations.keys().copied().map(Claim::Revoke).collect(),
-        Fact::Pickup { .. } => vec![Claim::Pickup],
         Fact::Progress { below, moves: true, .. } | Fact::Cleared { below, moves: true } => {
             vec![Claim::Moved(*below)]
         }
