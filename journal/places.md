@@ -60,4 +60,4 @@ expected, so a full store or an earlier release holds nobody up. It is put again
 ## A device with no keys
 
 A `travel` that is run again can name nothing but its ticket. So the first run turns its departure flag into a *farewell* in each place that passes the look, and the last
-deletions count only where that shows. Keeping markers' names beside the anchor was considered: markers go at the next change of keys.
+deletions count only where that shows. On a sole home the bare flag counts too, which is all that earlier releases left. Keeping markers' names beside the anchor was considered: markers go at the next change of keys.

@@ -10,7 +10,4 @@
 
 **Cost.** A card's holder learns those credentials until they are cancelled. A device with a card tries each of them hourly, and at each `sync` without `run`.
 
-**Still open.** A credential that can list is given to no card, so none sees it begin to undelete. Saying `pending` for that would end cards for every space
-whose first key was its owner's main one. `revoke` tries it, and `done` waits for its cancellation.
-
-**Tests.** The case of this name, which failed before the fix. `card-misses-a-listing-key-that-undeletes-after-the-theft` is expected to fail.
+**Tests.** The case of this name, which failed before the fix. A credential that can list is [another bug](card-misses-a-listing-key-that-undeletes-after-the-theft.md).

@@ -12,8 +12,5 @@ leaves the word for every card of its member's earlier entries, except its spons
 **Cost.** If another device of the owner's joins and the card's device never runs again, the card says `pending`, although it has destroyed the keys that it knows.
 Release 0.3.0 takes no word back, so a device needs a later one for that. Entries that 0.3.0 made leave no such word.
 
-**Still open.** A new home that is invited as another member, into another folder, sends the very bytes that a new colleague would. A card that doubted those would
-say `pending` whenever anyone had joined since its device last ran.
-
-**Tests.** The case of this name, and `card-waits-for-its-device-after-its-owner-adds-another`. Both failed before the fix.
-`card-says-cut-off-of-another-members-new-home` is expected to fail.
+**Tests.** The case of this name, and `card-waits-for-its-device-after-its-owner-adds-another`. Both failed before the fix. A home that is invited as another member is
+[another bug](card-says-cut-off-of-another-members-new-home.md).

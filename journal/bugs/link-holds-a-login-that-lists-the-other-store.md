@@ -8,6 +8,6 @@
 
 **Fix.** `may_hand_out` also tries the neighbours. A device does the same for a card before it makes one, and each hour. There a trial that is left open changes nothing.
 
-**Cost.** A space whose narrow store shares its login with a listing one on that server needs another login before it can share. A link cannot be made on a store while a neighbour with another credential is out.
+**Cost.** A space whose narrow store shares its login with a listing one on that server needs another login before it can share.
 
 **Tests.** The case of this name, and `second-stores-login-lists-the-first` for cards. Both failed before the fix.

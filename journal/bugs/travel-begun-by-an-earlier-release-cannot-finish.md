@@ -7,7 +7,9 @@ might not be mounted. Before farewells it finished.
 
 **Cause.** Both programs note the same step, that only the last pickup is left. Today's takes that to mean that it has left farewells.
 
-**Still open, and why.** A new step in the device's file would tell the two apart, but it would bring back the false success on an empty mount point for this one run,
-and earlier releases could not read that file. No fix was tried. `travel` names `--offline`, which works, and the device must then be revoked.
+**Fix.** With one home store, the departure flag counts as a farewell. Release 0.3.0 put that under a lease, so the place had just served the pickup.
 
-**Tests.** The case of this name is expected to fail, and tries the way on.
+**Still open, and why.** With several, that release put the flag on an empty mount point too, under a lease from another store. Once the share is deleted, both places show
+the flag and nothing else that a ticket names. Believing it could leave a share on the unmounted disk. `travel` names `--offline`, which works, and the device must then be revoked.
+
+**Tests.** The case of this name, which failed before the fix. `travel-begun-by-an-earlier-release-cannot-finish-on-two-stores` is expected to fail, and tries the way on.

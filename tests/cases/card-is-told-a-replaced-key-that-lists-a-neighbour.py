@@ -34,6 +34,6 @@ def check() -> str:
             desk.do(*words)
         card = desk.field("card", "card", "new")
         desk.do("sync")
-        editor.do("card", "check", card)
-        expect(("wide" in used) == CONTROL, f"the card's holder has the keys {sorted(used)}")
+        editor.attempt("card", "use", card)
+        expect("narrow" in used and ("wide" in used) == CONTROL, f"the card's holder has the keys {sorted(used)}")
         return f"the card's holder has the keys {sorted(used)}"

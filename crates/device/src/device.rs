@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use cranny_engine::{Connector, Env, Outside, Runtime, Space, Wallet};
 use cranny_folder::Folder;
-use cranny_format::{DeviceTag, enrolment::Profile, epoch::StoreState};
+use cranny_format::{enrolment::Profile, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
@@ -112,7 +112,7 @@ impl Device {
 
     /// Names the device and its owner.
     pub fn init(&self, device: &str, member: &str) -> Result<()> {
-        self.0.home.init(device, member, DeviceTag::random(&mut self.rng()))
+        self.0.home.init(device, member, self.draw_tag())
     }
 
     /// The home directory.

@@ -8,7 +8,7 @@ use std::{
 use cranny_engine::{EarlierPickups, Env, InviteId, NewSpace, Recovery, Space};
 use cranny_folder::Selection;
 use cranny_format::{
-    DeviceId, DeviceTag, SpaceId,
+    DeviceId, SpaceId,
     code::{Invite, Kit},
     epoch::{EpochId, StoreSpec},
 };
@@ -267,7 +267,7 @@ impl Device {
     pub(crate) fn renew_tag_if_out(&self) -> Result<()> {
         self.home().update(|file| {
             if !file.slots.is_empty() && file.slots.values().all(|slot| slot.anchor().is_none()) {
-                file.profile.tag = DeviceTag::random(&mut self.rng());
+                file.profile.tag = self.draw_tag();
             }
         })
     }

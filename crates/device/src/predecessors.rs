@@ -1,19 +1,23 @@
 //! The entries that this device may have had before its present one. Backups of its disk open those.
 //!
-//! `init` draws a new tag. So an entry from before that is known only by its names, or by the marker that
-//! it left in the folder. It is another computer's if it saves anything once this one is in.
+//! `init` draws a new tag. So an entry from before that is known only by its names, by the marker that
+//! it left in the folder, or by the end of its tag. It is another computer's if it saves anything once this one is in.
 
 use std::collections::BTreeMap;
 
 use cranny_engine::{InviteId, Space};
 use cranny_folder::Folder;
 pub(crate) use cranny_format::card::trace_of;
-use cranny_format::{DeviceId, encode, keys::Identity};
+use cranny_format::{DeviceId, DeviceTag, Hash, encode, keys::Identity};
+use cranny_platform::clock::machine_id;
 
-use crate::{Device, Result, Session, Slot, journey::is_marked_by, session::Note};
+use crate::{Device, Home, Result, Session, Slot, journey::is_marked_by, session::Note};
 
 /// Takes the place of every trace when the device is renamed, since it no longer knows those entries.
 pub(crate) const UNTRACEABLE: u16 = 0;
+
+/// How much of a tag is random.
+const DRAWN_BYTES: usize = 5;
 
 /// Keeps the marker that a folder has, before attaching replaces it.
 pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
@@ -31,7 +35,24 @@ pub(crate) fn row_of_withdrawn(entry: DeviceId) -> (Vec<u8>, Option<Vec<u8>>) {
     (vec![Note::Withdrawn as u8], Some(encode(&entry)))
 }
 
+impl Home {
+    /// A tag that begins like this one, and ends in a check that only this directory of this system gives.
+    fn sign(&self, DeviceTag(mut tag): DeviceTag) -> Option<DeviceTag> {
+        let (drawn, check) = tag.split_at_mut(DRAWN_BYTES);
+        let place = (machine_id()?, self.dir().as_os_str().as_encoded_bytes());
+        let hash = Hash::of(&encode(&("cranny tag", place, &*drawn)));
+        check.copy_from_slice(&hash.0[..check.len()]);
+        Some(DeviceTag(tag))
+    }
+}
+
 impl Device {
+    /// A new tag, which a later home in the same place will know.
+    pub(crate) fn draw_tag(&self) -> DeviceTag {
+        let tag = DeviceTag::random(&mut self.rng());
+        self.home().sign(tag).unwrap_or(tag)
+    }
+
     /// Whether it has left a space, and its keys in the stores there, and is not back in it.
     pub fn has_abandoned_keys(&self) -> Result<bool> {
         self.home().read(|file| {
@@ -137,7 +158,8 @@ impl Session {
             let has_met = me.sponsor == Some(other.id) || other.sponsor == Some(me.id);
             let entry = (own.tag != its.tag && !has_met).then_some((other.id, other.sequence));
             suspects.extend(entry.filter(|_| is_like));
-            elders.extend(entry.filter(|_| is_new && own.member == its.member));
+            let was_here = || self.home().sign(its.tag) == Some(its.tag);
+            elders.extend(entry.filter(|_| is_new && (own.member == its.member || was_here())));
         }
         if !elders.is_empty() {
             self.set_note(Note::Elders, &elders, true)?;

@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, Power, Result, Space, Stage,
+    Error, Power, Result, Space, Stage, Wallet,
     places::RECHECK_PAUSE,
     state::{
         State,
@@ -44,6 +44,9 @@ const TESTS_AT_ONCE: usize = 16;
 /// How long one round of upkeep gives to this device's own logins.
 const LOGINS_PATIENCE: Duration = Duration::from_secs(10);
 
+/// In which epoch a trial was made, and when it is due again.
+type Due = (EpochId, Duration);
+
 /// What one run keeps about testing replaced credentials.
 #[derive(Default)]
 pub(crate) struct CredentialTests {
@@ -51,8 +54,10 @@ pub(crate) struct CredentialTests {
     due: Mutex<Duration>,
     /// When this device's own logins may be checked again.
     logins_due: Mutex<Duration>,
-    /// For each store, in which epoch this disk's unused credentials were tried, and when they are due again.
-    pub unused_due: Mutex<BTreeMap<StoreId, (EpochId, Duration)>>,
+    /// For each store, the trial of this disk's unused credentials.
+    pub unused_due: Mutex<BTreeMap<StoreId, Due>>,
+    /// The same for each credential of a store whose first trial on a neighbour was left open.
+    neighbours_due: Mutex<BTreeMap<(StoreId, String), Due>>,
     /// Credentials that are out of use and were seen to lack a power on a store, and in which epoch.
     pub harmless: Mutex<BTreeSet<(EpochId, StoreId, Power, String)>>,
 }
@@ -418,6 +423,17 @@ impl Space {
     /// Checks this device's own logins, and tests the replaced credentials that revocations wait for.
     #[boxed]
     pub(crate) async fn test_credentials(&self) -> Result<Next> {
+        let for_card = self.reach.env.wallet.as_ref().map(Wallet::stubs).transpose()?;
+        let neighbours = self.try_new_neighbours(for_card.is_some_and(|it| it.live.is_some()));
+        let (next, retrial) = tokio::join!(biased; Box::pin(self.test_known()), neighbours);
+        Ok(match (next?, retrial?) {
+            (Next::Idle, Some(pause)) => Next::After(pause),
+            (Next::After(wait), Some(pause)) => Next::After(wait.min(pause)),
+            (next, _) => next,
+        })
+    }
+
+    async fn test_known(&self) -> Result<Next> {
         self.note_spares_now_shared()?;
         self.try_logins_again().await?;
         self.try_spares_again().await?;

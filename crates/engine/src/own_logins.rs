@@ -37,6 +37,10 @@ pub(crate) enum Finding {
     WorksNarrowly,
     /// Of a store's credential: it can list or undelete on another of the space's stores.
     OpensNeighbour,
+    /// Of a store under a neighbour's credential: that can neither list nor undelete there.
+    Harmless,
+    /// Of a store: this disk has a credential beside the one in use, which can list there.
+    UnusedLists,
 }
 
 /// The row that every database has whose logins are checked.

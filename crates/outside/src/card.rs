@@ -35,12 +35,16 @@ pub async fn check(
         reply(Reply::For { device: Text(format!("{member}/{device}")) });
     }
     require_sound(log)?;
-    let mut entries = log.entries();
-    entries.retain(|entry| !log.has_left(entry));
-    let trials =
-        join_all(Vec::from_iter(entries.iter().map(|entry| outside.try_entry(card, log, entry))))
-            .await;
-    for (entry, trial) in entries.iter().zip(&trials) {
+    let trials = log.entries().into_iter().map(|entry| async move {
+        match log.has_left(entry) {
+            true => {
+                outside.has_heir(card, log, entry).await.then_some((entry, Err(Doubt::Succeeded)))
+            }
+            false => Some((entry, outside.try_entry(card, log, entry).await)),
+        }
+    });
+    let trials = Vec::from_iter(join_all(Vec::from_iter(trials)).await.into_iter().flatten());
+    for (entry, trial) in &trials {
         let (doubt, audience) = (trial.as_ref().err().map(Text::of), entry.audience.as_ref());
         reply(Reply::Covers {
             space: Text::of(&entry.folder),
@@ -56,7 +60,7 @@ pub async fn check(
             admins: None,
         });
     }
-    match unknown.len() + trials.iter().filter(|trial| trial.is_err()).count() {
+    match unknown.len() + trials.iter().filter(|(_, trial)| trial.is_err()).count() {
         0 => Ok(()),
         count => Err(Failure::error(format!(
             "the card does not cover {}",

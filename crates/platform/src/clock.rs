@@ -11,6 +11,12 @@ pub fn boot_id() -> Option<&'static [u8]> {
     ID.as_deref()
 }
 
+/// A name that the system keeps until it is installed anew, if it has one.
+pub fn machine_id() -> Option<Vec<u8>> {
+    let ids = ["/etc/machine-id", "/var/lib/dbus/machine-id"].map(std::fs::read);
+    ids.into_iter().flatten().find(|id| id.len() >= 32)
+}
+
 /// Time since boot, counting suspend. A lease must lapse while the lid is closed.
 pub fn time_since_boot() -> Duration {
     clock_gettime(ClockId::Boottime).try_into().expect("time since boot is not negative")

@@ -1,6 +1,6 @@
 //! A card's cut-off in one space. `crates/model/src/card.rs` checks this order.
 
-use std::{collections::BTreeSet, slice::from_ref};
+use std::{collections::BTreeSet, slice::from_ref, time::Duration};
 
 use cranny_format::{
     Name, StoreId,
@@ -29,6 +29,9 @@ use crate::{
 /// The most pickups that are followed. A thief could lay any number of trails.
 const PICKUPS_MAX: usize = 1024;
 
+/// How long a check waits for the stores of a space that the device has left.
+const LEFT_PATIENCE: Duration = Duration::from_secs(10);
+
 const ELSEWHERE: &str = "it shows nothing of the device, or was found empty before, as if its disk were not \
     mounted; if it was wiped, an admin has to finish this";
 
@@ -42,7 +45,7 @@ pub enum Doubt {
     #[error("{}", match .0 {
         Flaw::OldFormat => "cards need a newer format there, which an admin's `cranny upgrade` gives",
         Flaw::Undelete => "its stores can bring deleted keys back",
-        Flaw::Withheld => "its stores' credentials can list or undelete, so no card is given them",
+        Flaw::Withheld => "its stores' credentials, or replaced ones that are not cancelled, can list or undelete or could not be tried, so no card is given them",
         Flaw::Unannounced => "its admins have not been told of this card, or of too many cards",
     })]
     Flaw(Flaw),
@@ -65,7 +68,7 @@ pub enum Doubt {
     Unreached,
     /// An entry that knows nothing of the card may be the same machine's.
     #[error(
-        "a device of its owner's has joined since it last ran, and may be the same one set up anew; an \
+        "a device has joined since this one last ran there, and may be the same one set up anew; an \
          admin sees that in `cranny devices`"
     )]
     Succeeded,
@@ -408,6 +411,15 @@ impl<'a> Cut<'a> {
 }
 
 impl Outside {
+    /// Whether a card would doubt an entry that its device has left, over a later one. Its stores may be long gone.
+    #[boxed]
+    pub async fn has_heir(&self, card: &Card, log: &CardLog, entry: &Sheet) -> bool {
+        let (entry, seen) = (&log.refreshed(entry), Mutex::default());
+        let cut = Cut::new(self.reach(&entry.stores), card, entry, &seen);
+        self.runtime.timeout(LEFT_PATIENCE, cut.require_no_heir()).await
+            == Some(Err(Doubt::Succeeded))
+    }
+
     /// Fails if a card could not cut off this entry of its device. It changes nothing of the space.
     #[boxed]
     pub async fn try_entry(&self, card: &Card, log: &CardLog, entry: &Sheet) -> Result<(), Doubt> {

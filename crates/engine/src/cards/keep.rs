@@ -10,8 +10,15 @@ use cranny_format::{
     manifest::Fact,
     pickup::{Anchor, Ticket},
 };
+use futures::future::join_all;
 
-use super::{Stubs, Wallet, outside::Homes, sheet, vetting::withhold, wallet::hash_of};
+use super::{
+    Stubs, Wallet,
+    outside::Homes,
+    sheet,
+    vetting::withhold,
+    wallet::{hash_of, was_told},
+};
 use crate::{Env, Error, Result, Space, tasks::try_concurrently};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
@@ -36,7 +43,16 @@ pub enum CardGap {
 pub(crate) async fn record_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
     let Some(wallet) = &env.wallet else { return Ok(()) };
     let Some(stub) = wallet.stubs()?.standing() else { return Ok(()) };
-    wallet.append(&stub.card, Record::Sheet(sheet::of_entry(env, anchor, device).into())).await
+    let mut sheet = sheet::of_entry(env, anchor, device);
+    let untold = sheet.stores.iter().filter(|it| !was_told(&stub, anchor.space, it));
+    let trials = untold.map(async |it| {
+        (wallet.outside.opens_any(it, &anchor.homes).await != Ok(false)).then_some(it.id)
+    });
+    let unfit = Vec::from_iter(join_all(Vec::from_iter(trials)).await.into_iter().flatten());
+    if !unfit.is_empty() {
+        withhold(&mut sheet, &unfit);
+    }
+    wallet.append(&stub.card, Record::Sheet(sheet.into())).await
 }
 
 /// Must succeed before a first pickup's anchor reaches the disk. The card puts its notice, waits S and
@@ -88,6 +104,7 @@ impl Space {
             let homes = self.top().stratum.homes.clone().into_iter();
             let homes = Vec::from_iter(homes.filter_map(|home| self.reach.spec(home)));
             self.try_unused_credentials(&homes).await?;
+            self.try_new_neighbours(true).await?;
             let sheet = self.sheet(&stub.card)?;
             let recorded = stub.recorded.get(&self.space);
             if recorded.is_none_or(|it| it.hash != hash_of(&sheet) || !it.withheld.is_empty()) {
@@ -188,8 +205,12 @@ impl Space {
         let first = tickets.iter().position(|it| it.seed == from.seed).map_or(0, |at| at + 1);
         let (cards, mut puts) = (self.own_cards(&self.stubs()?), Vec::new());
         let wallet = self.reach.env.wallet.as_ref().filter(|_| cards.values().any(|it| *it));
+        if wallet.is_some() {
+            self.try_new_neighbours(true).await?;
+        }
+        let stub = self.stubs()?.live;
         for (number, ticket) in (0..).zip(&tickets).skip(first) {
-            let mut stores = self.stores_for_card(&ticket.homes);
+            let mut stores = self.stores_for_card(stub.as_ref(), &ticket.homes);
             if let Some(wallet) = wallet {
                 let strong = wallet.grown_strong(self.space, &stores).await?;
                 stores.retain(|it| !strong.contains(it));
@@ -207,7 +228,7 @@ impl Space {
         self.format() >= Format::Three
     }
 
-    fn stubs(&self) -> Result<Stubs> {
+    pub(super) fn stubs(&self) -> Result<Stubs> {
         self.reach.env.wallet.as_ref().map_or_else(|| Ok(Stubs::default()), Wallet::stubs)
     }
 

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     StoreId,
-    card::{Alarm, Audience, Flaw, Sheet},
+    card::{Alarm, Audience, Flaw, Sheet, Stub},
     epoch::{StoreSpec, StoreState},
     keys::Identity,
     pickup::{Anchor, Ticket, read_quorum},
 };
 
+use super::wallet::was_told;
 use crate::{Env, Error, Result, Space, Stage, own_logins::Finding};
 
 /// Whether a card's holder may be given a store's credential.
@@ -57,15 +58,17 @@ impl Space {
         // Restored stores can bring a retired pickup back.
         let mut others = self.standing_tickets(self.me, &announced);
         others.retain(|ticket| ticket.seed != present.seed);
+        let live = self.stubs()?.live;
+        let stub = live.as_ref().filter(|it| it.card == *card);
         let tickets = || others.iter().chain([&present]);
-        let mut stores =
-            self.stores_for_card(tickets().flat_map(|it| &it.homes).chain(&top.stratum.homes));
+        let mut stores = self
+            .stores_for_card(stub, tickets().flat_map(|it| &it.homes).chain(&top.stratum.homes));
         for own in stores.clone().iter().filter(|it| it.state != StoreState::Destroyed) {
             let is_unused = |it: &StoreSpec| ![&*own.credential, ""].contains(&&*it.credential);
             let Some(shared) = self.reach.spec(own.id) else { continue };
             let replaced = self.working_narrow_credentials(&shared)?;
             let further = [shared].into_iter().chain(replaced).zip(further_ids(own.id));
-            let further = further.filter(|(it, _)| is_unused(it) && self.may_tell_card(it));
+            let further = further.filter(|(it, _)| is_unused(it) && self.may_tell_card(stub, it));
             stores.extend(further.map(|(it, id)| StoreSpec { id, ..it }));
         }
         let (is_announced, is_delayed) = self.with(|state| {
@@ -73,7 +76,14 @@ impl Space {
             let is_announced = state.heeded_cards(self.wall()).contains(&(self.me, *card));
             (is_announced, strong.iter().any(|it| it.delays <= Stage::CutOff))
         });
-        let is_described = |id| stores.iter().any(|store| store.id == id);
+        // The card cannot see a credential begin to undelete unless it has that.
+        let lists = |it: StoreSpec| self.has_found(Finding::UnusedLists, &it) != Ok(false);
+        let is_described = |id| {
+            stores.iter().any(|it| {
+                it.id == id
+                    && !(top.stratum.homes.contains(&id) && self.reach.spec(id).is_some_and(lists))
+            })
+        };
         let flaws = [
             (is_delayed || self.can_pickups_return()?, Flaw::Undelete),
             (tickets().any(|ticket| is_withheld(ticket, is_described)), Flaw::Withheld),
@@ -107,18 +117,23 @@ impl Space {
 
     /// The home stores on which a card could be kept.
     pub fn homes_for_card(&self) -> Vec<StoreSpec> {
-        let mut homes = self.stores_for_card(&self.top().stratum.homes);
+        let mut homes = self.stores_for_card(None, &self.top().stratum.homes);
         homes.retain(|home| home.state == StoreState::Active);
         homes
     }
 
-    fn may_tell_card(&self, login: &StoreSpec) -> bool {
-        suits_cards(login) && self.has_found(Finding::OpensNeighbour, login) == Ok(false)
+    /// A credential that is untried on a neighbour passes only if the card has been told it before.
+    fn may_tell_card(&self, stub: Option<&Stub>, login: &StoreSpec) -> bool {
+        suits_cards(login)
+            && self.has_found(Finding::OpensNeighbour, login) == Ok(false)
+            && (stub.is_some_and(|it| was_told(it, self.space, login))
+                || !self.has_untried_neighbour(login))
     }
 
     /// Those of these stores that a card may know, with this device's own login where that is narrow.
     pub(super) fn stores_for_card<'a>(
         &self,
+        stub: Option<&Stub>,
         stores: impl IntoIterator<Item = &'a StoreId>,
     ) -> Vec<StoreSpec> {
         let describe = |id: &StoreId| {
@@ -131,7 +146,7 @@ impl Space {
                 && self.with(|state| state.strong_login(self.me, &shared).is_none());
             let is_usable = is_narrow || own == shared || !shared.credential.is_empty();
             Some(if is_narrow { own } else { shared })
-                .filter(|it| is_usable && self.may_tell_card(it))
+                .filter(|it| is_usable && self.may_tell_card(stub, it))
         };
         BTreeSet::from_iter(stores).into_iter().filter_map(describe).collect()
     }

@@ -288,8 +288,7 @@ impl Wallet {
         };
         let before = stub.recorded.get(&space);
         let is_told = |store: &&StoreSpec| {
-            // An earlier release did not note what it told.
-            (stub.has(stub.mark_of(store)) || before.is_some() && !stub.has(Mark::Surveyed))
+            was_told(&stub, space, store)
                 && before.is_none_or(|it| !it.withheld.contains(&store.id))
         };
         let told = Vec::from_iter(stores.iter().filter(is_told).cloned());
@@ -299,6 +298,11 @@ impl Wallet {
 
 pub(super) fn hash_of(sheet: &Sheet) -> Hash {
     Hash::of(&encode(sheet))
+}
+
+/// Whether a card has a store's credential. An earlier release did not note what it told.
+pub(super) fn was_told(stub: &Stub, space: SpaceId, store: &StoreSpec) -> bool {
+    stub.has(stub.mark_of(store)) || stub.recorded.contains_key(&space) && !stub.has(Mark::Surveyed)
 }
 
 fn note_told(stub: &mut Stub, sheet: &Sheet) {

@@ -17,6 +17,8 @@ use crate::{
 
 /// How long a trial of this device's credentials stands.
 pub(crate) const RETRIAL_PERIOD: Duration = Duration::from_secs(3600);
+/// How soon one is repeated that leaves a card short.
+pub(crate) const OPEN_TRIAL_PAUSE: Duration = Duration::from_secs(60);
 /// A silent store holds other work up no longer.
 pub(crate) const RETRIAL_PATIENCE: Duration = Duration::from_secs(4);
 
@@ -154,6 +156,22 @@ impl Space {
         Ok(())
     }
 
+    /// Whether a former credential can still list a store, or the shared one if that `is_unused`.
+    async fn can_unused_list(&self, store: &StoreSpec, is_unused: bool) -> Result<bool> {
+        let mut all = self.former_credentials(store);
+        all.extend(is_unused.then(|| store.clone()));
+        // No trial could see a trash appear there, so a card would gain nothing by having these.
+        if all.is_empty() || store.url.starts_with("webdav") {
+            return Ok(false);
+        }
+        for old in &all {
+            if self.allows(old, Power::List).await? {
+                return Ok(true);
+            }
+        }
+        self.require_working(store).await.map(|()| false)
+    }
+
     /// Tries the credentials that this disk has for these stores beside the one that it uses, unless this
     /// run has lately. A card is given only the narrow ones, so it cannot try the rest itself.
     #[boxed]
@@ -174,16 +192,24 @@ impl Space {
                         || self.can_other_undelete(store).await?,
                 )
             };
-            let (can, sorted, noted) = tokio::join!(
+            let (lists, can, sorted, noted) = tokio::join!(
                 biased;
+                self.clock().timeout(RETRIAL_PATIENCE, self.can_unused_list(store, is_unused)),
                 self.clock().timeout(RETRIAL_PATIENCE, trial),
                 self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store)),
                 self.try_on_neighbours(std::slice::from_ref(store))
             );
             noted?;
+            match lists {
+                Some(Ok(true)) => self.record_finding(Finding::UnusedLists, store)?,
+                Some(Ok(false)) => self.forget_finding(Finding::UnusedLists, store)?,
+                _ => {}
+            }
             let Some(Ok::<_, Error>(can)) = can else { return Ok(()) };
             if sorted == Some(Ok(())) {
-                due.lock().insert(store.id, (epoch, now + RETRIAL_PERIOD));
+                let pause =
+                    if lists == Some(Ok(false)) { RETRIAL_PERIOD } else { OPEN_TRIAL_PAUSE };
+                due.lock().insert(store.id, (epoch, now + pause));
             }
             match can {
                 true => self.record_finding(Finding::UnusedUndeletes, store),

@@ -1,7 +1,7 @@
 //! One credential often opens several stores of its server. So it is tried on each of the space's that is
 //! there, and not only on the one that it was given for.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     StoreId,
@@ -9,7 +9,7 @@ use cranny_format::{
 };
 use futures::future::join_all;
 
-use super::holders::RETRIAL_PATIENCE;
+use super::holders::{OPEN_TRIAL_PAUSE, RETRIAL_PATIENCE};
 use crate::{Error, Power, Result, Space, own_logins::Finding, state::State, suits_cards};
 
 impl Space {
@@ -24,8 +24,60 @@ impl Space {
         stores
     }
 
+    fn is_untried_on(&self, store: &StoreSpec, neighbour: &StoreSpec) -> bool {
+        let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
+        ![&*neighbour.credential, ""].contains(&&*store.credential)
+            && self.has_found(Finding::Harmless, &there) != Ok(true)
+    }
+
+    /// Whether a store has a neighbour on which its credential has never been seen to be harmless.
+    pub(crate) fn has_untried_neighbour(&self, store: &StoreSpec) -> bool {
+        self.neighbours(store).iter().any(|it| self.is_untried_on(store, it))
+    }
+
+    /// Gives the credentials that a link or a card could hold their first trial on each neighbour, so that
+    /// a later outage holds neither up. Says when to try again those that are left open.
+    #[boxed]
+    pub(crate) async fn try_new_neighbours(&self, for_card: bool) -> Result<Option<Duration>> {
+        let mut logins = self.stores();
+        logins.retain(|it| match it.state {
+            StoreState::Destroyed => false,
+            state => for_card || state == StoreState::Active && !it.content_only,
+        });
+        if for_card {
+            logins.extend(Vec::from_iter(logins.iter().filter_map(|it| self.own_login(it.id))));
+        }
+        let is_open = |it: &StoreSpec| {
+            self.has_untried_neighbour(it)
+                && self.has_found(Finding::OpensNeighbour, it) != Ok(true)
+        };
+        // What is recorded of a store's shared credential says nothing of an own login.
+        logins.retain(|it| (suits_cards(it) || !self.stores().contains(it)) && is_open(it));
+        let (due, epoch) = (&self.credential_tests.neighbours_due, self.top().id());
+        let trials = logins.iter().map(async |login| {
+            let key = (login.id, login.credential.clone());
+            let is_up = |it: &StoreSpec| self.reach.trouble(it.id).is_none();
+            if due.lock().get(&key).is_some_and(|it| it.0 == epoch && self.now() < it.1)
+                || !self
+                    .neighbours(login)
+                    .iter()
+                    .any(|it| is_up(it) && self.is_untried_on(login, it))
+            {
+                return Ok(());
+            }
+            self.try_briefly(login).await?;
+            due.lock().insert(key, (epoch, self.now() + OPEN_TRIAL_PAUSE));
+            if !is_open(login) {
+                self.reach.wake_duties();
+            }
+            Ok(())
+        });
+        join_all(trials).await.into_iter().collect::<Result<()>>()?;
+        Ok(logins.iter().any(is_open).then_some(OPEN_TRIAL_PAUSE))
+    }
+
     /// Whether a store's credential can list or undelete on one of its neighbours. `None` if that rests on
-    /// what is recorded of one that has the same credential, and is out.
+    /// what is recorded of one that is out: it has the same credential, or has had this one tried before.
     #[boxed]
     pub(super) async fn try_neighbours(&self, store: &StoreSpec) -> Result<Option<bool>> {
         if store.credential.is_empty() {
@@ -33,18 +85,21 @@ impl Space {
         }
         let trials = self.neighbours(store).into_iter().map(|neighbour| async move {
             let works = self.require_working(&neighbour);
-            if neighbour.credential != store.credential {
+            let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
+            if self.is_untried_on(store, &neighbour) {
                 works.await?;
-            } else if !suits_cards(&neighbour) {
+            } else if there == neighbour && !suits_cards(&neighbour) {
                 return Ok(Some(true));
             } else if self.clock().timeout(RETRIAL_PATIENCE, works).await != Some(Ok(())) {
                 return Ok(None);
             }
-            let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
-            Result::Ok(Some(
-                self.allows(&there, Power::List).await?
-                    || self.allows(&there, Power::Undelete).await?,
-            ))
+            let opens = self.allows(&there, Power::List).await?
+                || self.allows(&there, Power::Undelete).await?;
+            match opens {
+                true => self.forget_finding(Finding::Harmless, &there)?,
+                false => self.record_finding(Finding::Harmless, &there)?,
+            }
+            Result::Ok(Some(opens))
         });
         let answers = join_all(Vec::from_iter(trials)).await;
         if answers.contains(&Ok(Some(true))) {
@@ -73,13 +128,14 @@ impl Space {
             logins.extend([shared.with_own(&self.reach.env.own_credentials), shared]);
         }
         logins.dedup();
-        let trials = logins.iter().map(async |login| {
-            match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login)).await {
-                Some(Err(error @ Error::Disk(_))) => Err(error),
-                _ => Ok(()),
-            }
-        });
-        join_all(trials).await.into_iter().collect()
+        join_all(logins.iter().map(|it| self.try_briefly(it))).await.into_iter().collect()
+    }
+
+    async fn try_briefly(&self, login: &StoreSpec) -> Result<()> {
+        match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login)).await {
+            Some(Err(error @ Error::Disk(_))) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Whether the present credential of one of these other stores can undelete on `store`.

@@ -117,7 +117,10 @@ impl Reach {
     async fn serves_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<bool> {
         let place = ticket.departure();
         let get = || self.get(home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-        Ok(self.promptly(home, get).await?.is_some_and(|it| place.open::<u8>(it).is_ok()))
+        let Some(found) = self.promptly(home, get).await? else { return Ok(false) };
+        // Earlier releases left only the flag, on any place. But a sole home had just served the pickup.
+        let is_flag = ticket.homes.len() == 1 && place.open::<()>(found.clone()).is_ok();
+        Ok(is_flag || place.open::<u8>(found).is_ok())
     }
 
     /// Fails unless a home is a place in which this device has left its farewell.

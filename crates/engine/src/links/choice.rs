@@ -10,7 +10,7 @@ use cranny_format::{
     pin::{Pin, Rank},
 };
 
-use super::{Kept, shown::Heirs};
+use super::{Kept, SMALL_BYTES_MAX, shown::Heirs};
 use crate::{
     LinkInfo, LinkStage, Result, Revision, Showing, Space, VersionRef,
     databases::{bond_in, is_paged},
@@ -81,6 +81,15 @@ impl Space {
             }
             Some(file) => Some(file.version),
         })
+    }
+
+    /// Whether a link's file is deleted, or a small one has replaced the large one of this size. Any
+    /// other save waits its turn, or a file that is often saved would never show.
+    pub(super) fn is_taken_down(&self, kept: &Kept, size: u64) -> Result<bool> {
+        let Some(path) = kept.followed() else { return Ok(self.deletion_of(kept)?.is_some()) };
+        let Some(now) = self.file_at(path)? else { return Ok(true) };
+        let is_small = now.file.is_some_and(|it| it.size <= SMALL_BYTES_MAX);
+        Ok(size > SMALL_BYTES_MAX && is_small && !self.needs_log(&now)?)
     }
 
     /// The version that deleted a link's file. The other side of a conflict does not keep the link open.

@@ -66,7 +66,7 @@ impl Space {
         if kept.followed().is_none() && self.is_disputed(version)? {
             return self.give_link_up(kept.id);
         }
-        let put = self.put_edition(&ticket, version).await;
+        let put = self.put_edition_for(Some(kept), &ticket, version).await;
         if put == Err(Obstacle::NoLender.error()) {
             self.withdraw_edition(kept, &ticket, version).await?;
         }
@@ -76,6 +76,17 @@ impl Space {
     /// Has a link show a version: puts its parts, then the head that lists them, and deletes all others.
     #[boxed]
     pub(super) async fn put_edition(&self, ticket: &Ticket, version: VersionRef) -> Result<()> {
+        self.put_edition_for(None, ticket, version).await
+    }
+
+    /// The same. If that `renews` a link, it stops once the file is taken down, and leaves the link `unswept`.
+    #[boxed]
+    async fn put_edition_for(
+        &self,
+        renews: Option<&Kept>,
+        ticket: &Ticket,
+        version: VersionRef,
+    ) -> Result<()> {
         let (id, key) = (ticket.link_signer().id(), ticket.link_key());
         // A queued version or pin can be lost with this disk, and other keepers would wait for it for ever.
         self.flush().await?;
@@ -114,6 +125,7 @@ impl Space {
         self.clear_removed_stores(ticket).await?;
         let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
+        let size = content.as_ref().map_or(0, Content::size);
         let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
         while let Some(batch) = batches.next() {
             let offset = (hashes.len() * LINK_PART_BYTES + pending.len()) as u64;
@@ -127,6 +139,10 @@ impl Space {
                     .await?;
                 if !is_first {
                     self.require_not_overtaken(ticket, number, version).await?;
+                }
+                // Only between puts: one that is cut short could land after the next edition's sweep.
+                if renews.map_or(Ok(false), |kept| self.is_taken_down(kept, size))? {
+                    return Ok(());
                 }
             }
         }

@@ -186,6 +186,10 @@ impl Space {
 
     async fn clear_shares(&self, store: StoreId, shares: Vec<(StoreId, Name)>) -> Result<()> {
         self.confirm_own_powers([store].into(), &[Power::Undelete], Traffic::Move).await?;
+        // Where a store is known to undelete, its shares are purged for every credential.
+        if self.reach.spec(store).is_some_and(|it| !it.can_undelete) {
+            self.require_neighbours_harmless(store, &[Power::Undelete]).await?;
+        }
         let deletions =
             shares.iter().map(|(_, name)| self.reach.erase(store, *name, Traffic::Move));
         try_concurrently(PICKUPS_AT_ONCE, deletions).await?;

@@ -41,6 +41,11 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     }
     let are_all_open = sessions.iter().all(Result::is_ok);
     let sessions = Vec::from_iter(sessions.into_iter().flatten());
+    for space in sessions.iter().map(|it| &it.space) {
+        let stores = space.stores();
+        let tried = space.try_on_neighbours(&stores);
+        cx.showing(|| Progress::TryingStores, tried).await?;
+    }
     let (stores, silent) = match args.stores.is_empty() {
         true => home_stores(&sessions, cx).await?,
         false => (chosen_stores(&args.stores, cx).await?, Vec::new()),
@@ -124,11 +129,6 @@ async fn home_stores(
     sessions: &[Session],
     cx: &Context,
 ) -> Result<(Vec<StoreSpec>, Vec<String>), Failure> {
-    for space in sessions.iter().map(|it| &it.space) {
-        let stores = space.stores();
-        let tried = space.try_on_neighbours(&stores);
-        cx.showing(|| Progress::TryingStores, tried).await.map_err(anyhow::Error::from)?;
-    }
     let mut choices = Vec::from_iter(sessions.iter().map(|it| it.space.homes_for_card()));
     let remote =
         |homes: &[StoreSpec]| homes.iter().filter(|it| !it.url.starts_with("file:")).count();
@@ -164,6 +164,18 @@ async fn chosen_stores(urls: &[String], cx: &Context) -> Result<Vec<StoreSpec>> 
             strong.url
         );
         return Err(Failure::error(why).hint("Give one that can only put, get and delete.").into());
+    }
+    let outside = cx.device().options().outside();
+    for store in &stores {
+        let trial = cx.retry(|| outside.opens_any(store, &in_use));
+        if cx.showing(|| Progress::TryingStores, trial).await? {
+            let why = format!(
+                "a card carries its stores' credentials, and that of {} can list or undelete on a \
+                 space's store of the same server",
+                store.url
+            );
+            return Err(Failure::error(why).hint("Give one that reaches no other store.").into());
+        }
     }
     Ok(stores)
 }
