@@ -104,8 +104,10 @@ impl Session {
     pub fn dismiss(&self, notices: &[Notice]) -> Result<()> {
         let Some(mut checked) = self.note::<Checked>(Note::Checked)? else { return Ok(()) };
         for Notice { device, cause } in notices {
-            if matches!(cause, Cause::RevokedBefore(_) | Cause::Unconfirmed) {
-                self.space.keep_device(device.id)?;
+            match cause {
+                Cause::RevokedBefore(_) => self.space.keep_device(device.id)?,
+                Cause::Unconfirmed => self.space.waive_own_questions(|id| id == device.id)?,
+                _ => {}
             }
             checked.known.insert(device.id);
             checked.staying.extend(matches!(cause, Cause::RevokedFrom(_)).then_some(device.id));

@@ -114,7 +114,7 @@ impl Space {
         self.with(|state| state.open_questions().collect())
     }
 
-    /// Takes the user's word that a questioned device belongs in the space.
+    /// Takes the user's word that a questioned device belongs in the space, whoever knows it as revoked.
     pub fn keep_device(&self, device: DeviceId) -> Result<()> {
         let is_open = self.with(|state| state.open_questions().any(|(id, _)| id == device));
         self.edit_misgivings(|it| {
@@ -123,9 +123,10 @@ impl Space {
         })
     }
 
-    /// Drops what this device's own recovery has asked. That is no word on a revocation that another knows of.
-    pub fn waive_own_questions(&self) -> Result<()> {
-        self.edit_misgivings(|it| it.questioned.retain(|_, witness| *witness != self.me))
+    /// Drops what this device's own recovery has asked about the admins that `stay`. That is no word on a
+    /// revocation that another knows of.
+    pub fn waive_own_questions(&self, stay: impl Fn(DeviceId) -> bool) -> Result<()> {
+        self.edit_misgivings(|it| it.questioned.retain(|id, by| *by != self.me || !stay(*id)))
     }
 
     /// Has the kit leave the device that it lets in what it put as its own grant of this number.

@@ -175,7 +175,7 @@ async fn may_miss_an_earlier_use(kit: &Kit, obstacle: &Obstacle, cx: &Context) -
 /// Asks which of the other admins stay, and cuts the rest off before anything is saved.
 async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
     if cx.has_yes_to_all() {
-        session.space.waive_own_questions()?;
+        session.space.waive_own_questions(|_| true)?;
     }
     let mut going = Vec::new();
     for admin in session.other_admins().iter().filter(|_| cx.will_ask()) {
@@ -183,7 +183,7 @@ async fn review_admins(session: &Session, cx: &Context) -> Result<()> {
         let question =
             Confirmation::AdminStays(Box::new(describe::dated_device(admin, &session.space)));
         match cx.is_told_yes(question).await? {
-            true => session.space.keep_device(admin.id)?,
+            true => session.space.waive_own_questions(|id| id == admin.id)?,
             false => going.push(admin.id),
         }
     }
