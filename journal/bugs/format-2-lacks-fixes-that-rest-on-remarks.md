@@ -18,7 +18,7 @@ That an invite is spent is a signed remark, so format 2 has an unsigned kind for
 Keeping each finding on one device was the other choice, and would have left the others' `done` false.
 
 **Cost.** A remark takes about four times its size, and holdings are never forgotten. Older programs check no role, so a demoted
-admin's word counts. As in format 3, updated devices show `cut off` until an updated admin has made its look.
+admin's word counts [if they archive it](demoted-admins-wrapped-word-counts.md). As in format 3, updated devices show `cut off` until an updated admin has made its look.
 Signed remarks still need `cranny upgrade`: [the list](../../docs/security.md#spaces-of-format-2).
 
 **Tests.** The cases `format-2-*`. `format-2-remarks-are-passed-over-by-earlier-releases` runs both earlier releases beside this one.

@@ -8,6 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use cranny_format::{
     DeviceId, DocPath, Format, Hash, StoreId, decode, encode,
+    enrolment::Role,
     manifest::Fact,
     remark::{Keep, RawRemark},
 };
@@ -86,7 +87,8 @@ impl State {
         Ok(())
     }
 
-    /// Lets those count whose authors are now known to have had the role for them.
+    /// Lets those count whose authors are now known to have had the role for them. An archive does not say
+    /// when, so those that came too late are withheld as their manifests are read.
     pub(super) fn credit_wrapped(&mut self) {
         let claims = self.remarks.claims().filter(|(author, role)| self.ever_was(*author, *role));
         Vec::from_iter(claims).into_iter().for_each(|claim| self.remarks.credit(claim));
@@ -96,6 +98,17 @@ impl State {
         for (sequence, time, remark) in assemble(paths) {
             self.remarks.claim(Origin { author, sequence, time, seen_at: 0 }, remark);
         }
+    }
+}
+
+/// The role that it takes to state these holdings. Stray pieces may be those of any remark.
+pub(super) fn role_needed(paths: &[Option<DocPath>]) -> Role {
+    if paths.iter().all(|path| piece_at(path).is_none()) {
+        return Role::ReadOnly;
+    }
+    match &assemble(paths.iter().cloned())[..] {
+        [whole] if pieces(whole) == paths => whole.2.kind.role,
+        _ => Role::Admin,
     }
 }
 
@@ -148,7 +161,7 @@ fn rows_of(author: DeviceId, start_of_seal: &str) -> Key {
 
 #[cfg(test)]
 mod tests {
-    use cranny_format::{enrolment::Role, remark::Kind};
+    use cranny_format::remark::Kind;
 
     use super::*;
 
@@ -170,6 +183,16 @@ mod tests {
             paths.remove(paths.len() / 2);
             assert_eq!(assemble(paths), []);
         }
+    }
+
+    #[test]
+    fn only_an_admin_may_state_pieces_that_make_no_lesser_remark() {
+        let mut gap = wrapped(213, 100);
+        gap.2.kind.role = Role::ReadOnly;
+        let (lesser, admins) = (pieces(&gap), pieces(&wrapped(KINDS[0], 100)));
+        assert_eq!([&lesser[..], &[None]].map(role_needed), [Role::ReadOnly; 2]);
+        let mixed = [&lesser[..], &admins[..1]].concat();
+        assert_eq!([&admins[..], &admins[1..], &mixed].map(role_needed), [Role::Admin; 3]);
     }
 
     #[test]

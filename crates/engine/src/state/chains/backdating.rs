@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::{ManifestRow, Verified};
 use crate::{
     Db, Result, VersionRef,
-    state::{State, Update, catalogue::VersionRow},
+    state::{State, Update, catalogue::VersionRow, wrapped},
     tables::{self, Table},
 };
 
@@ -170,6 +170,11 @@ impl State {
                 Fact::Version(it) if it.id.names(manifest.author).is_none() => {
                     self.is_of_format_1(manifest.epoch)
                 }
+                // Older programs take the manifest, so it cannot be refused as one with such a remark is.
+                Fact::Holds(paths) => match is_reduced {
+                    true => wrapped::role_needed(paths) < Role::Admin,
+                    false => wrapped::role_needed(paths) <= self.role_in(manifest, manifest.epoch),
+                },
                 _ if !is_reduced => true,
                 // Records prove themselves.
                 Fact::Decided(_) => true,
@@ -185,6 +190,7 @@ impl State {
         if !facts.is_empty() {
             update.rare.push(match is_reduced {
                 true => "withheld what a demoted device had dated back",
+                false if matches!(facts[0], Fact::Holds(_)) => "withheld a wrapped remark",
                 false => "ignored a version under another device's id",
             });
             let withheld = Withheld { facts: facts.clone() };

@@ -3,16 +3,18 @@
 use cranny_engine::VersionRef;
 use cranny_engine::Warning;
 use cranny_format::{
-    VersionId,
+    Format, VersionId,
     document::{UploadId, Version},
     enrolment::Role,
     epoch::EpochId,
     manifest::{Fact, Manifest},
+    remark::{Keep, Kind, Remark},
 };
-use cranny_sim::{Cluster, Node};
+use cranny_sim::{Cluster, Node, Setup, simulate};
+use serde::{Deserialize, Serialize};
 
-use super::{Forger, last_upload, revoke_stolen, rng, spare_keys, theft};
-use crate::script::{agree, epoch, revoke, secs, team};
+use super::{Forger, last, last_upload, revoke_stolen, rng, spare_keys, theft};
+use crate::script::{agree, epoch, revoke, secs, seeds, setup, team};
 
 struct Scene<'a> {
     admin: Node,
@@ -197,6 +199,48 @@ fn what_only_a_read_only_device_was_shown_reaches_all_once_its_author_is_revoked
             assert_eq!(admin.space().heads(), reader.space().heads());
             assert_eq!(admin.entry("plan").is_some(), reader.entry("plan").is_some());
             assert!(!disputes(&reader));
+        });
+    }
+}
+
+/// Of the kind in which an admin tells of a full look.
+#[derive(Serialize, Deserialize)]
+struct Look;
+
+impl Remark for Look {
+    const KIND: Kind = Kind::new(210, Role::Admin, Keep::Latest);
+    type Subject = ();
+
+    fn subject(&self) {}
+}
+
+#[test]
+fn in_format_2_a_demoted_admins_wrapped_word_does_not_count() {
+    for (seed, is_dated_back) in seeds(2).flat_map(|seed| [(seed, false), (seed, true)]) {
+        simulate(seed, async |world| {
+            let cluster = &Cluster::create(&world, Setup { format: Format::Two, ..setup() }).await;
+            let mut scene = demote(cluster, [Role::Admin, Role::Writer], true).await;
+            let admin = scene.admin.clone();
+            admin.call(async |space| space.remark(&Look).await).await.unwrap();
+            world.sleep(secs(1)).await;
+            let pieces = last(cluster, &admin).unverified().unwrap().facts.remove(0);
+            assert!(matches!(pieces, Fact::Holds(_)));
+            let written = scene.forger.next.sequence;
+            match is_dated_back {
+                true => scene.backdate(pieces).await,
+                false => scene.forger.append(vec![pieces], Vec::new()).await,
+            }
+            admin.sync().await.unwrap();
+            assert!(admin.space().heads()[&scene.demoted.id()] >= written);
+            let authors = |node: &Node| {
+                let said = node.space().remarks_about::<Look>(&());
+                Vec::from_iter(said.iter().map(|it| it.author))
+            };
+            assert_eq!(authors(&admin), [admin.id()]);
+            revoke_stolen(&admin, &scene.demoted).await;
+            let newcomer = cluster.join_mine(&admin, Role::Writer).await;
+            newcomer.sync().await.unwrap();
+            assert_eq!(authors(&newcomer), [admin.id()]);
         });
     }
 }
