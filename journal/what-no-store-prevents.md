@@ -44,7 +44,7 @@ bring about alone, a thief can.
 | removes the admin that removes it | Swap the two names. A rule that picks a side picks the thief in one of the two. | `the_kit_is_asked_for_when_a_revoked_admin_had_demoted_the_only_other` |
 | upgrades the space | An admin has, and older programs must stop. | |
 | adds a store that keeps what it deletes | The store is honest, and answers alike. It keeps only what the thief could have fetched. | |
-| dates an accomplice back, before any remaining device has seen it | That device was let in then. | `limit_a_later_admin_spares_an_accomplice_that_a_stolen_admin_has_dated_back` |
+| dates an accomplice back, before any remaining device has seen it | That device was let in then. So [`done` asks a person](bugs/later-admin-spares-a-backdated-accomplice.md). | `a_later_admin_asks_about_an_accomplice_that_a_stolen_admin_has_dated_back` |
 | puts its request over that of an invite's first user | The first never asked. A second place would not help, since the code names it too. | `limit_a_changed_program_with_a_leaked_invite_puts_its_request_over_the_first` |
 | erases a sponsor's word, or papers, that nobody has read | A stolen admin made that device up. An admin that is off may have the papers, so it is waited for. | `admins_that_all_lack_a_devices_papers_go_on_without_it` |
 | appoints an admin and keeps the warden key from it | None is needed: nobody else that runs has the key. | `an_admin_that_was_denied_the_warden_key_reports_nothing_until_the_kit_has_cut_off` |

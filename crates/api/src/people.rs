@@ -83,6 +83,8 @@ pub enum Cause {
     RevokedBefore(Text),
     /// It was an admin when the kit let this device in, and the user has not said that it stays.
     Unconfirmed,
+    /// This lost admin let it in, and only that one's word says that this was before its loss.
+    Undated(Text),
     /// The space at this folder has revoked it.
     RevokedFrom(LocalPath),
     /// The recovery kit let it in.

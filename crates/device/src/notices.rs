@@ -33,6 +33,8 @@ pub enum Cause {
     RevokedBefore(DeviceId),
     /// It was an admin when the kit let this device in, and the user has not said that it stays.
     Unconfirmed,
+    /// This lost admin let it in, and only that one's word says that this was before its loss.
+    Undated(DeviceId),
     /// The space at this folder has revoked it.
     RevokedFrom(PathBuf),
     /// The recovery kit let it in.
@@ -74,7 +76,12 @@ impl Session {
             let cause = if is_own { Cause::Unconfirmed } else { Cause::RevokedBefore(witness) };
             Some(Notice { device, cause })
         });
+        let undated = self.space.undated_devices().into_iter().filter_map(|(id, lost)| {
+            let device = roster.iter().find(|it| it.id == id)?.clone();
+            Some(Notice { device, cause: Cause::Undated(lost) })
+        });
         Ok(questioned
+            .chain(undated)
             .chain(notices(&roster, self.space.device(), &checked, &elsewhere, now))
             .collect())
     }
@@ -84,6 +91,7 @@ impl Session {
         Ok((
             self.space.roster_stamp(),
             self.space.questioned_devices(),
+            self.space.undated_devices(),
             self.revoked_elsewhere()?,
             self.home().read(|file| file.slots.len())?,
         ))
@@ -107,6 +115,7 @@ impl Session {
             match cause {
                 Cause::RevokedBefore(_) => self.space.keep_device(device.id)?,
                 Cause::Unconfirmed => self.space.waive_own_questions(|id| id == device.id)?,
+                Cause::Undated(_) => self.space.know_device(device.id)?,
                 _ => {}
             }
             checked.known.insert(device.id);

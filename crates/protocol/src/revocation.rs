@@ -46,6 +46,8 @@ pub struct Evidence {
     pub has_undecided: bool,
     /// Whether it let in other people's devices after it was lost, and they are still in.
     pub has_strangers: bool,
+    /// Whether it let in devices that stay on its own word for when, and that the user has yet to look over.
+    pub has_undated: bool,
     /// A store that has gone back to a backup, and is not swept yet.
     pub restored: Option<RestoredStore>,
     /// A store whose deletions prove nothing.
@@ -238,6 +240,8 @@ pub enum Blocker {
     Undecided,
     /// An admin's revocation of the strangers that it let in.
     Strangers,
+    /// The user's word on the devices that only the lost one dates, when nothing else is left.
+    Undated,
     /// The last home stores' confirmation of the cut-off.
     LastShares,
     /// The cancellation of a credential.
@@ -289,8 +293,8 @@ impl Evidence {
         // No link ends on a store that may be another place.
         let is_blank = self.suspect.as_ref().is_some_and(|it| it.fault == Fault::Blank);
         let work = self.work_left().filter(|it| !(is_blank && *it == Blocker::Links));
-        let Some(blocker) = work.or_else(|| credential(Stage::Done)).or(suspect).or_else(absent)
-        else {
+        let blocker = work.or_else(|| credential(Stage::Done)).or(suspect).or_else(absent);
+        let Some(blocker) = blocker.or(self.has_undated.then_some(Blocker::Undated)) else {
             return Verdict::Done(Done(()));
         };
         // A pickup that no ticket leads to opens nothing only once the old keys do not.
@@ -391,6 +395,7 @@ impl fmt::Display for Blocker {
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost; if it let in every admin that is left, run `cranny recover` with the recovery kit and revoke it there",
+            Self::Undated => "you to look over the devices that it let in, because this device came later and a thief can date one back; revoke any that you do not know, then run `cranny devices --checked`",
             Self::LastShares => "every store to confirm the deletion of the device's keys",
             Self::Witnesses(all) => {
                 let mut named = Vec::from_iter(all.iter().take(NAMED_MAX).map(Witness::to_string));
@@ -459,6 +464,7 @@ mod tests {
             has_admin: true,
             has_undecided: false,
             has_strangers: false,
+            has_undated: false,
             restored: None,
             suspect: None,
             credential: None,

@@ -54,6 +54,7 @@ pub fn cause_name(cause: &Cause) -> &'static str {
     match cause {
         Cause::RevokedBefore(_) => "revoked-before",
         Cause::Unconfirmed => "unconfirmed",
+        Cause::Undated(_) => "undated",
         Cause::RevokedFrom(_) => "revoked-elsewhere",
         Cause::Recovered => "recovered",
         Cause::LetInBy(_) => "new-device",
@@ -71,6 +72,9 @@ pub fn notice(Notice { device, cause }: &Notice) -> String {
             format!(
                 "{name} ({role}) is from before the recovery, and you have not said that it stays."
             )
+        }
+        Cause::Undated(lost) => {
+            format!("{lost} let in {name} ({role}) {when}, by a date that its thief can forge.")
         }
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {folder}, and is STILL IN this space.")

@@ -76,6 +76,7 @@ impl State {
             suspect: self.suspect_store(devices),
             has_undecided: !self.undecided(lost).is_empty(),
             has_strangers: !self.strangers(lost).is_empty() || self.has_lost_reach(lost),
+            has_undated: false,
             credential: self.outstanding_credentials(devices).first().map(Into::into),
             absent: self.absent_witnesses(devices, wall),
         }
@@ -90,6 +91,7 @@ impl Space {
         for (target, id) in evidence.targets.iter_mut().zip(&devices) {
             target.keys.holds_resurfaced |= self.has_left_a_record_for(state, *id);
         }
+        evidence.has_undated = !self.undated_of(state, device).is_empty();
         let verdict = evidence.judge();
 
         let (mut cut_offs, mut duties) = (self.revoker.cut_off_troubles(), self.duties.troubles());

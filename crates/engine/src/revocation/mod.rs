@@ -28,6 +28,7 @@ mod share;
 mod sleepers;
 mod third_home;
 mod turns;
+mod undated;
 mod vacate;
 mod witnesses;
 

@@ -47,6 +47,7 @@ export const noticeWords = ({ device, cause }) => {
     RevokedBefore: (witness) => `${witness} knows ${name} as revoked, and it is still in this space.`,
     RevokedFrom: (folder) => `${name} is revoked from ${folder}, and is still in this space.`,
     Unconfirmed: () => `${name} is from before the recovery, and you have not said that it stays.`,
+    Undated: (lost) => `${lost} let in ${name} ${enrolled(device)}, by a date that its thief can forge.`,
   });
 };
 

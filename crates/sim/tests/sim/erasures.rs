@@ -1,7 +1,7 @@
 //! What `cut off` and `done` say once a thief has erased records, and what no answer can cover.
 
 use cranny_crack::Loot;
-use cranny_engine::{Matter, Stage, WitnessId};
+use cranny_engine::{Blocker, Matter, Stage, WitnessId};
 use cranny_format::{Name, enrolment::Role::*, keys::DeviceKeys};
 use cranny_sim::{Action, Cluster, Node, Verb, simulate};
 
@@ -256,7 +256,7 @@ fn limit_a_changed_program_with_a_leaked_invite_puts_its_request_over_the_first(
 }
 
 #[test]
-fn limit_a_later_admin_spares_an_accomplice_that_a_stolen_admin_has_dated_back() {
+fn a_later_admin_asks_about_an_accomplice_that_a_stolen_admin_has_dated_back() {
     theft(async |cluster| {
         let (stolen, []) = team(cluster, []).await;
         cluster.world().sleep(secs(1200)).await;
@@ -269,8 +269,12 @@ fn limit_a_later_admin_spares_an_accomplice_that_a_stolen_admin_has_dated_back()
         stolen.go_away();
         let heir = recover(cluster).await;
         heir.revoke_all(std::slice::from_ref(&stolen), Some(since)).await.unwrap();
-        heir.reach(&stolen, Stage::Done).await;
-        assert!(heir.space().devices().iter().any(|it| it.id == accomplice.id() && !it.revoked));
+        cluster.world().sleep(secs(300)).await;
+        let awaited = heir.space().revocation(stolen.id()).unwrap().waiting_for;
+        assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::Undated));
+        assert_eq!(heir.space().undated_devices(), [(accomplice.id(), stolen.id())]);
+        revoke(&heir, &accomplice).await;
+        assert_eq!(heir.stage(&stolen), Some(Stage::Done));
     });
 }
 

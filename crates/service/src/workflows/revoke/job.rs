@@ -82,6 +82,8 @@ pub struct Standing {
     /// Whether the stores have refused the request, so that only this device knows of it.
     pub is_untold: bool,
     pub undecided: Vec<people::Device>,
+    /// Whether all that is left is the user's look at the devices that stay.
+    pub awaits_a_look: bool,
     pub absent: Vec<Witness>,
     /// What the user can do about those, once nothing else is left.
     pub absent_steps: Vec<String>,
@@ -252,6 +254,7 @@ impl<'a> Job<'a> {
             left_out: known.left_out.as_ref().map(words::safe),
             is_untold: false,
             undecided: Vec::new(),
+            awaits_a_look: false,
             absent: Vec::new(),
             absent_steps: Vec::new(),
             steps: Vec::new(),
@@ -303,6 +306,10 @@ impl Standing {
         let awaited = revocations.iter().filter_map(|it| it.waiting_for.as_ref());
         let awaits = |blocker| awaited.clone().any(|it| it.blocker == blocker);
         self.is_untold = awaits(Blocker::Statement);
+        self.awaits_a_look = known.complete
+            && !known.is_waiving
+            && awaits(Blocker::Undated)
+            && awaited.clone().all(|it| it.blocker == Blocker::Undated);
         self.stuck |= awaits(Blocker::Authority);
         if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
             self.bytes_left = Some(moving.bytes_left);

@@ -130,7 +130,7 @@ async fn narrate(
                 cx.reply(Reply::HeldUp { folder: space.folder.clone(), why: Text::of(why) });
             }
         }
-        if short.clone().all(|space| space.stuck) {
+        if short.clone().all(|space| space.stuck || space.awaits_a_look) {
             return Ok(short.next().is_none() && is_whole);
         }
         let is_cut_off = now.iter().all(|space| space.stuck || space.stage > Stage::Pending);
@@ -254,6 +254,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &Text) -> Failure {
             "It let other devices in lately. Run this again with --since WHEN; `--since now` keeps them all."
         }
         _ if !for_absent.is_empty() => &for_absent,
+        _ if short.iter().any(|space| space.awaits_a_look) => "It is cut off. `cranny devices` names the devices to look over.",
         _ => "It is cut off. To follow the rest, run this again, or leave `cranny run` running.",
     })
 }
