@@ -209,9 +209,11 @@ struct Look;
 
 impl Remark for Look {
     const KIND: Kind = Kind::new(210, Role::Admin, Keep::Latest);
-    type Subject = ();
+    type Subject = u8;
 
-    fn subject(&self) {}
+    fn subject(&self) -> u8 {
+        7
+    }
 }
 
 #[test]
@@ -233,7 +235,7 @@ fn in_format_2_a_demoted_admins_wrapped_word_does_not_count() {
             admin.sync().await.unwrap();
             assert!(admin.space().heads()[&scene.demoted.id()] >= written);
             let authors = |node: &Node| {
-                let said = node.space().remarks_about::<Look>(&());
+                let said = node.space().remarks_about::<Look>(&7);
                 Vec::from_iter(said.iter().map(|it| it.author))
             };
             assert_eq!(authors(&admin), [admin.id()]);
