@@ -11,7 +11,6 @@ within a minute, or within an hour from the same process, the unseen version com
 
 **Cost.** One new kind of row in the spool. Such a copy is a document of its own, so `status` lists no conflict. A file that is removed with no version read, or by Git, still goes for good.
 
-**What is left.** A longer halt makes the very requests of a removal on purpose and a later new file. Any bound fails one of the two, and with none a deleted file would come back whenever its name
-is used again. [A case](../../tests/cases/script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.py) shows that.
+**What was left.** [Longer halts, and more files](script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.md).
 
 **Test.** [`save-that-halts-for-long-in-a-mount-deletes-unseen-work`](../../tests/cases/save-that-halts-for-long-in-a-mount-deletes-unseen-work.py).

@@ -37,6 +37,8 @@ pub enum Key {
     Written,
     /// The latest of each [`Departure`].
     Departures,
+    /// A [`Departure`] that has removed a path's file, and no longer fits among those.
+    Removal(DocPath),
 }
 
 /// A version that a program has moved or removed unseen, perhaps as the first step of a save.

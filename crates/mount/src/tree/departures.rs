@@ -8,7 +8,7 @@ use std::time::Duration;
 use cranny_engine::Revision;
 use cranny_format::DocPath;
 
-use super::{Ino, Node, Tree, plain};
+use super::{Ino, Node, Tree, plain, sight::doc};
 use crate::{
     error::Result,
     programs::Program,
@@ -18,7 +18,8 @@ use crate::{
     },
 };
 
-/// The longest gap between the steps of a save that several programs make, as a script does.
+/// The longest usual gap between the steps of a save that several programs make, as a script does.
+/// After that the unseen version is still kept, but the new file is a document of its own.
 const SCRIPT_GAP_MAX: Duration = Duration::from_secs(60);
 
 /// The same within one process.
@@ -48,13 +49,31 @@ impl Departure {
         let is_same = self.by == program && program.is_process();
         self.at.abs_diff(now) < if is_same { PROCESS_GAP_MAX } else { SCRIPT_GAP_MAX }
     }
+
+    /// Whether a program that knows only the version `start` of a `victim` may be going on with this.
+    fn leads_to(&self, victim: &Base, start: &Base, program: Program, now: Duration) -> bool {
+        self.victim.hash == victim.hash
+            && (self.is_recent(program, now)
+                || start.hash.is_some() && doc(&self.victim) == doc(victim))
+    }
+
+    /// Whether its version is gone, and its path still waits for a file.
+    fn is_open_removal(&self) -> bool {
+        self.is_removed && !self.is_replaced
+    }
 }
 
 impl Tree {
     /// Notes that a program, which knows only the version `start`, is taking a path's file away.
-    pub(super) fn note_departure(&mut self, path: &DocPath, start: &Base, by: Program, ends: bool) {
+    pub(super) fn note_departure(
+        &mut self,
+        path: &DocPath,
+        start: &Base,
+        by: Program,
+        ends: bool,
+    ) -> Result<()> {
         let (victim, at) = (self.basis(path), self.runtime.wall());
-        let is_it = |it: &&mut Departure| it.victim.hash == victim.hash && it.is_recent(by, at);
+        let is_it = |it: &&mut Departure| it.leads_to(&victim, start, by, at);
         let (mut has_moved, mut is_backup) = (false, false);
         for earlier in self.departures.iter_mut().filter(is_it) {
             is_backup |= earlier.is_replaced && !earlier.is_removed
@@ -66,8 +85,9 @@ impl Tree {
         let was_read = start.hash.is_some();
         let may_begin_save = !by.is_searcher() && (!ends || was_read && !is_backup);
         if may_begin_save {
-            self.departures.retain(|it| it.from != *path && it.at.abs_diff(at) < PROCESS_GAP_MAX);
-            self.departures.drain(..self.departures.len().saturating_sub(KEPT_MAX));
+            self.find_departure(path)?;
+            self.departures.retain(|it| it.from != *path);
+            self.shelve_departures()?;
             let (from, is_removed, is_replaced) = (path.clone(), ends, false);
             self.departures.push(Departure { from, victim, by, at, is_removed, is_replaced });
         }
@@ -75,23 +95,60 @@ impl Tree {
         if may_begin_save && was_read || has_moved {
             self.store_departures();
         }
+        Ok(())
     }
 
-    /// Notes that a program is removing a file that it knows. An earlier removal there began no save.
-    pub(super) fn forget_removal(&mut self, path: &DocPath) {
-        let is_over = |it: &mut Departure| it.from == *path && it.is_removed && !it.is_replaced;
-        if self.departures.extract_if(.., is_over).count() > 0 {
+    /// Keeps the list short. A removal that leaves it gets a row of its own.
+    fn shelve_departures(&mut self) -> Result<()> {
+        let (excess, mut note) = (self.departures.len().saturating_sub(KEPT_MAX), Note::default());
+        for it in self.departures[..excess].iter().filter(|it| it.is_open_removal()) {
+            note.set(Key::Removal(it.from.clone()), Some(it));
+        }
+        self.spool.write_through(note).map(|()| drop(self.departures.drain(..excess)))
+    }
+
+    /// Where the list has the departure from a path to which no file has come since.
+    fn find_departure(&mut self, path: &DocPath) -> Result<Option<usize>> {
+        let (key, mut note) = (Key::Removal(path.clone()), Note::default());
+        if let Some(shelved) = self.spool.get(&key)? {
+            self.shelve_departures()?;
+            self.departures.retain(|it| it.from != *path);
+            self.departures.push(shelved);
+            self.store_departures();
+            note.remove(key);
+            self.spool.write_through(note)?;
+        }
+        Ok(self.departures.iter().position(|it| it.from == *path && !it.is_replaced))
+    }
+
+    /// Notes that a program is changing a file that it knows. An earlier removal there began no save.
+    pub(super) fn forget_removal(&mut self, path: &DocPath) -> Result<()> {
+        if let Some(at) = self.find_departure(path)?.filter(|at| self.departures[*at].is_removed) {
+            self.departures.remove(at);
             self.store_departures();
         }
+        Ok(())
     }
 
-    /// Notes that a program is about to put a file at an empty path.
+    /// Whether a path has a file that only slid there, and that a program does not mean to replace: the
+    /// other side of a conflict takes a name that has come free.
+    fn is_stopgap(&self, path: &DocPath, program: Program) -> Result<bool> {
+        let Some(Node { file: Some(file), origin, .. }) = self.node_at(path) else {
+            return Ok(false);
+        };
+        let saved = origin.versions.first().map(|it| self.space.revision(*it)).transpose()?;
+        let is_own = saved.flatten().is_some_and(|it| it.author == self.space.device());
+        Ok(is_own && !file.readers.contains(&program) || self.start_for(program, path)?.is_some())
+    }
+
+    /// Notes that a program is about to put a file at a path, or to write the one there.
     pub(super) fn resume_save(&mut self, path: &DocPath, program: Program) -> Result<Resumed> {
-        let now = self.runtime.wall();
-        let is_it =
-            |it: &Departure| it.from == *path && !it.is_replaced && it.is_recent(program, now);
-        let at = self.departures.iter().position(is_it).filter(|_| !self.names.contains_key(path));
-        let Some(at) = at else { return Ok(Resumed::No) };
+        let Some(at) = self.find_departure(path)? else { return Ok(Resumed::No) };
+        let (now, is_empty) = (self.runtime.wall(), !self.names.contains_key(path));
+        if !is_empty && !self.is_stopgap(path, program)? {
+            return self.forget_removal(path).map(|()| Resumed::No);
+        }
+        let is_recent = self.departures[at].is_recent(program, now);
         let Departure { victim, is_removed, .. } = self.departures[at].clone();
         // An ignored backup keeps nothing for others. What is in the trash was put there on purpose.
         let is_ignored = self.drafts.iter().any(|(other, draft)| {
@@ -99,16 +156,20 @@ impl Tree {
                 && other.parent() == path.parent()
                 && self.node_at(other).is_some_and(|it| it.origin.hash == victim.hash)
         });
-        let is_lost = (is_removed || is_ignored) && self.is_doomed(&victim, path)?;
+        let is_lost = (is_removed || is_ignored) && self.is_doomed(&victim, path, is_recent)?;
         if is_lost {
             self.keep_beside(path, &victim, Heritage::default())?;
             self.departures[at].is_removed = true;
         }
         let is_moving = self.drafts.get(path).is_some_and(|it| it.lane.is_some());
-        (self.departures[at].at, self.departures[at].is_replaced) = (now, true);
+        self.departures[at].is_replaced = true;
+        if is_recent {
+            self.departures[at].at = now;
+        }
         self.departures.retain(|it| it.victim.hash != victim.hash || it.from == *path);
         self.store_departures();
         Ok(match is_lost || is_moving && !is_removed {
+            _ if !is_recent || !is_empty => Resumed::No,
             true => Resumed::Late(if is_lost { victim } else { Base::default() }),
             false => Resumed::InTime,
         })
@@ -122,6 +183,7 @@ impl Tree {
         program: Program,
     ) -> Result<Resumed> {
         let hash = self.node(ino)?.origin.hash;
+        self.find_departure(path)?;
         if self.departures.extract_if(.., |it| it.from == *path && it.victim.hash == hash).count()
             > 0
         {
@@ -139,25 +201,40 @@ impl Tree {
         }
     }
 
-    /// Whether a removed version is deleted, or will be whatever comes to the path that it had.
-    fn is_doomed(&self, victim: &Base, path: &DocPath) -> Result<bool> {
+    /// Whether a removed version is deleted, or will be whatever comes to the path that it had. Only
+    /// a removal that `is_recent` can still be taken back there.
+    fn is_doomed(&self, victim: &Base, path: &DocPath, is_recent: bool) -> Result<bool> {
         let Some(version) = victim.versions.first() else { return Ok(false) };
         let is_deleting = self.drafts.iter().any(|(other, draft)| {
             draft.lineage.start().hash == victim.hash
                 && draft.lineage.start().versions.iter().any(|it| it.doc == version.doc)
-                && (other != path || draft.lane.is_some())
+                && (other != path || draft.lane.is_some() || !is_recent)
         });
-        let mut heads = self.space.history(version.doc)?.into_iter().filter(|it| it.live);
-        Ok(is_deleting || heads.all(|it| it.path.is_none() && it.author == self.space.device()))
+        let (history, me) = (self.space.history(version.doc)?, self.space.device());
+        let Some(saved) = history.iter().find(|it| it.version == *version) else {
+            return Ok(false);
+        };
+        let is_deletion = |it: &Revision| it.path.is_none() && it.author == me;
+        let is_other_side = |it: &Revision| {
+            (it.author == me || it.author != saved.author)
+                && it.file.is_some_and(|it| Some(it.hash) != victim.hash)
+        };
+        let mut heads = history.iter().filter(|it| it.live);
+        let is_deleted =
+            heads.clone().any(is_deletion) && heads.all(|it| is_deletion(it) || is_other_side(it));
+        Ok((is_deleting || is_deleted) && (is_recent || self.space.is_whole(*version)?))
     }
 
     /// Keeps the unseen version in a backup that is about to be removed, if nothing else does, and says so.
-    pub(super) fn keep_ousted(&mut self, path: &DocPath, program: Program) -> Result<bool> {
+    pub(super) fn keep_ousted(
+        &mut self,
+        path: &DocPath,
+        start: &Base,
+        program: Program,
+    ) -> Result<bool> {
         let (victim, now, ino) = (self.basis(path), self.runtime.wall(), self.names[path]);
         let is_it = |it: &&Departure| {
-            it.victim.hash == victim.hash
-                && (it.is_replaced && !it.is_removed)
-                && it.is_recent(program, now)
+            it.is_replaced && !it.is_removed && it.leads_to(&victim, start, program, now)
         };
         let from = self.departures.iter().find(is_it).map(|it| it.from.clone());
         let Some(file) = &self.nodes[&ino].file else { return Ok(false) };

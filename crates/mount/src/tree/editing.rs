@@ -185,6 +185,9 @@ impl Tree {
         let may_be_blind = file.is_some_and(|file| {
             (from == 0 || from < file.size()) && !file.readers.contains(&program)
         });
+        if let Some(path) = self.path_of(ino).filter(|it| may_be_blind || !self.has_draft(it)) {
+            self.resume_save(&path, program)?;
+        }
         if let Some(path) = self.begin_change_of(ino)?.filter(|_| may_be_blind) {
             self.spare_unseen(&path, program, true)?;
             self.note_known(ino, program, true)?;
@@ -304,7 +307,11 @@ impl Tree {
             let replaces = !is_long_gone && self.node_at(old).is_some_and(|it| it.file.is_some());
             self.make_way(new, (replaces && !resumed.is_late()).then_some(program))?;
         }
-        start.inspect(|start| self.note_departure(&old, start, program, false));
+        match start {
+            Some(start) => self.note_departure(&old, &start, program, false)?,
+            None if is_file => self.forget_removal(&old)?,
+            None => {}
+        }
         let mut note = Note::default();
         for ((old, new), is_stranger) in moves.iter().zip(strangers) {
             if !is_stranger {

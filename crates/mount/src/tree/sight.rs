@@ -64,7 +64,7 @@ impl Lineage {
     }
 }
 
-fn doc(base: &Base) -> Option<DocId> {
+pub(super) fn doc(base: &Base) -> Option<DocId> {
     base.versions.first().map(|version| version.doc)
 }
 
@@ -268,14 +268,13 @@ impl Tree {
     pub(super) fn spare_unseen_backup(&mut self, path: &DocPath, program: Program) -> Result<()> {
         let basis = self.basis(path);
         let Some(start) = self.start_for(program, path)? else {
-            self.forget_removal(path);
-            return Ok(());
+            return self.forget_removal(path);
         };
         self.draft(path).awaits_rewrite = true;
-        if self.keep_ousted(path, program)? {
+        if self.keep_ousted(path, &start, program)? {
             return Ok(());
         }
-        self.note_departure(path, &start, program, true);
+        self.note_departure(path, &start, program, true)?;
         if self.drafts[path].lineage.shown != basis && start.hash.is_some() {
             self.spare_moved(&basis, &start)?;
         }

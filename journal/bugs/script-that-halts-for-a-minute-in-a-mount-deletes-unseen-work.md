@@ -1,0 +1,17 @@
+# A script that halts for a minute in a mount deletes unseen work
+
+**Found by.** The model that fixed [shorter halts](save-that-halts-for-long-in-a-mount-deletes-unseen-work.md).
+
+**How it showed.** Over a minute came between two steps of a save, or it began by removing more than 65 files. A colleague's unseen version was then only in the history.
+
+**Cause.** The mount forgot a removal after a minute, or an hour within one process, and kept only the last of them.
+
+**Fix.** A removal of an unseen version is remembered until a file comes to its path. Those beyond the list's 64 get a row each in the spool. A move is followed for as long as it is in the list,
+if an earlier version had been read. After the old bound, the new file is a document of its own, so it takes over no history and no link.
+
+**Cost.** A version that was removed on purpose, unseen, comes back once when its name is used again, unless compaction has freed it. One more kind of row in the spool.
+
+**What stays.** Removing a file of which no version was ever read is taken as meant, and so is `mv f old; rm old` with no new `f`. A save that moves over 64 unseen files aside,
+one by one, and halts until that is saved, keeps only the last 64 when it removes those backups.
+
+**Tests.** [The case of this name](../../tests/cases/script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.py), and [`late-rewrites-in-a-mount-keep-unseen-work`](../../tests/cases/late-rewrites-in-a-mount-keep-unseen-work.py).
