@@ -11,7 +11,6 @@ until `deletions` is answered. The folder's index keeps the last manifest that t
 
 **Cost.** A question after such a restore, also about work that only the backup has. `restored-mount-revives-deleted-file` expected just such a deleted draft to be saved unasked, and now confirms it.
 
-**No fix is possible** if the device saved nothing at all after the backup. The disk and the stores are then exactly as they were at the backup, when the draft was wanted.
-[A case](../../tests/cases/restored-mount-saves-a-draft-that-no-save-followed.py) shows that.
+**If the device saved nothing after the backup,** [the spool's own age tells](restored-mount-saves-a-draft-that-no-save-followed.md).
 
 **Test.** [`restored-mount-saves-a-discarded-draft`](../../tests/cases/restored-mount-saves-a-discarded-draft.py).

@@ -90,7 +90,9 @@ impl Shared {
 
     /// Finds the folders of these new paths that were made before any watcher could tell.
     pub fn find_fillings(&self, new: &[DocPath]) {
-        let Some(known) = self.state.lock().filling.unwatched_at.take() else { return };
+        let Some(began) = self.state.lock().filling.unwatched_at.take() else { return };
+        // A quick pass can fit between two writes of a slow copy.
+        let known = began - PAUSE;
         let mut folders = BTreeSet::new();
         for path in new {
             ancestors(path).all(|folder| folders.insert(folder));

@@ -15,6 +15,8 @@ pub enum Row {
     Receipts(Lane),
     /// How far each log went when the space was first mounted.
     Outset,
+    /// The spool's [birth](crate::spool::Spool::birth), as far as its drafts are known to be meant.
+    Birth,
 }
 
 /// It is written at the first mount, and stays.
@@ -36,6 +38,7 @@ impl Row {
             Self::Settings => vec![0x90, 0],
             Self::Receipts(lane) => vec![0x90, 1, lane as u8],
             Self::Outset => vec![0x90, 2],
+            Self::Birth => vec![0x90, 3],
         }
     }
 

@@ -136,6 +136,11 @@ impl Volume {
         let plan = self.offload(move |volume| {
             let _turn = kept;
             volume.ask_rules(false)?;
+            let rewrites = volume.tree.lock().rewrites();
+            for rewrite in rewrites {
+                let is_same = rewrite.is_same(&volume.space.content_key());
+                volume.tree.lock().settle_rewrite(rewrite, is_same)?;
+            }
             let mut tree = volume.tree.lock();
             tree.free(lane);
             let plan = tree.plan(lane, hurry)?;

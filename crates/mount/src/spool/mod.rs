@@ -19,6 +19,7 @@ use std::{
     ops::Bound,
     path::{Path, PathBuf},
     sync::Arc,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use cranny_engine::{Batch, Db, DiskError, Runtime};
@@ -207,6 +208,12 @@ impl Spool {
             Ok(true)
         })?;
         Ok(paths)
+    }
+
+    /// When its blocks' file was made, if the disk says. A copy of the spool has another time.
+    pub fn birth(&self) -> Option<Duration> {
+        let born = fs::metadata(self.dir.join(BLOCKS)).and_then(|it| it.created());
+        born.ok()?.duration_since(UNIX_EPOCH).ok()
     }
 
     pub fn new_body(&self) -> Body {

@@ -3,7 +3,7 @@
 //! A save may begin by taking the old file away, and that step alone may reach the stores. It is known
 //! for a save only once a new file comes. The version then comes back under a conflict's name.
 
-use std::time::Duration;
+use std::{mem::take, time::Duration};
 
 use cranny_engine::Revision;
 use cranny_format::DocPath;
@@ -251,6 +251,15 @@ impl Tree {
         Ok(true)
     }
 
+    /// Keeps an unseen version that is about to be overwritten at a path, if only its unsaved move there did.
+    pub(super) fn keep_overwritten(&mut self, path: &DocPath, victim: &Base) -> Result<()> {
+        let is_saved = self.drafts[path].lineage.shown == *victim;
+        match self.file_at(path).is_some_and(|it| !is_saved && take(&mut it.is_ousted)) {
+            true => self.keep_beside(path, victim, Heritage::default()),
+            false => Ok(()),
+        }
+    }
+
     /// Whether a version that was moved to a `backup` is no longer spared where it came `from`.
     fn is_alone(&self, victim: &Base, from: &DocPath, backup: &DocPath) -> Result<bool> {
         // It may have come there by a rename that was not saved yet.
@@ -288,6 +297,7 @@ impl Tree {
         let node = Node::new(Some(place.clone()), Base::default(), attributes, Some(file));
         self.add(&place, &info.hash, node);
         self.date_parent(&place);
+        self.draft(&place).spared_from = Some(path.clone());
         self.note(Note::default(), [&place])
     }
 

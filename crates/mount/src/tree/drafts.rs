@@ -33,6 +33,8 @@ pub struct Draft {
     pub bequest: Option<Bequest>,
     /// Whether an unseen version has just been removed or moved, as some saves begin.
     pub awaits_rewrite: bool,
+    /// For an unseen version that has come back, the path whose new file may yet turn out to equal it.
+    pub spared_from: Option<DocPath>,
     /// What the ignore rules said when they were last asked.
     pub ruling: Option<Ruling>,
     /// Whether they cover it just as they did where it was saved, so that its move takes nothing out of the space.
@@ -101,7 +103,7 @@ impl Tree {
             self.restore_sight(&path)?;
         }
         Vec::from_iter(self.names.values().copied()).into_iter().for_each(|ino| self.rely(ino));
-        Ok(())
+        self.note_birth()
     }
 
     /// A path's draft. A new one hides what the path last showed.
@@ -127,7 +129,7 @@ impl Tree {
         (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
         (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
             (now, false, false, false);
-        draft.awaits_rewrite = false;
+        (draft.awaits_rewrite, draft.spared_from) = (false, None);
         // Litter is told by its size too.
         draft.ruling.take_if(|ruling| *ruling != Ruling::Save);
         // An overwritten file stays held until it is found sound.

@@ -13,6 +13,7 @@ use cranny_format::{DocPath, Hash, document::Attributes};
 use super::{Draft, File, Lane, Receipt, Tree, receipts::Claim};
 use crate::{
     error::Result,
+    rows::Row,
     spool::{
         Note, Snapshot,
         records::{Key, Lineage},
@@ -28,6 +29,8 @@ pub struct Inherited {
     /// This device's last manifest of which the spool knows.
     written: u64,
     began: u64,
+    /// Whether the spool has come from a backup.
+    is_copied: bool,
 }
 
 /// What this device's later manifests say of such a draft.
@@ -72,6 +75,7 @@ impl Tree {
                 held,
                 written: self.written,
                 began: self.began,
+                is_copied: self.is_copied,
             })
         };
         self.inherited
@@ -104,6 +108,18 @@ impl Tree {
         }
         let left = self.inherited.iter().filter(|it| self.is_for_other(lane, it));
         self.inherited = left.cloned().collect();
+        self.note_birth()
+    }
+
+    /// Finds out whether the spool is a copy. It counts as one until its drafts have been judged.
+    pub(super) fn note_birth(&mut self) -> Result<()> {
+        let known = Row::Birth.get(&self.space)?;
+        let Some(birth) = self.spool.birth().filter(|it| Some(*it) != known) else { return Ok(()) };
+        self.is_copied = known.is_some() && self.has_inherited();
+        if !self.is_copied {
+            // A full disk must not keep the mount closed. The next run tries again.
+            let _ = Row::Birth.set(&self.space, &birth);
+        }
         Ok(())
     }
 
@@ -145,6 +161,7 @@ impl Inherited {
         let is_restored = folder.restored_to()? >= Some(self.written.max(self.lineage.after));
         let is_outdated = !matches!(self.held, Held::Folder)
             && (is_restored
+                || self.is_copied
                 || later.iter().any(|it| it.sequence > self.written && !may_be_folders(it)));
         let unmatched =
             if is_outdated { Finding::Outdated(path.clone()) } else { Finding::Unsaved };

@@ -15,6 +15,7 @@ mod inherited;
 mod order;
 mod planning;
 mod receipts;
+mod rewrites;
 mod rules;
 mod sending;
 mod sight;
@@ -74,6 +75,8 @@ pub struct Tree {
     drafts: BTreeMap<DocPath, Draft>,
     /// The drafts of an earlier run, until it is known that they are not saved already.
     inherited: Vec<DocPath>,
+    /// Whether those have come with a copy of the spool.
+    is_copied: bool,
     /// What programs have read or written since the spool was last told.
     sights: HashMap<DocPath, Option<Sight>>,
     /// The paths with a sight that may have got a conflict since that was last asked.
@@ -213,6 +216,7 @@ impl Tree {
             names,
             drafts,
             inherited,
+            is_copied: false,
             sights,
             stirred: BTreeSet::new(),
             written: 0,

@@ -272,12 +272,17 @@ impl Tree {
         if self.drafts.values().all(|draft| draft.lineage.seen.is_none()) {
             return;
         }
-        let kept = self.drafts.iter().filter(|(path, draft)| {
-            !draft.stays_here() && !draft.awaits_ruling() && self.has_rested(path, hurry)
+        let kept = self.drafts.iter().filter(|(_, it)| !it.stays_here() && !it.awaits_ruling());
+        let kept = kept.filter_map(|(path, draft)| {
+            let node = self.node_at(path).filter(|it| it.file.is_some())?;
+            let version = match node.stored() {
+                Some(it) => self.has_rested(path, hurry).then_some(&it.version),
+                // An edit keeps it too. An overwrite has given the file another origin.
+                None => node.origin.versions.first().filter(|_| node.origin != draft.lineage.shown),
+            };
+            Some((*version?, path.clone()))
         });
-        let kept: HashMap<_, _> = kept
-            .filter_map(|(path, _)| Some((self.node_at(path)?.stored()?.version, path.clone())))
-            .collect();
+        let kept: HashMap<_, _> = kept.collect();
         let mut ousted = Vec::new();
         for (path, draft) in &mut self.drafts {
             let place = draft.lineage.shown.versions.iter().find_map(|it| kept.get(it));
@@ -340,7 +345,11 @@ impl Tree {
     pub(super) fn has_rested(&self, path: &DocPath, hurry: Option<Duration>) -> bool {
         let (draft, now) = (&self.drafts[path], self.planned_at);
         let is_open = self.node_at(path).is_some_and(|node| node.writers > 0);
-        let rest = if draft.awaits_rewrite { REWRITE_GAP_MAX } else { REST };
+        let rest = match draft.spared_from {
+            Some(_) => DELAY_MAX,
+            None if draft.awaits_rewrite => REWRITE_GAP_MAX,
+            None => REST,
+        };
         draft.trouble.as_ref().is_none_or(|(_, at)| now >= *at + RETRY_PAUSE)
             && (now >= draft.last_at + if is_open { REST_WHILE_OPEN } else { rest }
                 || draft.is_noted

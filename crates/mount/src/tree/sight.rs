@@ -247,6 +247,7 @@ impl Tree {
     ) -> Result<()> {
         let Some(start) = self.start_for(program, path)? else { return Ok(()) };
         let basis = self.basis(path);
+        self.keep_overwritten(path, &basis)?;
         let edited = self.names.get(path).and_then(|ino| self.nodes.get_mut(ino));
         let edited = edited.filter(|node| node.origin == basis);
         let lineage = &mut self.drafts.get_mut(path).expect("its change has begun").lineage;
