@@ -56,6 +56,7 @@ The move deletes a removed store's markers, yet devices go on deleting shares an
 
 **Chosen.** Whoever finishes the move puts a *keepsake* under the content key, after the look that it makes anyway, and says so with `Cleared`. Without that word none is
 expected, so a full store or an earlier release holds nobody up. It is put again after a restore. A thief can erase it, which delays retirements until `store restored`.
+With no keepsake, a device goes by [the share that it has left there](bugs/removed-store-with-no-keepsake-is-believed.md).
 
 ## A device with no keys
 

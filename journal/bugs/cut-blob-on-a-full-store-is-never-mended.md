@@ -9,5 +9,6 @@
 **Fix.** Where the store takes no trial, any answer counts for a read, unless a trial on another home arrives spoiled. A deletion is as strict as it was.
 
 **Cost.** Behind a proxy that spoils downloads, a read from stores that are all full calls a sound file lost, as release 0.3.0 does on any store. Nothing is deleted on that.
+That was [narrowed later](proxy-that-spoils-a-full-stores-answers-calls-a-file-lost.md).
 
 **Tests.** The case `cut-blob-on-a-full-store-is-never-mended`.

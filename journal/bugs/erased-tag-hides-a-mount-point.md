@@ -7,11 +7,11 @@ read a document once the disk was back.
 
 **Cause.** Every member is told the tag's name, so that each can know the place. Whoever can name an object can delete it.
 
-**Fix.** The admin that finds a place blank puts a second tag, named by its own keys, and asks for that too.
+**Fix.** The admin that finds a place blank puts a second tag, named by its own keys, and asks for that too. It puts one more for each other admin, named by their pair secret, which
+no third device knows, not even a stolen admin. That admin asks for it once it has been told of the place.
 
-**Cost.** One more put in a blank place, and one more get for each of that admin's later looks.
+**Cost.** One more put for each admin in a blank place, and one more get for each of an admin's later looks.
 
-**Still open.** Another admin knows only the told tag, until the first has looked and told of a new suspicion. A name sealed to each admin would keep it from a stolen
-writer, but not from a stolen admin. That was not built.
+**Still open.** An admin that is made later has no such tag, since the place is out of reach by then. Nor has any if an earlier release found the place, or the finder itself is stolen.
 
-**Tests.** The case of this name, which failed before the fix. `erased-tag-hides-a-mount-point-from-another-admin` is expected to fail.
+**Tests.** The case of this name and `erased-tag-hides-a-mount-point-from-another-admin`, which failed before the fix. `erased-tag-hides-a-mount-point-from-a-later-admin` is expected to fail.

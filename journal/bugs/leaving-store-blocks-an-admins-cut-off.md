@@ -18,3 +18,4 @@ pickup by itself. But if the store that stays is wiped, the leaving one is all t
 Some device must be able to, and its cut-off needs that store. `revoke` names `store destroyed`, which ends the wait.
 
 **Tests.** The case of this name, which failed before the fix. `leaving-store-blocks-its-removers-cut-off` is expected to fail, and tries the way on.
+So does `wipe-during-store-remove-shuts-out-a-second-admin`, which shows the cost. The same argument says that no admin can have both.

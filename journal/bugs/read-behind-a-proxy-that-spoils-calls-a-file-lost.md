@@ -9,6 +9,6 @@
 **Fix.** The one place that opens pieces remembers those that did not open. Before a blob is called lost, each of its own gets that trial. If the trial's object arrives spoiled too, the store counts as out, and the message names the proxy.
 
 **Cost.** A put and at least three gets of the piece's size, once in each run, for each spoiled piece of a blob that is lost. A device that cannot put says that the store is unavailable.
-If every store is full, [any answer is believed](cut-blob-on-a-full-store-is-never-mended.md), so a proxy still misleads a read there. Nothing is deleted on that.
+If every store is full, [an answer that is cut short is believed](proxy-that-spoils-a-full-stores-answers-calls-a-file-lost.md). Nothing is deleted on that.
 
 **Tests.** `tests/cases/read-behind-a-proxy-that-spoils-calls-a-file-lost.py`.

@@ -10,7 +10,6 @@
 
 **Cost.** A removed store that is wiped before it is cleared needs `store destroyed`, even while it answers.
 
-**Still open.** A store that was removed in format 2, by an earlier release or while it was full has no keepsake. Only admins know it, by their counts. So `done` waits for
-it, but `cut off` and `travel` go by the device's own deletion.
+A store that was removed in format 2, by an earlier release or while it was full [has no keepsake](removed-store-with-no-keepsake-is-believed.md).
 
-**Tests.** The case of this name and `removed-store-with-no-keepsake-gives-done`, which failed before the fix. `removed-store-with-no-keepsake-is-believed` is expected to fail.
+**Tests.** The case of this name and `removed-store-with-no-keepsake-gives-done`, which failed before the fix.

@@ -11,22 +11,30 @@ from world import Device, World
 TAG_BYTES = 21
 
 
-def revoke_after_a_tag_is_erased(revoker: str) -> str:
-    """Ana refills and tags the mount point. When that is next up, a thief erases the tags that others know, and an admin revokes him."""
+def revoke_after_a_tag_is_erased(revoker: str, is_ben_late: bool = False) -> str:
+    """Ana refills and tags the mount point. When that is next up, a thief erases the tags that others know, and an admin revokes him.
+
+    Against Ana he knows every tag that Ben asks for. Against Ben he has an admin's laptop, and knows those that it asks for.
+    """
     with World(3) as world:
         store, ana, thief = world.stores[2], found(world, "ana", world.stores), Device(world, "thief")
-        ben, laptop = join(world, ana, "ben", ["--admin"]), join(world, ana, "laptop")
-        settle(ana, ben)
+        early = [] if is_ben_late else [join(world, ana, "ben", ["--admin"])]
+        laptop = join(world, ana, "laptop", ["--admin"] if revoker == "ben" else [])
+        settle(ana, *early)
         disk = store.disk()
         store.heal({})
         ana.do("sync")
         beneath = store.disk()
         store.heal(disk)
+        ben = early[0] if early else join(world, ana, "ben", ["--admin"])
+        knower = laptop if revoker == "ben" else ben
         put(laptop, "sources.txt", b"the names")
         settle(laptop, ana, ben)
         ben.do("check", ben.folder, "--repair")
-        told = {it.name for it in world.requests if it.who == "ben" and it.name in beneath and beneath[it.name].size == TAG_BYTES}
-        expect(told, "setting up: Ben knows of no tag")
+        if knower is laptop:
+            laptop.do("check", laptop.folder, "--repair")
+        told = {it.name for it in world.requests if it.who == knower.name and it.name in beneath and beneath[it.name].size == TAG_BYTES}
+        expect(told, f"setting up: {knower.name} knows of no tag")
         thief.crack(laptop.home, "--keys-only", "--save-keys", thief.root / "keys")
         disk = store.disk()
         store.heal({name: it for name, it in beneath.items() if CONTROL or name not in told})

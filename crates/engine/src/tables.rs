@@ -190,6 +190,7 @@ pub enum Table {
     /// one that the kit has. "kit's tallies": what the kit that let it in was told. "bound", a lost admin:
     /// nothing, once its bounds have been weighed. "move token", epoch: what shows a restore during a move.
     /// "began", document, version: the author and sequence of a first version that was dropped.
+    /// "left share", store: the name of this device's last share there, until it has seen that.
     Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.

@@ -121,6 +121,11 @@ impl PairSecret {
         Place::derive(&self.0, "letter", &(from, to, homes, position))
     }
 
+    /// The secret of a further tag in the blank place that has the tag `told`.
+    pub fn tag(&self, told: Name) -> Name {
+        self.0.name("tag", &told)
+    }
+
     /// Where a device tells an admin which epoch it saves in.
     pub fn report(&self, from: DeviceId, to: DeviceId) -> Place {
         Place::derive(&self.0, "report", &(from, to))

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    FORMAT_VERSION, Name, StoreId,
     document::BlobId,
     envelope::{Place, sealed_size},
     layout::{BlobName, Layout},
@@ -27,6 +27,11 @@ use crate::{
 /// An interrupted trial's object is deleted after so many seconds.
 const LEFT_SECONDS: u64 = 600;
 const TRIALS_AT_ONCE: usize = 16;
+
+const SPOILED: &str =
+    "its answers arrive spoiled, as behind a proxy that limits downloads; try another network";
+const UNTRIED: &str = "a copy arrives spoiled, and the store takes no put that would tell its own damage from a \
+    proxy's; try another network, or give it room and run `cranny check --repair FOLDER`";
 
 /// The pieces whose last answer in this run did not open.
 #[derive(Default)]
@@ -89,13 +94,22 @@ impl Space {
             return Ok(());
         }
         let _room = self.freight.trying.admit_blob(name.blob).await;
+        let mut is_in_doubt = false;
         let answer = match self.tried_answer(&layout, rank).await {
             // Nothing is deleted on this finding, and a repair may wait for it. So where no trial can be put,
-            // any answer counts: it is a full store that cuts objects short.
+            // the start of a piece counts: it is a full store that cuts objects short.
             Err(Error::Unavailable { cause, .. })
                 if matches!(cause.kind, StoreErrorKind::Full | StoreErrorKind::Refused) =>
             {
-                self.best_answer(&layout, rank).await?
+                let (answer, length) = (
+                    self.best_answer(&layout, rank).await?,
+                    sealed_size(self.piece_size(&layout)?),
+                );
+                let is_cut = |it: &Bytes| {
+                    it.len() < length && it.first().is_none_or(|it| *it == FORMAT_VERSION)
+                };
+                is_in_doubt = answer.as_ref().is_some_and(|it| !is_cut(it));
+                answer
             }
             // What spoils answers on their way would have spoiled the trial's too.
             Err(error) if error == UNSERVED => None,
@@ -106,6 +120,9 @@ impl Space {
         if offload(&self.runtime(), opens).await {
             self.freight.spoiled.note(&layout, rank, false);
             return Err(UNSERVED);
+        }
+        if is_in_doubt {
+            return Err(self.unavailable(store, UNTRIED));
         }
         self.freight.spoiled.settle(name, rank);
         Ok(())
@@ -194,8 +211,11 @@ impl Space {
     }
 
     fn arrives_spoiled(&self, store: StoreId) -> Error {
-        let message = "its answers arrive spoiled, as behind a proxy that limits downloads; try another network".into();
-        let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
+        self.unavailable(store, SPOILED)
+    }
+
+    fn unavailable(&self, store: StoreId, message: &'static str) -> Error {
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: message.into() };
         Error::Unavailable { url: self.reach.url(store), cause }
     }
 }

@@ -79,7 +79,7 @@ impl Space {
     pub(super) async fn bid_farewell(&self, ticket: &Ticket) -> bool {
         let homes = self.reach.existing(&ticket.homes);
         let puts = Vec::from_iter(homes.iter().map(|&home| async move {
-            self.require_own_contents(home).await?;
+            self.require_own_home(ticket, home).await?;
             self.reach.put_farewell(ticket, home).await
         }));
         let (mut puts, mut missing) =
@@ -114,7 +114,7 @@ impl Reach {
         self.put(&Cover::READ_LEASE, home, place.name, sealed, Traffic::Control).await
     }
 
-    async fn serves_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<bool> {
+    pub(crate) async fn serves_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<bool> {
         let place = ticket.departure();
         let get = || self.get(home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
         let Some(found) = self.promptly(home, get).await? else { return Ok(false) };

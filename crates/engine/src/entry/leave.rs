@@ -178,7 +178,7 @@ impl Space {
         let (homes, name) = (self.reach.existing(&ticket.homes), ticket.notice().name);
         let looks = homes.iter().map(|&home| async move {
             self.reach.holds(home, name, Traffic::Control).await?;
-            self.require_own_contents(home).await
+            self.require_own_home(ticket, home).await
         });
         let mut looks = FuturesUnordered::from_iter(looks);
         let mut missing = write_quorum(ticket.homes.len()).min(homes.len());
@@ -283,7 +283,7 @@ impl Space {
             true => reach.require_farewell(&last.ticket, home).boxed(),
             false => ready(Ok(())).boxed(),
         };
-        let deleted = reach.delete_shares(&last.ticket, &look).await;
+        let deleted = reach.delete_shares(&last.ticket, &|_| ready(Ok(())).boxed(), &look).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
@@ -369,10 +369,9 @@ impl Space {
 
     /// Destroys a pickup of this device's, other than the one that gives it its lease.
     pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
-        let deleted = self
-            .reach
-            .delete_shares(ticket, &|home| Box::pin(self.require_own_contents(home)))
-            .await;
+        let before = |home| self.release_left_share(home).boxed();
+        let look = |home| self.require_own_contents(home).boxed();
+        let deleted = self.reach.delete_shares(ticket, &before, &look).await;
         if let Err(Error::Unavailable { url, cause }) = &deleted
             && cause.message == KEPT
         {
@@ -440,12 +439,14 @@ impl Reach {
     async fn delete_shares<'a>(
         &'a self,
         ticket: &'a Ticket,
+        before_deleting: &'a (dyn Fn(StoreId) -> BoxFuture<'a, Result<()>> + Sync),
         require_right_place: &'a (dyn Fn(StoreId) -> BoxFuture<'a, Result<()>> + Sync),
     ) -> Result<()> {
         let existing = self.existing(&ticket.homes);
         let staleness = existing.iter().filter_map(|home| Some(self.spec(*home)?.staleness)).max();
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
         let deletions = Vec::from_iter(shares.map(|(index, home)| async move {
+            before_deleting(*home).await?;
             let name = ticket.share_name(index);
             let (is_right, deleted) = tokio::join!(biased; require_right_place(*home), self.delete(*home, name, Traffic::Control));
             deleted.and(is_right).map(|()| (*home, name))

@@ -17,6 +17,7 @@ use cranny_format::{
 
 use crate::{
     Error, Result, Space, Traffic, Urgency, cards,
+    places::note_left_share,
     reach::{Cover, Need, Reach},
     state::{State, roster::Papers},
     tables::{self, Table},
@@ -339,6 +340,7 @@ impl Space {
             let shares = old.ticket.homes.iter().enumerate();
             for (index, home) in shares.filter(|(_, home)| !top.stratum.homes.contains(home)) {
                 let (name, stores) = (old.ticket.share_name(index), vec![*home]);
+                note_left_share(update, *home, name);
                 Litter { name, stores, when: When::Saved(0) }.record(update);
             }
             if old.ticket.lease == SLOW_LEASE {

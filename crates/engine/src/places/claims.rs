@@ -12,6 +12,9 @@ use crate::{
     Error, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Cover, state::State,
 };
 
+/// How many other devices' shares a removed store with no sign is asked for.
+const SHARES_MAX: usize = 8;
+
 const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
 
@@ -20,12 +23,15 @@ const BLANK_AND_REMOVED: &str = "it was found empty, as if its disk were not mou
     `cranny store destroyed FOLDER URL`";
 
 const NO_PICKUP: &str = "it shows nothing of that device, as if its disk were not mounted; mount that, or if it was \
-    wiped, run `cranny store destroyed FOLDER URL`";
+    wiped, run `cranny store destroyed FOLDER URL`; if it is as it was, run `cranny store restored FOLDER URL`";
+
+pub(super) const NO_SHARE: &str = "it shows nothing of this device, as if its disk were not mounted, so deleting \
+    there proves nothing; mount that, or if it was wiped, have an admin run `cranny store destroyed FOLDER URL`";
 
 impl Error {
     /// Whether a store answers, and may be another place.
     pub(crate) fn is_blank_place(&self) -> bool {
-        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED].contains(&&*cause.message))
+        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED, NO_SHARE].contains(&&*cause.message))
     }
 }
 
@@ -51,15 +57,18 @@ impl Space {
             return Ok(());
         }
         self.note_unproven(store);
-        let message = if is_in_use { BLANK } else { BLANK_AND_REMOVED }.into();
-        let cause = StoreError { kind: StoreErrorKind::Unreachable, message };
-        Err(Error::Unavailable { url: self.reach.url(store), cause })
+        Err(self.shows_nothing(store, if is_in_use { BLANK } else { BLANK_AND_REMOVED }))
+    }
+
+    pub(super) fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: message.into() };
+        Error::Unavailable { url: self.reach.url(store), cause }
     }
 
     /// Those of a pickup's `homes` on which a cut-off may count, if they are as many as `needed`.
     ///
-    /// A removed store is known by the pickup's share or notice, or by its keepsake. With none to expect, only
-    /// the latest pickup is asked for, since the device deletes its earlier ones.
+    /// A removed store is known by the pickup's share or notice, or by its keepsake. The device deletes its
+    /// earlier pickups itself, so for those any other sign serves too.
     #[boxed]
     pub(crate) async fn homes_to_count_on(
         &self,
@@ -69,7 +78,7 @@ impl Space {
         needed: usize,
     ) -> Result<Vec<StoreId>> {
         let (top, vacated) = (self.top(), self.with(State::vacated_stores));
-        let (mut counted, mut removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
+        let (mut counted, removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
             top.stratum.stores.contains(home)
                 || vacated.contains(home)
                 || self.with(|state| state.places.vouched.contains(home))
@@ -77,16 +86,10 @@ impl Space {
         if removed.is_empty() {
             return Ok(homes);
         }
-        if self.unretired_tickets(device)?.last() != Some(ticket) {
-            let is_unmarked = |home: &mut StoreId| !self.with(|it| it.expects_a_keepsake_on(*home));
-            counted.extend(removed.extract_if(.., is_unmarked));
-        }
-        if removed.is_empty() {
-            return Ok(homes);
-        }
+        let is_earlier = self.unretired_tickets(device)?.last() != Some(ticket);
         let is_spare = counted.len() >= needed;
         let looks = removed.into_iter().map(|home| async move {
-            let look = self.require_pickup_on(home, ticket);
+            let look = self.require_pickup_on(home, ticket, is_earlier);
             match is_spare {
                 true => self.clock().timeout(self.reach.patience(), look).await.unwrap_or(Ok(home)),
                 false => look.await,
@@ -118,7 +121,12 @@ impl Space {
         Ok(())
     }
 
-    async fn require_pickup_on(&self, home: StoreId, ticket: &Ticket) -> Result<StoreId> {
+    async fn require_pickup_on(
+        &self,
+        home: StoreId,
+        ticket: &Ticket,
+        is_earlier: bool,
+    ) -> Result<StoreId> {
         let index = ticket.homes.iter().position(|it| *it == home).unwrap_or_default();
         let (share, seen) = (ticket.share_name(index), &self.place_checks.shares_seen);
         let holds = |name| self.reach.holds(home, name, Traffic::Control);
@@ -132,8 +140,36 @@ impl Space {
             seen.lock().insert(share);
             return Ok(home);
         }
-        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: NO_PICKUP.into() };
-        Err(Error::Unavailable { url: self.reach.url(home), cause })
+        if !is_earlier || self.with(|state| state.expects_a_keepsake_on(home)) {
+            return Err(self.shows_nothing(home, NO_PICKUP));
+        }
+        // A suspicion holds back the verdict, and none of the work.
+        if self.with(|state| state.is_live_store(home)) {
+            self.look_at_place(home).await?;
+        } else if self.with(|state| !state.suspicions_of(home, Fault::Blank).is_empty()) {
+            return Ok(home);
+        } else if self.with(|state| state.expects_a_sign_on(home)) {
+            self.require_own_contents(home).await?;
+        } else if !self.serves_a_share_in_use(home).await? {
+            return Err(self.shows_nothing(home, NO_PICKUP));
+        }
+        Ok(home)
+    }
+
+    /// Whether a removed store has the share of a device that has yet to leave it, and so keeps it from being cleared.
+    async fn serves_a_share_in_use(&self, store: StoreId) -> Result<bool> {
+        let mut shares = Vec::new();
+        for device in self.with(|state| Vec::from_iter(state.active())) {
+            let Some(ticket) = self.unretired_tickets(device)?.pop() else { continue };
+            let index = ticket.homes.iter().position(|it| *it == store);
+            shares.extend(index.map(|index| ticket.share_name(index)));
+        }
+        for share in shares.into_iter().take(SHARES_MAX) {
+            if self.reach.holds(store, share, Traffic::Control).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     pub(crate) fn note_unproven(&self, store: StoreId) {

@@ -8,11 +8,13 @@
 mod claims;
 mod guard;
 mod keepsakes;
+mod last_shares;
 mod sameness;
 
 use bytes::Bytes;
 use cranny_format::{
-    Name, StoreId,
+    DeviceId, Name, StoreId,
+    enrolment::Role,
     envelope::Place,
     epoch::{EpochId, Stratum},
     limits::SMALL_RECORD_BYTES_MAX,
@@ -24,7 +26,10 @@ use futures::future::join_all;
 use rand::RngExt;
 use serde::de::DeserializeOwned;
 
-pub(crate) use self::guard::{ELSEWHERE, PlaceChecks, RECHECK_PAUSE};
+pub(crate) use self::{
+    guard::{ELSEWHERE, PlaceChecks, RECHECK_PAUSE},
+    last_shares::note_left_share,
+};
 use crate::{
     Error, Result, Space, Traffic,
     logs::Draft,
@@ -33,10 +38,12 @@ use crate::{
         State,
         places::{Places, tag_bytes, tag_name},
     },
+    tasks::try_concurrently,
 };
 
 /// How many epochs' markers are asked for. A store misses those of the time that it was out.
 const EPOCHS_MAX: usize = 32;
+const TAGS_AT_ONCE: usize = 16;
 const TRIAL: Bytes = Bytes::from_static(b"\x01trial");
 
 /// What a look has found at a store's URL.
@@ -265,6 +272,10 @@ impl Space {
         names.extend(told.iter().map(|it| it.tag));
         // A thief can erase a tag that has been told.
         names.extend(hidden.filter(|_| told.iter().any(|it| Some(it.tag) == own)));
+        let mut finders = self.with(|state| state.finders_of(&told));
+        finders.retain(|_| self.with(State::is_acting_admin));
+        let paired = finders.into_iter().filter_map(|(finder, tag)| self.pair_tag(finder, tag));
+        names.extend(paired.map(|tag| tag_name(&tag)));
         for name in names {
             let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
             if self.reach.promptly(store, get).await?.is_some_and(|it| tag_name(&it) == name) {
@@ -330,6 +341,12 @@ impl Space {
         tag_bytes(self.keys.trial(secret).name)
     }
 
+    /// A further tag beside the one that is `told`, which only this admin and one other can name.
+    fn pair_tag(&self, other: DeviceId, told: Name) -> Option<Bytes> {
+        let identity = self.with(|state| state.identity(other))?;
+        Some(tag_bytes(self.keys.pair(&identity).tag(told)))
+    }
+
     async fn suspect_blank(&self, store: StoreId) -> Result<()> {
         self.reach.rare("a store showed nothing of the space");
         let (fresh, nonce) = (Name::random(&mut self.rng()), self.rng().random());
@@ -352,8 +369,17 @@ impl Space {
         let put = async |tag: Bytes| {
             self.reach.put(&Cover::READ_LEASE, store, tag_name(&tag), tag, Traffic::Control).await
         };
+        let admins = self.with(|state| {
+            Vec::from_iter(
+                state.active().filter(|id| *id != self.me && state.role(*id) == Role::Admin),
+            )
+        });
+        let told = tag_name(&tag_bytes(secret));
+        let paired = admins.into_iter().filter_map(|admin| self.pair_tag(admin, told));
+        let further = Vec::from_iter(paired.chain([self.hidden_tag(secret)]).map(&put));
         let puts = async {
-            tokio::try_join!(biased; self.put_caveat(store), put(self.hidden_tag(secret)))?;
+            let further = try_concurrently(TAGS_AT_ONCE, further);
+            tokio::try_join!(biased; self.put_caveat(store), further)?;
             put(tag_bytes(secret)).await
         };
         match puts.await {

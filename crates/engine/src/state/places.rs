@@ -177,6 +177,12 @@ impl State {
         all.filter(|it| it.store == store && !self.is_settled(&it.subject(), &revoked)).collect()
     }
 
+    /// The other admins that have told of one of these places, each with that place's tag.
+    pub fn finders_of(&self, places: &[StandIn]) -> Vec<(DeviceId, Name)> {
+        let told = self.remarks.all::<StandIn>().filter(|it| it.author != self.me);
+        told.filter(|it| places.contains(&it.value)).map(|it| (it.author, it.value.tag)).collect()
+    }
+
     /// Whether this device's tag lies in a place that has been accepted as the store.
     pub fn has_spent_tag(&self, store: StoreId) -> bool {
         self.places.tags.get(&store).is_some_and(|secret| {

@@ -323,7 +323,14 @@ impl Space {
         is_rescued: bool,
     ) -> Result<()> {
         match object {
-            Object::Record(name) => self.reach.delete_all(stores, name, Traffic::Move).await,
+            Object::Record(name) => {
+                if let [store] = self.reach.existing(stores)[..]
+                    && self.left_share(store)? == Some(name)
+                {
+                    self.release_left_share(store).await?;
+                }
+                self.reach.delete_all(stores, name, Traffic::Move).await
+            }
             Object::Blob(name) => {
                 // A rescue copies nothing that a vault holds.
                 let is_copied =

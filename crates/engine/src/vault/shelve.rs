@@ -304,7 +304,7 @@ impl Space {
         // A store may have been restored since an earlier pass put a blob.
         let looks = lacking.into_iter().map(async |item| {
             if shelved(item.1)?.is_some() {
-                if self.is_on_shelf(vault, &item).await {
+                if self.is_on_shelf(vault, &item).await && !self.is_half_put(vault, &item).await? {
                     return Ok(None);
                 }
                 let note = (Part::Shelved.key((vault.id, item.1)).0, None);

@@ -348,3 +348,30 @@ fn exposure_names_an_edit_that_a_thiefs_archive_says_was_seen_before_the_theft()
         }
     });
 }
+
+/// A known issue: an archive's versions carry only the closer's signature.
+#[test]
+#[should_panic(expected = "the edit is not named")]
+fn limit_exposure_misses_an_edit_that_a_thiefs_archive_puts_in_a_colleagues_name() {
+    theft(async |cluster| {
+        let (admin, [stolen, colleague]) = team(cluster, [Admin, Writer]).await;
+        stolen.write("note", "").await.unwrap();
+        colleague.write("list", "").await.unwrap();
+        let plan = admin.write("plan", "a source").await.unwrap();
+        cluster.world().sleep(secs(600)).await;
+        let since = cluster.world().wall();
+        let mut forger = Forger::steal(cluster, &stolen).await;
+        let (id, parents) = (VersionId::drawn_by(colleague.id(), &mut rng()), vec![plan.id]);
+        let deletion = Version { doc: plan.doc, id, parents, generation: 1, node: None };
+        let mut record = forger.record(since - 300, vec![Fact::Version(deletion)]);
+        record.author = colleague.id();
+        forger.archive(&admin, &[record]);
+        cluster.world().sleep(secs(2)).await;
+        admin.space().refresh().await.unwrap();
+        assert_eq!(admin.entry("plan"), None);
+        revoke_hider(&admin, &stolen).await;
+        let suspects = Suspects { device: stolen.id(), since, trust_its_clock: false };
+        let changed = suspects.assess(&admin.space()).unwrap().0.changed;
+        assert!(changed.iter().any(|it| it.after.is_none()), "the edit is not named");
+    });
+}

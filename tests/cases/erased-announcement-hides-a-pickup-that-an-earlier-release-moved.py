@@ -1,0 +1,34 @@
+"""As in erased-announcement-hides-a-moved-pickup, but the laptop runs release 0.3.0, which leaves no waymark.
+
+Right: from `cut off` on, the disk opens nothing. CONTROL=1 erases nothing.
+"""
+
+from folders import found, join, put, settle, stop
+from releases import old_device
+from rig import CONTROL, bar, expect, need
+from spaces import erase_news
+from world import World
+
+
+@bar
+def check() -> str:
+    with World(3) as world:
+        desk = found(world, "desk", world.stores)
+        old, phone = join(world, desk, "old", ["--admin"]), join(world, desk, "phone")
+        laptop, invite = old_device(world, need("cranny-0.3.0"), "laptop"), desk.do("invite", desk.folder)[0]["invite"]
+        desk.start()
+        laptop.do("join", invite, laptop.folder)
+        stop(desk)
+        put(desk, "plan.txt", b"who told us")
+        settle(desk, old, laptop, phone)
+        desk.do("revoke", "old", "--since", "now", timeout=120)
+        settle(desk, phone)
+        before = [store.disk() for store in world.stores]
+        # It moves its pickup, since that admin knew it.
+        laptop.do("sync")
+        if not CONTROL:
+            erase_news(world, phone, before)
+        status = desk.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off")[0]
+        loot = world.device("thief").crack(laptop.home)
+        expect(status or not loot["pickup_opened"], f"after `cut off`, the disk opens and shows {loot['titles']} titles")
+        return "the disk opens nothing"
