@@ -12,4 +12,8 @@ taken back, by its user or by a program that then stalls.
 [with no `run`](sync-during-a-copy-publishes-ignored-files.md). Rules that go count for 11 s. What is left is the case above: in the test, `sync` has returned before the rule is written,
 and a `sync` that saved nothing would fail the first story.
 
+**A second attempt** kept a deleted rule file in force for as long as it covers something. That would end the leak of a stalled `rm -r`, but not this case's. Deleting the file then lifts no rule, and `sync`
+exits 75 until another is saved there: 5 of the 8 cases that were run, each of which deletes its rules on purpose, failed. It was undone.
+To wait for as long as a new folder grows was not built. A folder with a busy log, or a camera's frames, would then never be saved.
+
 **Tests.** The case of this name, which is expected to fail.

@@ -20,6 +20,11 @@ use crate::{
 
 /// Ends an intent that its job could not, and returns the edits that it comes to.
 pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
+    let mut missing = shared.index.staged(intent)?;
+    for (path, name) in &missing {
+        // What stays counts as an edit, and is kept beside the colleague's version.
+        let _ = tree.take_back_copy(name, path, &shared.space.content_key());
+    }
     let staging = tree.inventory().map_err(|trouble| shared.disk_error(trouble))?;
     let witness = shared.index.witness(intent)?.filter(|witness| staging.bears_out(witness));
     let intended = shared.index.intended(intent)?;
@@ -48,7 +53,6 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     };
     let unmoved = removals.iter().filter(|edit| holds(&edit.path, &edit.old));
     let unmoved: HashSet<_> = unmoved.filter_map(|edit| Some(stamp_of(&edit.old)?.id())).collect();
-    let mut missing = shared.index.staged(intent)?;
     missing.retain(|path, name| tree.lacks_staged(name) && tree.look(path) == Local::Absent);
     shared.hold_deletions(missing.keys())?;
     let (mut arrived, undone): (Vec<_>, Vec<_>) = arrivals.into_iter().partition(|edit| {

@@ -3,6 +3,7 @@
 //! Every path is opened one part at a time from the folder's own open directory, refusing links. So
 //! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
 
+mod copying;
 mod dating;
 mod direct;
 mod holes;

@@ -125,6 +125,12 @@ impl Directory {
         self.create_with(name, OFlags::RDWR | OFlags::EXCL)
     }
 
+    /// The same for a file whose writes go to its end, and so overwrite no other program's.
+    pub fn create_to_append(&self, name: &str) -> io::Result<File> {
+        before(Act::Change, &self.0)?;
+        self.create_with(self.spelled(name), OFlags::RDWR | OFlags::EXCL | OFlags::APPEND)
+    }
+
     /// Makes a directory that only this user can enter, unless this one has a default access list or
     /// the set-group-id bit. Then it lets in whom those name.
     pub fn make_directory(&self, name: &str) -> io::Result<()> {
@@ -228,8 +234,8 @@ impl Directory {
         raw.map_or(OsStr::new(text).into(), Cow::Owned)
     }
 
-    fn create_with(&self, name: &str, flags: OFlags) -> io::Result<File> {
+    fn create_with(&self, name: impl AsRef<OsStr>, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::CREATE | OFlags::CLOEXEC;
-        Ok(fs::openat(&self.0, name, flags, Mode::RUSR | Mode::WUSR)?.into())
+        Ok(fs::openat(&self.0, name.as_ref(), flags, Mode::RUSR | Mode::WUSR)?.into())
     }
 }

@@ -26,18 +26,18 @@ pub fn rename_new(from: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
 }
 
 /// [`rename_new`] for a file that no other program knows. It is safe on more disks, since a link
-/// takes no name that is in use.
-pub fn give_name(ours: Spot<'_>, to: Spot<'_>) -> io::Result<()> {
+/// takes no name that is in use. On a disk with no links either, it does nothing, and says so with `false`.
+pub fn give_name(ours: Spot<'_>, to: Spot<'_>) -> io::Result<bool> {
     before(Act::Change, &ours.0.0)?;
     let to = (to.0, &*found_as(to.0, to.1));
     match rename_with(ours, to, RenameFlags::NOREPLACE) {
         Err(errno) if is_unsupported(errno) => match link(ours, to) {
             // If this fails, the next run finds the name among the leftovers.
-            Ok(()) => ours.0.remove_file(ours.1).or(Ok(())),
+            Ok(()) => ours.0.remove_file(ours.1).map(|()| true).or(Ok(true)),
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Err(error),
-            Err(_) => rename_new(ours, to),
+            Err(_) => Ok(false),
         },
-        renamed => Ok(renamed?),
+        renamed => Ok(renamed.map(|()| true)?),
     }
 }
 
