@@ -1,4 +1,4 @@
-# A restore just after a change of keys leaves a save under `done` (open)
+# A restore just after a change of keys leaves a save under `done`
 
 **Found by.** A tester, a model, who restored the stores at each of several requests of a revocation, to show [the simulator's find](restore-after-a-change-of-keys-strands-a-device.md) on the real program. Release 0.3.0 has it too.
 
@@ -7,6 +7,6 @@ device's live keys opened that file and the older ones. The admin's `sync` left 
 
 **Cause.** The grants are lost, as in that find. A device that saw its epoch's marker within a drain's time does not look again. It takes the emptied epoch for a restored store, refills it, and saves there.
 
-**Attempt.** None.
+**Fix.** [The same](restore-after-a-change-of-keys-strands-a-device.md): the move asks for the grants before it ends.
 
-**Tests.** The case `restore-after-a-change-of-keys-leaves-a-save-under-done` is expected to fail.
+**Tests.** The case `restore-after-a-change-of-keys-leaves-a-save-under-done`.

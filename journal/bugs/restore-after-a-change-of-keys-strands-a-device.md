@@ -1,4 +1,4 @@
-# A restore just after a change of keys strands a device (open)
+# A restore just after a change of keys strands a device
 
 **Found by.** Drawn runs [with naps](../naps.md), which a model traced. The real program [also leaks files](restore-after-a-change-of-keys-leaves-a-save-under-done.md).
 
@@ -10,9 +10,14 @@ deleted it, and the admin said `done` over that entry.
 acknowledged before. Two of those three runs had several stores and a later restore. There another change of keys followed within seconds, and they were not traced further.
 The admin's hourly look asks for its grants, as does `store restored`.
 
-**Attempt.** None. To ask for the commit before putting it again would leave the gap between those two requests. The move should ask for the kit's grant before it deletes the markers,
-with any number of stores.
+**Fix.** Once the markers are deleted and S has passed, the admin asks the old homes for each of its grants that leads out of the job's epochs. It also asks for the commit with any number of stores.
+If either is gone, it notes that on disk and puts them back. It then waits out a drain, so that no stranded device has a lease left, and makes the full look again.
 
-**Tests.** `limit_a_restore_just_after_a_change_of_keys_strands_a_device_until_it_is_declared`, in `crates/sim/tests/sim/naps.rs`. It pins the stranding, and not the false `done`.
-In drawn runs the admins now declare the restore, as the manual says, but only once the operation under way is over. Three seeds of 1,050 still meet the false `done`:
-483, 520 and 562, where a stranded device puts a log entry, a commit of its own or news under the old keys.
+No one object could stand for the grants. They are put side by side, so a backup can have the kit's and lack another. A token after them shows nothing if the restore comes just before its put.
+
+**Cost.** One get for each device and home in a move, beside the full look. With several stores, two more reads of the commit. A move that meets such a restore takes a drain and S longer.
+
+**What is left.** By reading: only its issuer can ask for a grant, so another admin that finishes the move sees only the commit. A refill that puts the grants back just before that look spares the wait for the leases.
+A change of keys with no move has no such look, and its stranded devices wait for the hourly one.
+
+**Tests.** The two tests in `crates/sim/tests/sim/naps.rs` whose stores go back just after a change of keys, and [a case](restore-after-a-change-of-keys-leaves-a-save-under-done.md). Seeds 483, 520 and 562 pass.

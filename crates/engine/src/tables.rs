@@ -191,6 +191,8 @@ pub enum Table {
     /// nothing, once its bounds have been weighed. "move token", epoch: what shows a restore during a move.
     /// "began", document, version: the author and sequence of a first version that was dropped.
     /// "left share", store: the name of this device's last share there, until it has seen that.
+    /// "way in": nothing, until a move has outlasted the devices that a restore left with no grant.
+    /// "late deletion", blob: until when one that got no answer may land.
     Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.

@@ -7,14 +7,21 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, Hash, Name, Signed, StoreId, chain::Change, encode, enrolment::Role,
-    envelope::unwrap, epoch::Grant, hold::Hold, keys::Identity,
+    DeviceId, Hash, Name, Signed, StoreId,
+    chain::Change,
+    encode,
+    enrolment::Role,
+    envelope::unwrap,
+    epoch::{EpochId, Grant},
+    hold::Hold,
+    keys::Identity,
+    pickup::read_quorum,
 };
 use serde::{Deserialize, Serialize};
 
 use super::publish::Under;
 use crate::{
-    Batch, Check, Result, Space, Traffic,
+    Batch, Check, Error, Result, Space, Traffic,
     state::State,
     tables::{self, Table},
 };
@@ -25,6 +32,7 @@ pub(crate) struct GrantSite {
     issuer: Identity,
     to: Identity,
     number: u32,
+    epoch: EpochId,
     homes: Vec<StoreId>,
 }
 
@@ -77,7 +85,9 @@ impl State {
                     members.iter().filter(|id| is_mine || signer != self.me && **id == self.me);
                 let to = to.filter_map(|id| self.identity(*id));
                 let to = to.chain(is_mine.then_some(top.settings.kit.0)).filter(|_| number > 0);
-                sites.extend(to.map(|to| GrantSite { issuer, to, number, homes: homes.clone() }));
+                let site =
+                    |to| GrantSite { issuer, to, number, epoch: stratum.id, homes: homes.clone() };
+                sites.extend(to.map(site));
             }
             // The numbers before it may have been used on either side of the fork.
             if matches!(change, Change::Reset(..)) {
@@ -134,6 +144,28 @@ impl Space {
             sites.extend(self.wrap_key_of(site.to.id())?.map(|_| site));
         }
         Ok(sites)
+    }
+
+    /// This admin's grants that lead out of these epochs, each with the homes on which a device there looks.
+    pub(crate) fn grants_out_of(&self, epochs: &[EpochId]) -> Result<Vec<GrantSite>> {
+        let homes = Vec::from_iter(epochs.iter().flat_map(|it| self.stratum(*it).homes.clone()));
+        let mut sites = self.grant_sites()?;
+        sites.retain_mut(|site| {
+            site.homes.retain(|home| homes.contains(home));
+            site.issuer.id() == self.me
+                && self.stratum(site.epoch).parents.iter().any(|it| epochs.contains(it))
+        });
+        Ok(sites)
+    }
+
+    /// Whether so many homes lack a grant that its device may find none.
+    #[boxed]
+    pub(crate) async fn can_be_missed(&self, site: &GrantSite) -> Result<bool> {
+        let (check, is_lost) = self.check_grant(site, false).await?;
+        if check.unchecked > 0 {
+            return Err(Error::Waiting("a home store does not say whether it has the new keys"));
+        }
+        Ok(is_lost || check.bad_copies >= read_quorum(site.homes.len()).max(1) as u64)
     }
 
     /// The grants on `store` that this admin has issued to the kit or was given, by issuer and number.

@@ -210,23 +210,6 @@ impl Space {
         Ok(())
     }
 
-    /// Puts back the records that lead to the newest epoch, if a sole store has gone back to a backup
-    /// from before them. The job deletes the older way in.
-    #[boxed]
-    pub(super) async fn secure_way_in(&self, job: &Job) -> Result<()> {
-        let Some(store) = self.sole_store() else { return Ok(()) };
-        if self.reach.holds(store, self.top().stratum.key.commit().name, Traffic::Move).await? {
-            return Ok(());
-        }
-        // With the markers deleted, only these tell a backup from a space that has moved on.
-        for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
-            if self.reach.holds(store, stratum.key.commit().name, Traffic::Move).await? {
-                self.note_sign_of_life();
-            }
-        }
-        Box::pin(self.secure_commit()).await
-    }
-
     async fn read_markers_back(&self, job: &Job, mut markers: Vec<(StoreId, Name)>) -> Result<()> {
         let ends = self.latest_ends();
         self.wait_out_staleness(job).await;
@@ -238,9 +221,16 @@ impl Space {
             markers.extend(self.shares_of_leavers(job)?);
         }
         let (gone, restored) =
-            (self.read_back(markers, Traffic::Move), self.sweep_if_restored_during(job));
+            (self.read_back(markers.clone(), Traffic::Move), self.sweep_if_restored_during(job));
         // A marker that came back, and is deleted again, may be from a restore since that look.
-        if tokio::try_join!(biased; gone, restored)?.0.was_any {
+        let mut is_due =
+            tokio::try_join!(biased; gone, restored, self.secure_grants(job))?.0.was_any;
+        if self.outlast_stranded().await? {
+            // An admin among them may have put a marker back.
+            self.read_back(markers, Traffic::Move).await?;
+            is_due = true;
+        }
+        if is_due {
             self.wait_out_staleness(job).await;
             self.sweep_if_restored_during(job).await?;
         }

@@ -30,6 +30,7 @@ mod third_home;
 mod turns;
 mod undated;
 mod vacate;
+mod way_in;
 mod witnesses;
 
 use std::{

@@ -154,6 +154,7 @@ impl Space {
         let homes = self.reach.existing(&self.top().stratum.homes).len() as u64;
         match is_lost || check.bad_copies > 0 && check.bad_copies + check.unchecked >= homes {
             true => {
+                self.note_lost_way_in()?;
                 self.remake_commit().await?;
                 Box::pin(self.mend_records()).await
             }

@@ -38,7 +38,7 @@ fn find(safeguard: Safeguard, during: Operation, across: &'static [Operation], w
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_what_takes_a_large_space() {
-    // A few runs in which every store goes back meet an open bug.
+    // A run in which every store goes back can still meet a known issue.
     let naps = Some(Naps { never: Some(GoBack), ..Naps::default() });
     let options = Options { naps, ..Options::default() };
     let totals = &sweep(0..32, 4, &options, |_, _| {})[&Threat::Faults];
@@ -90,30 +90,40 @@ fn seeds_find_the_done_that_misses_bundled_files_which_a_store_got_back() {
     find(Safeguard::MembersAgain, Save, &[Undelete], FALSE_DONE);
 }
 
-/// The restore takes the grants and the commit. The admin puts the commit on every home again to begin the
-/// drain, so its move finds nothing amiss and deletes the old way in.
-#[test]
-fn limit_a_restore_just_after_a_change_of_keys_strands_a_device_until_it_is_declared() {
-    play(Setup { stores: 1, ..setup() }, async |cluster| {
+/// Every store goes back between the new keys' grants and the put of their commit that begins the drain.
+fn restore_just_after_a_change_of_keys(stores: usize) {
+    play(Setup { stores, ..setup() }, async |cluster| {
         let (admin, [colleague, lost]) = team(cluster, [Role::Writer, Role::Writer]).await;
-        // Its first look at the store is over then.
+        // Its first look at the stores is over then.
         cluster.world().sleep(secs(60)).await;
-        let (store, before) = (cluster.store(0), admin.space().status().epoch);
-        let (backup, from) = (store.backup(), admin.machine().id());
-        let space = admin.space();
+        let backups = Vec::from_iter((0..stores).map(|it| cluster.store(it).backup()));
+        let (space, from) = (admin.space(), admin.machine().id());
+        let before = space.status().epoch;
         let drain = cluster.world().rule(Action::Defer, move |it| {
             (it.from, it.verb) == (from, Verb::Put) && space.status().epoch != before
         });
         colleague.machine().pause();
         admin.revoke(&lost).await.unwrap();
         caught(cluster, &drain, 1).await;
-        store.restore(backup);
+        // The grants' last copies land.
+        cluster.world().sleep(secs(1)).await;
+        backups.into_iter().enumerate().for_each(|(it, backup)| cluster.store(it).restore(backup));
         drain.release();
         admin.reach(&lost, Stage::Done).await;
         colleague.machine().resume();
         admin.write("later", "saved under the new keys").await.unwrap();
-        assert!(!cluster.world().until(secs(600), || colleague.entry("later").is_some()).await);
-        admin.space().declare_restored(store.spec().id).unwrap();
-        sees(cluster, &colleague, "later").await;
+        assert!(cluster.world().until(secs(30), || colleague.entry("later").is_some()).await);
+        colleague.write("reply", "so is this").await.unwrap();
+        sees(cluster, &admin, "reply").await;
     });
+}
+
+#[test]
+fn a_sole_store_that_goes_back_just_after_a_change_of_keys_strands_no_device() {
+    restore_just_after_a_change_of_keys(1);
+}
+
+#[test]
+fn three_stores_that_go_back_just_after_a_change_of_keys_strand_no_device() {
+    restore_just_after_a_change_of_keys(3);
 }
