@@ -54,5 +54,5 @@ still be copying when it learns of the next job, which probably takes a slow lin
 
 ## With every safeguard
 
-Of seeds 0 to 1,049, four fail, all after every store has gone back to a backup. Three are [a restore just after a change of keys](bugs/restore-after-a-change-of-keys-strands-a-device.md), and one
-is [a restore during a bundling](bugs/restore-during-a-bundling-leaves-a-log-entry-under-done.md). Both are open, so the test of the first 32 seeds draws no such restore. `cranny-lab` does.
+Of seeds 0 to 1,049, four failed, all after every store has gone back to a backup. Three are [a restore just after a change of keys](bugs/restore-after-a-change-of-keys-strands-a-device.md), and one
+is [a restore during a bundling](bugs/restore-during-a-bundling-leaves-a-log-entry-under-done.md). Both are fixed. The test of the first 32 seeds draws no such restore, and `cranny-lab` does.

@@ -56,10 +56,15 @@ impl Remark for Gap {
 }
 
 impl State {
-    /// The gaps that this device or an admin has found, and that this one has not read past.
-    pub fn open_gaps(&self) -> Vec<Gap> {
+    /// The gaps that this device or an admin has found.
+    pub fn found_gaps(&self) -> Vec<Gap> {
         let counts = |id| id == self.me || self.acting_admins().any(|admin| admin == id);
-        let gaps = self.remarks.all::<Gap>().filter(|it| counts(it.author)).map(|it| it.value);
+        self.remarks.all::<Gap>().filter(|it| counts(it.author)).map(|it| it.value).collect()
+    }
+
+    /// Those that this device has not read past.
+    pub fn open_gaps(&self) -> Vec<Gap> {
+        let gaps = self.found_gaps().into_iter();
         gaps.filter(|gap| self.chains.get(gap.device).head.sequence < gap.sequence).collect()
     }
 

@@ -50,7 +50,8 @@ impl Space {
             let (witness, word) = (WitnessId::Device(writer), Word::Absent(Lack::Saves(sequence)));
             marks.extend(leavers.iter().map(|&lost| Mark { lost, witness, word }));
         }
-        for gap in self.with(State::open_gaps) {
+        let owes_carrying = !self.missed_manifests()?.is_empty();
+        for gap in self.with(if owes_carrying { State::found_gaps } else { State::open_gaps }) {
             let (witness, word) =
                 (WitnessId::Device(gap.device), Word::Absent(Lack::Saves(gap.sequence)));
             let exposed =
@@ -118,8 +119,12 @@ impl Space {
         });
         let heard = Vec::from_iter(heard);
         if heard.iter().any(|mark| mark.word != Word::Heard(Lack::Keys)) {
-            // Reading what was carried has left its old copies for this admin to delete.
-            if self.with(State::owes_rescue) || !matches!(self.sweep_litter().await?, Next::Idle) {
+            // This admin may have had those saves all along. Carrying them, or reading what was carried,
+            // leaves their old copies for it to delete.
+            if !self.missed_manifests()?.is_empty()
+                || self.with(State::owes_rescue)
+                || !matches!(self.sweep_litter().await?, Next::Idle)
+            {
                 return Ok(());
             }
             self.clock().sleep_until(self.now() + self.staleness()).await;
