@@ -1,14 +1,14 @@
 //! Whether a vault may have lost a blob, for a device that cannot read it and has deleted its first copy.
 //!
 //! It puts a token on the homes as it takes up a move, which only a restore can take. That is done once for
-//! each move, whatever becomes of the run: a second put would hide a restore since the first. The newest
-//! commit shows an earlier restore, but any admin may put that back.
+//! each move, whatever becomes of the run: a second put would hide a restore since the first. The new keys'
+//! marker shows an earlier restore. Unlike their commit, nobody puts that back until the move's deletions are over.
 
 use bytes::Bytes;
-use cranny_format::{Name, StoreId, encode, epoch::EpochId};
+use cranny_format::{Name, StoreId, content_only::Size, encode, epoch::EpochId};
 
 use crate::{
-    Batch, Result, Space, Traffic,
+    Batch, Error, Result, Space, Traffic,
     reach::{Cover, Need},
     state::State,
     tables::{self, Table},
@@ -17,7 +17,7 @@ use crate::{
 
 const ROWS: &str = "move token";
 
-/// The epoch in which a token was put, its name and its homes.
+/// The epoch in which a token was put, its name, and its homes with [the drive](Space::sole_drive).
 type Token = (EpochId, Name, Vec<StoreId>);
 
 impl Space {
@@ -31,12 +31,30 @@ impl Space {
         } else if self.is_escrow_empty().await? {
             self.discard_tokens(self.move_tokens()?)?;
         }
-        let (top, name) = (self.top(), Name::random(&mut self.rng()));
+        let (top, name, drive) = (self.top(), Name::random(&mut self.rng()), self.sole_drive());
         let (homes, bytes) = (&top.stratum.homes, Bytes::from_static(&[0]));
-        let token = (top.id(), name, homes.clone());
-        if let Err(error) = self.reach.put_quorum(&Cover::READ_LEASE, homes, name, bytes).await {
-            self.discard_tokens(vec![token])?;
-            return error.is_full().then_some(()).ok_or(error);
+        let mut token = (top.id(), name, Vec::from_iter(homes.iter().copied().chain(drive)));
+        let put = async {
+            self.reach.put_quorum(&Cover::READ_LEASE, homes, name, bytes.clone()).await?;
+            if let Some(drive) = drive {
+                self.reach.put(&Cover::READ_LEASE, drive, name, bytes, Traffic::Move).await?;
+            }
+            let size = if drive.is_some() { Size::Large } else { Size::Small };
+            self.clock().sleep_until(self.now() + self.staleness_for(size)).await;
+            Ok::<_, Error>(())
+        };
+        let put = put.await;
+        let has_gone_back = match &put {
+            Err(error) if !error.is_full() => Err(error.clone()),
+            _ => self.is_gone_from_stores(self.stratum(from).key.marker().name).await,
+        };
+        if put.is_err() || has_gone_back != Ok(false) {
+            self.discard_tokens(vec![token.clone()])?;
+            if !has_gone_back? {
+                return Ok(());
+            }
+            // One that was never put tells of that restore for as long as the move lasts.
+            token.1 = Name::random(&mut self.rng());
         }
         let row = (Table::Precautions.key((ROWS, top.id())).0, Some(encode(&token)));
         Ok(self.db.write(Batch::from([row]), true)?)
@@ -63,25 +81,49 @@ impl Space {
         })
     }
 
-    /// Whether the homes show a restore, or this device knows of one.
+    /// Whether the stores show a restore, or this device knows of one.
     #[boxed]
     pub(super) async fn may_have_gone_back(&self) -> Result<bool> {
-        let lack = async |homes: &[StoreId], name| {
-            let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, |_| Some(()));
-            found.await.map(|it| it.values.is_empty())
-        };
         if self.with(|state| !state.restores.unfilled.is_empty()) {
             return Ok(true);
         }
-        let top = self.top();
-        for (_, name, homes) in self.move_tokens()? {
-            // Former homes may never answer again.
-            if homes != top.stratum.homes || lack(&homes, name).await? {
+        let (top, tokens) = (self.top(), self.move_tokens()?);
+        let in_use = Vec::from_iter(top.stratum.homes.iter().copied().chain(self.sole_drive()));
+        for (_, name, stores) in &tokens {
+            // Former stores may never answer again.
+            if *stores != in_use || self.is_gone_from_stores(*name).await? {
                 return Ok(true);
             }
         }
-        Ok(lack(&top.stratum.homes, top.stratum.key.commit().name).await?
+        // Full stores have taken no token.
+        let job = self.with(|state| state.active_job().map(|(job, _)| job.below));
+        if let Some(epoch) = job.filter(|_| tokens.is_empty())
+            && self.is_gone_from_stores(self.stratum(epoch).key.marker().name).await?
+        {
+            return Ok(true);
+        }
+        Ok(self.is_gone_from_homes(top.stratum.key.commit().name).await?
             && self.leases.recheck_epoch().await?.epoch.id() == top.id())
+    }
+
+    /// The store for content only that alone has the large blobs. It can go back with no home.
+    fn sole_drive(&self) -> Option<StoreId> {
+        self.sole_store_for(Size::Large).filter(|store| self.reach.is_content_only(*store))
+    }
+
+    async fn is_gone_from_stores(&self, name: Name) -> Result<bool> {
+        if let Some(drive) = self.sole_drive()
+            && !self.reach.holds(drive, name, Traffic::Move).await?
+        {
+            return Ok(true);
+        }
+        self.is_gone_from_homes(name).await
+    }
+
+    async fn is_gone_from_homes(&self, name: Name) -> Result<bool> {
+        let homes = &self.top().stratum.homes;
+        let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, |_| Some(()));
+        Ok(found.await?.values.is_empty())
     }
 
     fn move_tokens(&self) -> Result<Vec<Token>> {

@@ -193,6 +193,8 @@ impl Space {
             if self.serves_intact::<()>(store, &top.key.marker()).await? {
                 return Ok(());
             }
+            // Its absence may be all that tells a blob in escrow of a restore.
+            self.release_left_deposits().await?;
             match self.put_marker(top, store).await {
                 Err(error) if error.is_full() => {}
                 put => return put,
