@@ -131,6 +131,7 @@ impl Space {
             for (vault, act) in parting {
                 if act != Act::Close && self.held(vault, |_| true) {
                     self.find_heir(vault).await?;
+                    self.hand_ledger_over(vault).await?;
                 }
                 self.propose_deed(vault, act, &self.keys)?;
             }

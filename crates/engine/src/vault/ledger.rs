@@ -114,6 +114,24 @@ impl Space {
         self.flush_ledger(vault, acknowledged).await
     }
 
+    /// Puts back the entries of this device's ledger that the homes have lost, before it resigns. A fresh
+    /// backup shows in no count, and nobody would wait for this device's word again.
+    #[boxed]
+    pub(super) async fn hand_ledger_over(&self, vault: VaultId) -> Result<()> {
+        let mut kept = self.with(State::live_kept_vaults).into_iter();
+        let is_open = self.with(|state| state.is_vault_open(vault));
+        let Some(vault) = &kept.find(|it| is_open && it.id == vault) else { return Ok(()) };
+        let (_alone, homes) = (self.desk.ledgers.0.lock().await, &self.top().stratum.homes);
+        let mends = (1..self.ledger_length(vault, self.me)).map(async |position| {
+            let name = vault.key.ledger(self.me, position).name;
+            match self.shows(homes, name, Need::Quorum).await? {
+                true => Ok(()),
+                false => self.put_entry(vault, (self.me, position), homes, None).await,
+            }
+        });
+        try_concurrently(ENTRIES_AT_ONCE as usize, mends).await.map(drop)
+    }
+
     /// Where earlier runs may have stopped between this disk and the stores: at the last entry that
     /// says anything, after which each has added only its blank.
     fn first_doubted(&self, vault: &Kept, length: u64) -> Result<u64> {

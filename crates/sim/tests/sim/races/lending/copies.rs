@@ -14,37 +14,46 @@ fn deafen(cluster: &Cluster, lender: &Node, to: &Node) -> Rule {
 }
 
 /// Each copy hears another borrower, once the new one has begun to lend.
+async fn lend_from_two_copies(cluster: &Cluster) {
+    let (admin, [lender, first, near, far]) =
+        two_lenders(cluster, [Admin, ReadOnly, ReadOnly, ReadOnly]).await;
+    admin.crash();
+    cluster.world().sleep(secs(60)).await;
+    // If both raised the count, the copy might take that for a restore, and stop the other too soon.
+    let count = named([keys(&lender).store_count().name]);
+    on(cluster, Action::Fail(Unreachable), (&lender, Verb::Get), count);
+    let copy = cluster.clone_from(lender.snapshot());
+    copy.opened().await.unwrap();
+    for (deaf, to) in [(&lender, &first), (&lender, &far), (&copy, &near)] {
+        deafen(cluster, deaf, to);
+    }
+    assert!(first.borrow(&[HOARD; 2]).await.lent > 0);
+    let slow = on(cluster, Action::Defer, (&lender, Verb::Put), named(ledger(&lender)));
+    let meanwhile = async {
+        let _ = cluster.world().until(secs(30), || !slow.caught().is_empty()).await;
+        assert!(far.borrow(&[HOARD]).await.lent > 0);
+        slow.release();
+        cluster.world().sleep(secs(1)).await;
+    };
+    join!(near.borrow(&[HOARD]), meanwhile);
+    [&lender, &copy].into_iter().for_each(Node::go_away);
+    admin.start();
+    admin.opened().await.unwrap();
+    do_without(&admin, &far, &lender);
+    revoke(&admin, &far).await;
+    assert_eq!(borrowed(cluster, &far).await, [].into());
+}
+
 #[test]
 fn two_copies_of_a_lender_do_not_record_two_loans_at_one_position() {
-    play_needing(Safeguard::LookForTwin, Promise::Revocation, noticing(), async |cluster| {
-        let (admin, [lender, first, near, far]) =
-            two_lenders(cluster, [Admin, ReadOnly, ReadOnly, ReadOnly]).await;
-        admin.crash();
-        cluster.world().sleep(secs(60)).await;
-        // If both raised the count, the copy might take that for a restore, and stop the other too soon.
-        let count = named([keys(&lender).store_count().name]);
-        on(cluster, Action::Fail(Unreachable), (&lender, Verb::Get), count);
-        let copy = cluster.clone_from(lender.snapshot());
-        copy.opened().await.unwrap();
-        for (deaf, to) in [(&lender, &first), (&lender, &far), (&copy, &near)] {
-            deafen(cluster, deaf, to);
-        }
-        assert!(first.borrow(&[HOARD; 2]).await.lent > 0);
-        let slow = on(cluster, Action::Defer, (&lender, Verb::Put), named(ledger(&lender)));
-        let meanwhile = async {
-            let _ = cluster.world().until(secs(30), || !slow.caught().is_empty()).await;
-            assert!(far.borrow(&[HOARD]).await.lent > 0);
-            slow.release();
-            cluster.world().sleep(secs(1)).await;
-        };
-        join!(near.borrow(&[HOARD]), meanwhile);
-        [&lender, &copy].into_iter().for_each(Node::go_away);
-        admin.start();
-        admin.opened().await.unwrap();
-        do_without(&admin, &far, &lender);
-        revoke(&admin, &far).await;
-        assert_eq!(borrowed(cluster, &far).await, [].into());
-    });
+    play_needing(Safeguard::LookForTwin, Promise::Revocation, noticing(), lend_from_two_copies);
+}
+
+/// An image whose clocks run on takes no seat.
+#[test]
+#[should_panic(expected = "Revocation is broken")]
+fn limit_two_images_of_a_running_lender_record_two_loans_at_one_position() {
+    play(setup(), lend_from_two_copies);
 }
 
 /// The original holds an entry that no store got, at a position that its copy has used since.
@@ -164,5 +173,44 @@ fn a_revocation_ends_without_a_lender_that_an_admin_names() {
         assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
         first.space().do_without(stolen.id(), WitnessId::Device(second.id())).unwrap();
         assert!(first.says_moved(&stolen));
+    });
+}
+
+/// The other lender was off, so it has raised no count since the backup.
+#[test]
+fn a_lender_that_resigns_leaves_the_record_of_a_loan_that_the_stores_had_lost() {
+    play(setup(), async |cluster| {
+        let (first, [second, stolen]) = two_lenders(cluster, [Admin, ReadOnly]).await;
+        deafen(cluster, &first, &stolen);
+        first.crash();
+        let backups = Vec::from_iter(cluster.world().stores().iter().map(|it| it.backup()));
+        assert!(stolen.borrow(&[HOARD]).await.lent > 0);
+        cluster.world().sleep(secs(10)).await;
+        cluster.world().stores().iter().zip(backups).for_each(|(it, backup)| it.restore(backup));
+        cluster.world().sleep(STALENESS).await;
+        first.start();
+        first.opened().await.unwrap();
+        second.resign().await.unwrap();
+        revoke(&first, &stolen).await;
+        assert_eq!(borrowed(cluster, &stolen).await, [].into());
+    });
+}
+
+/// Every disk and store but the thief's is then just as if there had been no loan.
+#[test]
+#[should_panic(expected = "Revocation is broken")]
+fn limit_done_misses_a_loan_that_its_lender_and_every_store_have_forgotten() {
+    play(setup(), async |cluster| {
+        let (lender, [stolen]) = library(cluster, [ReadOnly]).await;
+        let disk = lender.snapshot();
+        let backups = Vec::from_iter(cluster.world().stores().iter().map(|it| it.backup()));
+        assert!(stolen.borrow(&[HOARD]).await.lent > 0);
+        lender.crash();
+        cluster.world().sleep(secs(10)).await;
+        cluster.world().stores().iter().zip(backups).for_each(|(it, backup)| it.restore(backup));
+        lender.restore(disk);
+        lender.start();
+        lender.opened().await.unwrap();
+        revoke(&lender, &stolen).await;
     });
 }
