@@ -18,7 +18,7 @@ impl Device {
 
     /// Whether a move keeps blobs beside a space's database. The store may have lost their other copy.
     pub fn has_deposits(&self, slot: &Slot) -> Result<bool> {
-        Ok(!self.env(slot).1.deposits()?.into_iter().all(cranny_engine::is_remains))
+        Ok(self.env(slot).1.deposits()?.into_iter().any(cranny_engine::may_be_last_copy))
     }
 }
 

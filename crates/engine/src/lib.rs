@@ -75,7 +75,7 @@ mod waits;
 mod warning;
 
 pub use api::*;
-pub use blobs::is_remains;
+pub use blobs::{is_remains, may_be_last_copy};
 pub use cards::{
     CardGap, CardHealth, CardLog, CardOutcome, CardUse, CheckIn, CheckIns, Doubt, Outside, Stubs,
     Told, Wallet, WalletDisk, suits_cards,

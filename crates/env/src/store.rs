@@ -82,6 +82,11 @@ pub trait Store: Send + Sync {
         0
     }
 
+    /// How many deletions have got no answer, even if they were sent again and served. Each may still land.
+    fn unanswered_deletions(&self) -> u64 {
+        0
+    }
+
     /// What a put can do to an object that is there, as far as the store's answers have shown.
     fn overwrite(&self) -> Overwrite {
         Overwrite::Whole

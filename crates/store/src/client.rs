@@ -79,6 +79,7 @@ pub(crate) struct Client {
     hedge_credit: AtomicU32,
     failures_in_a_row: AtomicU32,
     throttlings: AtomicU32,
+    unanswered_deletions: AtomicU32,
 }
 
 /// A running mean and deviation, as TCP keeps for its round trips.
@@ -114,6 +115,7 @@ impl Client {
             hedge_credit: AtomicU32::new(GETS_PER_HEDGE),
             failures_in_a_row: AtomicU32::new(0),
             throttlings: AtomicU32::new(0),
+            unanswered_deletions: AtomicU32::new(0),
         }
     }
 
@@ -279,6 +281,8 @@ impl Client {
         let outcome = self.judge_room(verb, outcome);
         if !outcome.as_ref().is_err_and(|it| it.error.kind == StoreErrorKind::Unreachable) {
             asking.note_answer();
+        } else if matches!(verb, Verb::Delete) {
+            self.unanswered_deletions.fetch_add(1, Relaxed);
         }
         self.logins.note(sent_at, outcome.as_ref().err());
         match &outcome {
@@ -452,6 +456,11 @@ impl Store for Client {
 
     fn refusals(&self) -> u64 {
         self.throttlings().into()
+    }
+
+    fn unanswered_deletions(&self) -> u64 {
+        let resent = self.backend.web().map_or(0, |web| web.client().resent_deletions());
+        u64::from(self.unanswered_deletions.load(Relaxed)) + u64::from(resent)
     }
 
     fn shortages(&self) -> u64 {

@@ -64,12 +64,12 @@ pub(crate) struct Proof {
     names: BTreeSet<BlobName>,
     /// Those that need no deletion, since nothing is served there.
     vacant: BTreeSet<BlobName>,
-    _deposit: Option<Deposit>,
+    deposit: Option<Deposit>,
 }
 
 impl Proof {
     fn of(names: impl IntoIterator<Item = BlobName>, deposit: Option<Deposit>) -> Self {
-        Self { names: names.into_iter().collect(), vacant: BTreeSet::new(), _deposit: deposit }
+        Self { names: names.into_iter().collect(), vacant: BTreeSet::new(), deposit }
     }
 
     pub fn covers(&self, name: BlobName) -> bool {
@@ -171,7 +171,11 @@ impl Space {
             join_all(pieces.into_iter().map(delete)).await.into_iter().collect::<Result<()>>()
         });
         let at_once = if are_members { REQUESTS_AT_ONCE } else { 1 };
-        try_concurrently(at_once, names).boxed().await.map(|_| rest)
+        let deletions = try_concurrently(at_once, names).boxed();
+        match &proof.deposit {
+            Some(deposit) => deposit.cover(deletions).await.map(|_| rest),
+            None => deletions.await.map(|_| rest),
+        }
     }
 
     #[boxed]
@@ -256,7 +260,7 @@ impl Space {
             let _room = self.freight.proving.admit_blob(blob).await;
             let layout = Arc::new(Layout::new(&self.stratum(name.epoch), blob));
             if let Some(plain) = self.read_any(vec![layout], &row, blob).await? {
-                proof._deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
+                proof.deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
                 let from =
                     if let Ground::Moved(job) = ground { job.below } else { self.top().id() };
                 self.put_move_token(from).await?;

@@ -3,7 +3,8 @@
 //! Stores can go back to a backup, which lacks the new copy, and then carry out the deletion of the old
 //! one. No look before the deletion shows that, and the mover may be dead by then. On some stores a put
 //! can do the same harm to what another device has put. So a blob stays here until it is read whole from
-//! the stores, S after the last such request, in a later run if need be.
+//! the stores, S after the last such request, in a later run if need be. A deletion that got no answer may
+//! land much later, so a blob of a sole store then stays for as long as a connection can hold that.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,8 +20,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{LOOKS, UNSERVED, is_remains};
 use crate::{
-    Overwrite, Result, Space,
+    Batch, Overwrite, Result, Space,
     content::offload,
+    tables::{self, Key, Table},
     tasks::{Signal, concurrently},
 };
 
@@ -33,8 +35,18 @@ const LOOKS_AT_ONCE: usize = 128;
 const WATCH_TIME: Duration = Duration::from_secs(120);
 /// The first pause of such a watch. Each further one is twice as long.
 const WATCH_PAUSE: Duration = Duration::from_secs(2);
+/// For how long a deletion that got no answer may still land. Linux retransmits for about 15 minutes.
+const LATE_DELETION_TIME: Duration = Duration::from_secs(16 * 60);
 /// A ripe blob is left to the work that deposited it for this long.
 const NEGLECT_TIME: Duration = Duration::from_secs(10);
+
+/// Begins the name of a file whose blob has been read from the stores since, and is only being watched.
+const WATCHED: [u8; 8] = *b"watched:";
+
+/// Whether a file among the [deposits](crate::Disk::deposits) may be the only copy of a blob.
+pub fn may_be_last_copy(file: Name) -> bool {
+    !is_remains(file) && !file.0.starts_with(&WATCHED)
+}
 
 /// What is kept.
 #[derive(Default)]
@@ -77,6 +89,8 @@ struct Entry {
     ripe_at: Duration,
     /// When a put of it was last in doubt.
     doubted_at: Option<Duration>,
+    /// Until when a deletion of it may land.
+    threatened_until: Option<Duration>,
     /// Whether it has been read since its last use, and is only being watched.
     is_seen: bool,
 }
@@ -102,10 +116,46 @@ pub(crate) struct Deposit {
     is_in_doubt: bool,
 }
 
+/// The row with the wall time until which a deletion of a blob may land.
+fn threat_key(blob: BlobId) -> Key {
+    Table::Precautions.key(("late deletion", blob.upload, u64::from(blob.index)))
+}
+
 impl Deposit {
     /// Notes that the insured put was acknowledged, and that no other device is likely to be making it.
     pub fn settle(mut self) {
         self.is_in_doubt = false;
+    }
+
+    /// Carries out the `deletions` of its blob. If a sole store may have left one unanswered, or they are
+    /// given up, the blob is then watched.
+    pub(super) async fn cover<T>(&self, deletions: impl Future<Output = Result<T>>) -> Result<T> {
+        let Some(store) = self.space.sole_store_for(Size::of(self.blob.upload)) else {
+            return deletions.await;
+        };
+        let (threat, before) = (Threat(self), self.space.reach.unanswered_deletions(store));
+        let outcome = deletions.await;
+        if self.space.reach.unanswered_deletions(store) == before {
+            std::mem::forget(threat);
+        }
+        outcome
+    }
+}
+
+/// Notes, as it is dropped, that a deletion may land late.
+struct Threat<'a>(&'a Deposit);
+
+impl Drop for Threat<'_> {
+    fn drop(&mut self) {
+        let Deposit { space, blob, .. } = self.0;
+        // Without the row, a later run begins the watch anew.
+        let _ = space.db.write(Batch::from([(threat_key(*blob).0, None)]), false);
+        let until = space.end_of_threat(*blob).unwrap_or(space.now() + LATE_DELETION_TIME);
+        space.freight.escrow.edit(|ledger| {
+            let entry = ledger.entries.get_mut(blob).expect("a held entry stays");
+            (entry.doubted_at, entry.threatened_until) = (Some(space.now()), Some(until));
+        });
+        space.reach.wake_duties();
     }
 }
 
@@ -154,6 +204,14 @@ impl Ledger {
         !self.entries.is_empty() && self.bytes >= most
     }
 
+    /// Tells whether a watched blob must make room. Those that a deletion threatens may keep half of it.
+    fn must_yield(&self) -> impl Fn(&Entry) -> bool + use<> {
+        let is_full = self.is_full();
+        let threatened = self.entries.values().filter(|it| it.threatened_until.is_some());
+        let spares = is_full && 2 * threatened.map(|it| it.bytes).sum::<u64>() < self.bytes;
+        move |entry| is_full && !(spares && entry.threatened_until.is_some())
+    }
+
     /// Adds a holder to a blob's entry, and says whether it is kept already. `None` means to wait.
     fn hold(&mut self, blob: BlobId, bytes: u64, left: &BTreeSet<BlobName>) -> Option<bool> {
         match self.entries.get(&blob) {
@@ -167,7 +225,12 @@ impl Ledger {
         }
         (entry.holders, entry.uses) = (entry.holders + 1, entry.uses + 1);
         entry.left.extend(left.iter().filter(|name| name.blob == blob));
-        Some(entry.kept.is_some())
+        Some(
+            entry
+                .kept
+                .as_ref()
+                .is_some_and(|it| !matches!(it, Kept::File(file) if !may_be_last_copy(*file))),
+        )
     }
 
     fn remove(&mut self, blob: BlobId) {
@@ -237,7 +300,7 @@ impl Space {
         Ok(Some(deposit))
     }
 
-    /// Stores the blob of a new entry. Returns false if there may be room for it later.
+    /// Stores the blob of a new entry, or of one that was only watched. Returns false if there may be room for it later.
     async fn keep(&self, blob: BlobId, plain: Bytes) -> Result<bool> {
         let (escrow, file) = (&self.freight.escrow, Name::random(&mut self.rng()));
         // Memory fails only if every store goes back and this run ends. For one store that is too likely.
@@ -247,12 +310,16 @@ impl Space {
             let contents = Contents { blob, copy: Default::default(), plain };
             match self.write_to_escrow(file, blob, contents).await {
                 Ok(()) => kept = Kept::File(file),
+                Err(_) if escrow.ledger.lock().entries[&blob].kept.is_some() => return Ok(true),
                 Err(_) if escrow.ledger.lock().shrink(blob) => return Ok(false),
                 Err(error) if needs_disk => return Err(error),
                 Err(_) => escrow.ledger.lock().room = Room::Nothing,
             }
         }
-        escrow.edit(|ledger| ledger.entries.get_mut(&blob).map(|it| it.kept = Some(kept)));
+        let replaced = escrow.edit(|ledger| ledger.entries.get_mut(&blob)?.kept.replace(kept));
+        if let Some(Kept::File(watched)) = replaced {
+            self.remove_from_escrow(watched).await?;
+        }
         Ok(true)
     }
 
@@ -260,7 +327,11 @@ impl Space {
     async fn wait_for_escrow(&self, changes: u64) -> Result<()> {
         let escrow = &self.freight.escrow;
         let is_full = escrow.ledger.lock().is_full();
-        let due = |it: &Entry| Some(if it.is_seen { Duration::ZERO } else { it.ripe_at });
+        let must_yield = escrow.ledger.lock().must_yield();
+        let due = |it: &Entry| match it.is_seen {
+            true => must_yield(it).then_some(Duration::ZERO),
+            false => Some(it.ripe_at),
+        };
         match is_full.then(|| escrow.times(due)).flatten() {
             Some((first, _)) => self.clock().sleep_until(first).await,
             None => return Ok(_ = escrow.changes.wait_for(|now| *now != changes).await),
@@ -319,7 +390,8 @@ impl Space {
         let (escrow, asked_at) = (&self.freight.escrow, self.now());
         let ripe_by = |moment| {
             let ledger = escrow.ledger.lock();
-            let is_ripe = |it: &Entry| it.ripe_at <= moment || it.is_seen && ledger.is_full();
+            let must_yield = ledger.must_yield();
+            let is_ripe = |it: &Entry| it.ripe_at <= moment || it.is_seen && must_yield(it);
             let ripe = ledger.entries.iter().filter(|(_, it)| it.holders == 0 && is_ripe(it));
             Vec::from_iter(ripe.map(|(blob, entry)| (*blob, entry.clone())))
         };
@@ -327,30 +399,72 @@ impl Space {
         if ripe_by(asked_at).is_empty() {
             return Ok(());
         }
-        let needs_room = escrow.ledger.lock().is_full();
-        let releases =
-            ripe_by(self.now()).into_iter().map(|(blob, it)| self.release(blob, it, needs_room));
+        let must_yield = escrow.ledger.lock().must_yield();
+        let releases = ripe_by(self.now()).into_iter().map(|(blob, it)| {
+            let needs_room = must_yield(&it);
+            self.release(blob, it, needs_room)
+        });
         concurrently(LOOKS_AT_ONCE, releases).await.into_iter().collect()
     }
 
     /// Lets go of a blob once the stores have it. It goes on watching one unless the escrow `needs_room`.
     #[boxed]
     async fn release(&self, blob: BlobId, entry: Entry, needs_room: bool) -> Result<()> {
+        let is_threatened = entry.threatened_until.is_some_and(|until| self.now() < until);
         self.see_stored(blob, &entry).await?;
         let (now, age) = (self.now(), entry.doubted_at.map(|at| self.now() - at));
+        let next_look = |age: Duration| match entry.threatened_until.filter(|_| is_threatened) {
+            Some(until) => until.min(now + age.max(WATCH_PAUSE)),
+            None => now + age,
+        };
         let is_over = self.freight.escrow.edit(|ledger| {
             let unused = ledger.entries.get_mut(&blob).filter(|it| it.uses == entry.uses);
-            match (unused, age.filter(|age| *age < WATCH_TIME && !needs_room)) {
+            match (unused, age.filter(|age| (*age < WATCH_TIME || is_threatened) && !needs_room)) {
                 (None, _) => {}
-                (Some(it), Some(age)) => (it.is_seen, it.ripe_at) = (true, now + age),
+                (Some(it), Some(age)) => (it.is_seen, it.ripe_at) = (true, next_look(age)),
                 (Some(_), None) => ledger.remove(blob),
             }
             !ledger.entries.contains_key(&blob)
         });
         match entry.kept {
-            Some(Kept::File(file)) if is_over => self.remove_from_escrow(file).await,
-            _ => Ok(()),
+            Some(Kept::File(file)) if is_over => self.remove_from_escrow(file).await?,
+            Some(Kept::File(file))
+                if entry.threatened_until.is_some() && may_be_last_copy(file) =>
+            {
+                self.file_as_watched(blob, file, entry.uses).await?;
+            }
+            _ => {}
         }
+        if is_over && entry.threatened_until.is_some() {
+            self.db.write(Batch::from([(threat_key(blob).0, None)]), false)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a blob's file a name that keeps nobody from leaving the space, if the disk has room.
+    async fn file_as_watched(&self, blob: BlobId, file: Name, uses: u64) -> Result<()> {
+        let Some(contents) = self.read_from_escrow::<Contents>(file).await? else { return Ok(()) };
+        let mut watched = Name::random(&mut self.rng());
+        watched.0[..WATCHED.len()].copy_from_slice(&WATCHED);
+        if self.write_to_escrow(watched, blob, contents).await.is_err() {
+            return Ok(());
+        }
+        let is_unused = self.freight.escrow.edit(|ledger| {
+            let unused = ledger.entries.get_mut(&blob).filter(|it| it.uses == uses);
+            unused.map(|it| it.kept = Some(Kept::File(watched))).is_some()
+        });
+        self.remove_from_escrow(if is_unused { file } else { watched }).await
+    }
+
+    /// From when a look shows a deletion that has got no answer. The time runs from the first call, in any run.
+    fn end_of_threat(&self, blob: BlobId) -> Result<Duration> {
+        let whole = LATE_DELETION_TIME + self.staleness_for(Size::of(blob.upload));
+        if let Some(end) = tables::get::<u64>(&*self.db, &threat_key(blob))? {
+            return Ok(self.now() + whole.min(Duration::from_secs(end.saturating_sub(self.wall()))));
+        }
+        let end = encode(&(self.wall() + whole.as_secs()));
+        self.db.write(Batch::from([(threat_key(blob).0, Some(end))]), false)?;
+        Ok(self.now() + whole)
     }
 
     /// Reads a blob whole from the stores if it is still kept, and puts it again until that succeeds.
@@ -406,7 +520,14 @@ impl Space {
                 match self.read_from_escrow(file).await? {
                     Some(Contents { blob, plain, .. }) if !entries.contains_key(&blob) => {
                         let (kept, bytes) = (Some(Kept::File(file)), plain.len() as u64);
-                        entries.insert(blob, Entry { kept, bytes, ripe_at, ..Entry::default() });
+                        let mut entry = Entry { kept, bytes, ripe_at, ..Entry::default() };
+                        // That run may have ended with a deletion on its way.
+                        if self.sole_store_for(Size::of(blob.upload)).is_some() {
+                            let until = self.end_of_threat(blob)?;
+                            entry.doubted_at = Some(self.now()).filter(|now| *now < until);
+                            entry.threatened_until = Some(until);
+                        }
+                        entries.insert(blob, entry);
                     }
                     // Nothing was deleted on the strength of a file that is not whole.
                     _ => self.remove_from_escrow(file).await?,

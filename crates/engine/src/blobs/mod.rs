@@ -39,7 +39,6 @@ use cranny_format::{
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-pub use self::remains::is_remains;
 pub(crate) use self::{
     absence::LOOKS,
     claims::Claims,
@@ -50,6 +49,7 @@ pub(crate) use self::{
     permit::{Pass, Warrant},
     transfer::Transfer,
 };
+pub use self::{escrow::may_be_last_copy, remains::is_remains};
 use crate::{
     LocalFiles, Space,
     content::{Budget, Window},

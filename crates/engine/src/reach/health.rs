@@ -38,6 +38,8 @@ pub(super) struct Health {
     misses: u32,
     /// When it last went out, or came back.
     pub turned_at: Option<Duration>,
+    /// How many deletions have failed with no answer, or were given up.
+    pub unanswered_deletions: u64,
 }
 
 impl Health {

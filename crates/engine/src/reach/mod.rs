@@ -409,7 +409,29 @@ impl Reach {
         self.give_way(store, traffic).await;
         self.may_write(store).await?;
         self.hold_lease().await?;
-        self.record(store, self.client(store)?.delete(name, traffic).await)
+        self.send_deletion(store, name, traffic).await
+    }
+
+    async fn send_deletion(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
+        /// Counts a deletion as unanswered as it is dropped.
+        struct Sent<'a>(&'a Reach, StoreId);
+        impl Drop for Sent<'_> {
+            fn drop(&mut self) {
+                self.0.with_health(self.1, |health| health.unanswered_deletions += 1);
+            }
+        }
+        let (client, sent) = (self.client(store)?, Sent(self, store));
+        let outcome = client.delete(name, traffic).await;
+        if !outcome.as_ref().is_err_and(|it| it.kind == StoreErrorKind::Unreachable) {
+            std::mem::forget(sent);
+        }
+        self.record(store, outcome)
+    }
+
+    /// How many deletions a store has left unanswered, even if another copy of the request was served.
+    pub fn unanswered_deletions(&self, store: StoreId) -> u64 {
+        self.with_health(store, |health| health.unanswered_deletions)
+            + self.client(store).map_or(0, |client| client.unanswered_deletions())
     }
 
     /// Has one store destroy what it keeps of a deleted object, and says whether it has.
@@ -428,7 +450,7 @@ impl Reach {
         self.may_write(store).await?;
         self.promptly(store, || async {
             self.hold_lease().await?;
-            self.record(store, self.client(store)?.delete(name, traffic).await)
+            self.send_deletion(store, name, traffic).await
         })
         .await
     }

@@ -121,6 +121,10 @@ impl Store for LinkedStore {
         self.store.refusals()
     }
 
+    fn unanswered_deletions(&self) -> u64 {
+        self.store.unanswered_deletions()
+    }
+
     async fn grants(&self, power: Power, traffic: Traffic) -> Result<bool, StoreError> {
         self.line.carry(self.store.grants(power, traffic)).await
     }

@@ -40,6 +40,11 @@ impl Client {
         Ok(Self { origin: url.origin().ascii_serialization() })
     }
 
+    /// A browser does not tell.
+    pub fn resent_deletions(&self) -> u32 {
+        0
+    }
+
     #[boxed]
     pub async fn send(&self, request: Request, terms: Terms) -> Result<Reply, StoreError> {
         let limit = time_allowed(request.body().len() as u64);

@@ -4,7 +4,10 @@
 //! caller has gone, or send it twice. Here the caller's future drives the connection, so neither
 //! can happen.
 
-use std::sync::{Arc, Once};
+use std::sync::{
+    Arc, Once,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use cranny_env::StoreError;
 use futures::FutureExt;
@@ -25,6 +28,7 @@ pub(crate) struct Client {
     dialer: Arc<Dialer>,
     pool: Arc<Pool>,
     first_use: Once,
+    resent_deletions: AtomicU32,
 }
 
 impl Client {
@@ -36,7 +40,13 @@ impl Client {
             pool: Pool::new(dialer.idle.clone()),
             dialer,
             first_use: Once::new(),
+            resent_deletions: AtomicU32::new(0),
         })
+    }
+
+    /// How many deletions it has sent again, because their connection closed with no answer.
+    pub fn resent_deletions(&self) -> u32 {
+        self.resent_deletions.load(Relaxed)
     }
 
     /// Sends a request, and reads its answer. It follows no redirect.
@@ -58,6 +68,7 @@ impl Client {
         let spare = (request.method() != Method::PUT).then(|| request.clone());
         match (connection.exchange(request, terms.clone(), &self.pool).await, spare) {
             (Err(broken), Some(spare)) if broken.was_closed => {
+                self.resent_deletions.fetch_add((spare.method() == Method::DELETE).into(), Relaxed);
                 dial().await?.exchange(spare, terms, &self.pool).await
             }
             (outcome, _) => outcome,

@@ -38,10 +38,19 @@ async fn expect_photo_back(cluster: &Cluster, mover: &Node, target: &Node) {
     mover.start();
     mover.opened().await.unwrap();
     mover.reach(target, Stage::Done).await;
-    until(cluster, "its disk is rid of it", || mover.machine().snapshot().deposits.is_empty())
-        .await;
+    until(cluster, "it is put again", || {
+        took(cluster, "a blob was put again from its mover's disk")
+    })
+    .await;
+    cluster.world().sleep(secs(60)).await;
     assert!(mover.read("photo").await.unwrap() == noise(PHOTO_BYTES));
-    assert!(took(cluster, "a blob was put again from its mover's disk"));
+    // A deletion of the killed run might land for 16 minutes, which short runs must see out too.
+    for _ in 0..18 {
+        mover.start();
+        cluster.world().sleep(secs(60)).await;
+    }
+    assert!(mover.machine().snapshot().deposits.is_empty());
+    assert!(mover.read("photo").await.unwrap() == noise(PHOTO_BYTES));
 }
 
 #[test]
