@@ -84,6 +84,8 @@ pub struct File {
     pub size: u64,
     pub modified: u64,
     pub is_conflict_copy: bool,
+    #[serde(default)]
+    pub version: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,6 +17,9 @@ pub struct Share {
     /// With a [`Link::id`], that link is updated, and none is made.
     #[serde(default)]
     pub only: Option<String>,
+    /// The [`crate::browse::File::version`] that the user chose. A colleague's later one is refused.
+    #[serde(default)]
+    pub shown: Option<String>,
 }
 
 /// Makes a link that opens in a browser, to a file or a folder as it is now.
@@ -26,6 +29,9 @@ pub struct ShareOnWeb {
     pub life: Duration,
     /// Whether it may hold a store's credential, if no store can presign.
     pub with_key: bool,
+    /// The [`crate::browse::File::version`] that the user chose. A colleague's later one is refused.
+    #[serde(default)]
+    pub shown: Option<String>,
 }
 
 /// Names the page that opens such links, or with no `url` tells it.

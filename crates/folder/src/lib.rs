@@ -90,7 +90,7 @@ pub use choose::LocalCopy;
 pub use error::{Error, Result};
 pub use folder::Folder;
 pub use hold::{Answer, Answered, HeldChange, Hold, Question};
-pub use ignores::holds_rules;
+pub use ignores::{IGNORE_FILE, holds_rules};
 pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW};
 pub use merge::has_survived;
 pub use past::{Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered, history_at};

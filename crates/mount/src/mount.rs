@@ -324,6 +324,13 @@ impl Mount {
         Ok(self.unsaved()?.into_iter().any(|path| covers(within, &Some(path))))
     }
 
+    /// Whether it shows an ignored file of its own at a path, whatever the space has there.
+    pub fn keeps_back(&self, path: &DocPath) -> Result<bool> {
+        let Some(volume) = self.volume()? else { return Ok(false) };
+        volume.ask_rules(false)?;
+        Ok(volume.tree.lock().keeps_back(path))
+    }
+
     /// The paths whose changes are not saved yet.
     pub fn unsaved(&self) -> Result<Vec<DocPath>> {
         Ok(self.volume()?.map(|volume| self.queue(&volume).paths).unwrap_or_default())

@@ -11,7 +11,8 @@ const SHELLS: &str = "sh bash dash zsh fish ksh";
 /// numbers go by the order, so new names come last.
 const SEARCHERS: &str = "grep egrep fgrep rg ag ack ugrep git file wc cksum md5sum sha1sum sha256sum \
                          sha512sum b3sum sync tar restic borg clam* tracker-* localsearch* baloo* \
-                         recoll* tumblerd evince-thumb* totem-video-th* gdk-pixbuf-th* ffmpegthumb*";
+                         recoll* tumblerd evince-thumb* totem-video-th* gdk-pixbuf-th* ffmpegthumb* \
+                         rsync rclone duplicity kopia rdiff-backup bsdtar cpio zip 7z*";
 
 /// The options with which `grep` passes lines on as they are.
 const FILTER_OPTIONS: &[u8] = b"EFPaeivwx";

@@ -6,7 +6,7 @@ use std::{
 
 use bytes::Bytes;
 use cranny_engine::{Event, Runtime, Space, VersionRef};
-use cranny_folder::{Folder, holds_rules, vetting};
+use cranny_folder::{Folder, IGNORE_FILE, holds_rules, vetting};
 use cranny_format::{DocPath, document::BlobId, manifest::Vector};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -247,7 +247,8 @@ impl Volume {
     /// Fails if a rename would take files from under rules that lie in the renamed folder. Those cannot
     /// follow it, since that would put its new name on the disk.
     pub fn check_rules_stay(&self, from: (Ino, &str), to: (Ino, &str)) -> Result<()> {
-        let (top, mut moves) = self.tree.lock().ruled_moves(from, to)?;
+        let ([top, target], mut moves) = self.tree.lock().ruled_moves(from, to)?;
+        self.check_rules_are_copied(&top, &target)?;
         let has_rules = |it: DocPath| {
             let entries = self.folder.root().join(it.as_str()).read_dir().into_iter().flatten();
             entries.flatten().any(|entry| holds_rules(&entry.file_name().to_string_lossy()))
@@ -264,6 +265,24 @@ impl Volume {
             rules.allow(old.as_str(), false) || !rules.allow(new.as_str(), false)
         };
         moves.iter().all(stays).then_some(()).ok_or(errno(libc::EPERM))
+    }
+
+    /// The same for files that are yet to come: each rule file needs one in its new place.
+    fn check_rules_are_copied(&self, old: &DocPath, new: &DocPath) -> Result<()> {
+        if !self.folder.root().join(old.as_str()).is_dir() {
+            return Ok(());
+        }
+        let (folder, probe) = (format!("{old}/"), DocPath::new(&format!("{old}/{IGNORE_FILE}"))?);
+        let files = Vec::from_iter(self.folder.rules_for([&probe])?.files());
+        let rests = files.iter().filter_map(|it| it.strip_prefix(&folder));
+        let copies = rests.map(|rest| DocPath::new(&format!("{new}/{rest}")));
+        let copies = copies.collect::<Result<Vec<_>, _>>()?;
+        let rules = self.folder.rules_for(&copies)?;
+        let is_covered = |copy: &DocPath| {
+            self.folder.root().join(copy.as_str()).exists()
+                || copy.parent().is_some_and(|it| !rules.allow(it.as_str(), true))
+        };
+        copies.iter().all(is_covered).then_some(()).ok_or(errno(libc::EPERM))
     }
 
     /// Has every write so far survive a power cut, also those to files that are still open.

@@ -38,6 +38,20 @@ test("a restore replaces no version that has come since its row was drawn", asyn
   await until("it is restored", () => ana.read("leads.txt") === "two\n");
 });
 
+test("a link shows no file that has taken its row's name", async (t) => {
+  const { ana } = await newsroom(t, { "plan.txt": "public\n", "leads.txt": "secret\n" });
+  const ben = await admit(t, ana, "ben", "laptop");
+  const tab = await open(t, await ana.url());
+  await tab.press("Files");
+  await tab.press("Share: plan.txt");
+  fs.renameSync(`${ben.space}/leads.txt`, `${ben.space}/plan.txt`);
+  await ben.json("sync");
+  await until("the other file has the name", () => ana.read("plan.txt") === "secret\n");
+  await tab.press("Make the link");
+  await tab.sees(tab.page.getByText("has changed since it was listed").or(tab.page.locator(".code")));
+  assert.equal(await tab.page.locator(".code").count(), 0);
+});
+
 test("a deleted file can be found after its name was used again", async (t) => {
   const { ana } = await newsroom(t, { "plan.txt": "the first plan\n" });
   ana.remove("plan.txt");

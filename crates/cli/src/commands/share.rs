@@ -55,8 +55,19 @@ impl Args {
     pub fn request(self) -> Request {
         let Self { file, follow, redundant, web, expires, with_key, .. } = self;
         match web {
-            true => Request::ShareOnWeb(ShareOnWeb { path: file.into(), life: expires, with_key }),
-            false => Request::Share(Share { file: file.into(), follow, redundant, only: None }),
+            true => Request::ShareOnWeb(ShareOnWeb {
+                path: file.into(),
+                life: expires,
+                with_key,
+                shown: None,
+            }),
+            false => Request::Share(Share {
+                file: file.into(),
+                follow,
+                redundant,
+                only: None,
+                shown: None,
+            }),
         }
     }
 }

@@ -198,7 +198,7 @@ impl Ignores {
     }
 
     /// Those of all rule files that it [knows](Self::knows).
-    fn paths(&self) -> impl Iterator<Item = String> {
+    pub(crate) fn paths(&self) -> impl Iterator<Item = String> {
         self.files.values().flatten().map(|file| &file.path).chain(&self.foreign).cloned()
     }
 
@@ -216,8 +216,18 @@ impl Ignores {
         above.chain([self.verdict(path, is_folder)])
     }
 
-    /// A conflict copy is kept back with its original.
+    /// A file in transit is kept back with the one that it will be, unless a rule takes it back.
     fn verdict(&self, path: &str, is_folder: bool) -> Verdict {
+        let is_allowed = || {
+            let mut words = self.words(path, false);
+            words.any(|(file, word)| file.is_proper && word.leaves_out == Some(false))
+        };
+        let later = self.verdict_in_transit(path).filter(|_| !is_folder && !is_allowed());
+        self.verdict_on_name(path, is_folder).max(later.unwrap_or(Verdict::Synced))
+    }
+
+    /// A conflict copy is kept back with its original.
+    fn verdict_on_name(&self, path: &str, is_folder: bool) -> Verdict {
         match Naming::of(path).filter(|_| !is_folder) {
             Some(Naming::Mistaken) if self.knows(path) => return Verdict::Mistaken,
             Some(_) => return Verdict::Ignored,
@@ -239,7 +249,22 @@ impl Ignores {
             return Verdict::Ignored;
         }
         let original = without_conflict_mark(path).filter(|_| !is_folder);
-        original.map_or(own, |original| own.max(self.verdict(&original, false)))
+        original.map_or(own, |original| own.max(self.verdict_on_name(&original, false)))
+    }
+
+    /// The verdict on `NAME` and `.NAME`, if this is the `.NAME.XXXXXX` that rsync writes first.
+    fn verdict_in_transit(&self, path: &str) -> Option<Verdict> {
+        let (folder, name) = split(path);
+        let (name, drawn) = name.strip_prefix('.')?.rsplit_once('.')?;
+        let has_capital = drawn.bytes().any(|it| it.is_ascii_uppercase());
+        let is_drawn = drawn.len() == 6 && drawn.bytes().all(|it| it.is_ascii_alphanumeric());
+        // A person may have chosen it, as in `.env.sample`.
+        let most = if has_capital { Verdict::Ignored } else { Verdict::Doubted };
+        (is_drawn && !name.is_empty() && (has_capital || name.contains('.'))).then(|| {
+            let [plain, hidden] =
+                ["", "."].map(|dot| self.verdict_on_name(&format!("{folder}{dot}{name}"), false));
+            plain.max(hidden).min(most)
+        })
     }
 }
 

@@ -37,6 +37,11 @@ impl Rules {
         }
     }
 
+    /// The paths of the rule files.
+    pub fn files(&self) -> impl Iterator<Item = String> {
+        self.written.as_ref().unwrap_or(&self.accepted).paths()
+    }
+
     /// Whether a path may be published now.
     pub fn allow(&self, path: &str, is_folder: bool) -> bool {
         self.on(path, (!is_folder).then_some(0), |_| true) == Ruling::Save

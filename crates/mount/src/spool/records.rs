@@ -39,6 +39,8 @@ pub enum Key {
     Departures,
     /// A [`Departure`] that has removed a path's file, and no longer fits among those.
     Removal(DocPath),
+    /// Nothing: the file in a path's [`Record`] came long after the one that it hides had left.
+    Anew(DocPath),
 }
 
 /// A version that a program has moved or removed unseen, perhaps as the first step of a save.

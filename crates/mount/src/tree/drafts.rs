@@ -35,6 +35,8 @@ pub struct Draft {
     pub awaits_rewrite: bool,
     /// For an unseen version that has come back, the path whose new file may yet turn out to equal it.
     pub spared_from: Option<DocPath>,
+    /// Whether its file is a new one, that came long after the saved one had left.
+    pub is_anew: bool,
     /// What the ignore rules said when they were last asked.
     pub ruling: Option<Ruling>,
     /// Whether they cover it just as they did where it was saved, so that its move takes nothing out of the space.
@@ -98,7 +100,8 @@ impl Tree {
                 false => WaitReason::DeletionBrake,
             });
             self.inherited.push(path.clone());
-            let draft = Draft { waits_for, ..Draft::new(lineage, self.runtime.now()) };
+            let is_anew = self.spool.get::<()>(&Key::Anew(path.clone()))?.is_some();
+            let draft = Draft { waits_for, is_anew, ..Draft::new(lineage, self.runtime.now()) };
             self.drafts.insert(path.clone(), draft);
             self.restore_sight(&path)?;
         }
@@ -190,6 +193,7 @@ impl Tree {
         let is_outdated =
             draft.as_ref().is_some_and(|it| it.waits_for == Some(WaitReason::OldCopy));
         note.set(Key::Outdated(path.clone()), is_outdated.then_some(&()));
+        note.set(Key::Anew(path.clone()), draft.as_ref().filter(|it| it.is_anew).map(|_| &()));
         note.set(Key::Heritage(path.clone()), heritage.filter(|it| **it != Heritage::default()));
         note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {
@@ -251,6 +255,7 @@ impl Tree {
 
     fn queued(&self) -> impl Iterator<Item = (&DocPath, &Draft)> {
         self.drafts.iter().filter(|(path, draft)| match self.names.contains_key(*path) {
+            true if draft.only_deletes() => true,
             true => !self.stays_here(path) && (draft.lane.is_some() || !self.is_unchanged(path)),
             // A folder that waits for its files is no change of its own.
             false => {

@@ -65,6 +65,7 @@ impl Tree {
         let node = Node::new(Some(path.clone()), Base::default(), attributes, file);
         let ino = self.add(&path, &self.runtime.seed(), node);
         self.date_parent(&path);
+        self.draft(&path).is_anew |= is_stranger && program.is_some();
         if !is_stranger {
             self.overtake(&path);
             program.inspect(|program| self.inherit(&path, *program));
@@ -288,14 +289,17 @@ impl Tree {
         let resumed = if is_file { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
         let is_gone = |path| resumed == Resumed::No && self.is_long_gone(path);
         let is_long_gone = is_gone(&new);
-        let strangers = moves.iter().map(|(old, new)| self.is_stranger(old, new, is_gone(new)));
+        let strangers = moves.iter().map(|(old, new)| {
+            let is_long_gone = is_gone(new);
+            (self.is_stranger(old, new, is_long_gone), is_long_gone)
+        });
         let strangers = Vec::from_iter(strangers);
         // What is known of a saved version goes with it.
         let mut sights = Vec::new();
         for (old, new) in
             moves.iter().filter(|(old, _)| self.nodes[&self.names[old]].origin.hash.is_some())
         {
-            sights.push((new.clone(), Some(self.sight(old)?)));
+            sights.push((new.clone(), Some(self.moved_sight(old, new)?)));
         }
         let start = (is_file && !sights.is_empty()).then(|| self.start_for(program, &old));
         let start = start.transpose()?.flatten();
@@ -313,7 +317,7 @@ impl Tree {
             None => {}
         }
         let mut note = Note::default();
-        for ((old, new), is_stranger) in moves.iter().zip(strangers) {
+        for ((old, new), (is_stranger, is_long_gone)) in moves.iter().zip(strangers) {
             if !is_stranger {
                 self.overtake(new);
                 // One that is saved over is no backup.
@@ -328,7 +332,10 @@ impl Tree {
                 file.extras.is_stranger = is_stranger;
                 Sending::tell(&file.sending, Fate::Moved(new.clone()));
             }
-            if !is_stranger && node.file.is_some() && node.document().hash.is_none() {
+            let is_new = node.file.is_some() && node.document().hash.is_none();
+            let draft = self.draft(new);
+            draft.is_anew = is_new && (draft.is_anew || is_long_gone);
+            if !is_stranger && is_new {
                 self.inherit(new, program);
                 self.go_on_from(new, &resumed);
             }

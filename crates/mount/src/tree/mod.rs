@@ -536,7 +536,13 @@ impl Tree {
 
     /// Notes that the catalogue has changed at a path.
     pub fn heed(&mut self, path: &DocPath) {
-        self.date_parent(path);
+        // A save from here changes nothing that programs see.
+        let saved = self.space.entry(path).ok().flatten().map(|it| Base::from(&it));
+        if self.drafts.get(path).is_none_or(|it| it.lane.is_none())
+            && self.node_at(path).is_none_or(|node| Some(&node.origin) != saved.as_ref())
+        {
+            self.date_parent(path);
+        }
         self.stir(path);
         self.is_due |= planning::folders_above(path).any(|folder| self.is_gone(folder));
     }

@@ -11,7 +11,7 @@ use cranny_folder::{is_backup, repository};
 use cranny_format::{Bond, DocId, DocPath, Hash, document::Attributes};
 
 use super::{
-    File, Ino, Node, Sending, Tree, databases::Logs, editing::REWRITE_GAP_MAX, order, plain,
+    Draft, File, Ino, Node, Sending, Tree, databases::Logs, editing::REWRITE_GAP_MAX, order, plain,
     receipts::Claim,
 };
 use crate::{
@@ -102,7 +102,8 @@ impl Tree {
 
     /// What the space is to have at a path.
     pub(super) fn outgoing(&self, path: &DocPath) -> Option<&Node> {
-        self.node_at(path).filter(|_| !self.is_spent(path))
+        let only_deletes = self.drafts.get(path).is_some_and(Draft::only_deletes);
+        self.node_at(path).filter(|_| !self.is_spent(path) && !only_deletes)
     }
 
     /// Whether a drafted path is as it was, so that nothing is to be saved.
@@ -176,7 +177,10 @@ impl Tree {
                 Vec::from_iter([path].into_iter().chain(logs.get(path).into_iter().flatten()));
             let stored = parts.iter().filter_map(|it| Some((*it, self.node_at(it)?.stored()?)));
             let (node, shown) = (self.node_at(path), &draft.lineage.shown);
-            let stays = node.is_some() && draft.stays_here() && !moved_from.contains_key(path);
+            // A file that has left for another path takes its own document along.
+            let deletes = draft.only_deletes() && !left.contains(path);
+            let stays =
+                node.is_some() && draft.stays_here() && !moved_from.contains_key(path) && !deletes;
             let mut lacks_bytes = false;
             for (part, stored) in stored.clone().filter(|(it, _)| stays || self.needs_body(it)) {
                 let is_now = Lane::of(stored.info.size) == lane && self.has_rested(part, hurry);
@@ -431,8 +435,7 @@ impl Tree {
         let claim = self.claim(path, source);
         self.hold_for(lane, &claim);
         let draft = self.draft(path);
-        let is_ruled =
-            claim.node.is_some() && draft.lineage.shown.versions.is_empty() && !draft.is_carried;
+        let is_ruled = claim.node.is_some() && draft.is_ruled() && !draft.is_carried;
         let sending = Sending::new(path.clone(), is_ruled, draft.was_overtaken, size);
         draft.sending = Arc::downgrade(&sending);
         if let Some(file) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)?.file.as_mut()) {

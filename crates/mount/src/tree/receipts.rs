@@ -1,6 +1,6 @@
 //! Letting go of drafts once the stores have them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use cranny_engine::{
     FileInfo, VersionRef,
@@ -138,9 +138,12 @@ impl Tree {
             let sights = sights.collect::<Result<Vec<_>>>()?;
             for (path, is_as_sent, _) in drafts {
                 let sent = claim.node.filter(|_| path == claim.path());
+                let is_displaced = self.is_displaced(sent, path, &heirs);
                 let draft = self.draft(path);
                 draft.lineage.shown = sent.map(|_| receipt.base()).unwrap_or_default();
                 (draft.first_at, draft.lineage.seen) = (draft.last_at, None);
+                // A receipt for the file before it does not make this one a document.
+                draft.is_anew &= is_displaced;
                 (draft.trouble, draft.needs_body, draft.was_overtaken) = (None, false, false);
                 draft.bequest.iter_mut().for_each(|it| it.advance(sent, receipt.base()));
                 if *is_whole && is_as_sent && self.names.get(path) == sent.as_ref() {
@@ -182,6 +185,19 @@ impl Tree {
         self.is_due = true;
         let remembered = remembered.and(self.flush_sights());
         self.note(note, &changed).and(remembered)
+    }
+
+    /// Whether the file that was sent from a path has left it, with no heir there.
+    fn is_displaced(
+        &self,
+        sent: Option<Ino>,
+        path: &DocPath,
+        heirs: &HashMap<Ino, Vec<DocPath>>,
+    ) -> bool {
+        sent.is_some_and(|ino| {
+            self.names.get(path) != Some(&ino)
+                && heirs.get(&ino).is_none_or(|it| !it.contains(path))
+        })
     }
 
     pub(super) fn drop_draft(&mut self, path: &DocPath, note: &mut Note) -> Result<()> {

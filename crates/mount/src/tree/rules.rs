@@ -8,8 +8,13 @@ use crate::error::Result;
 
 impl Draft {
     /// A document of the space is saved whatever the rules say, since its change would be lost.
-    fn is_ruled(&self) -> bool {
-        self.lineage.shown.versions.is_empty()
+    pub fn is_ruled(&self) -> bool {
+        self.lineage.shown.versions.is_empty() || self.is_anew
+    }
+
+    /// Whether its file stays here, and the removal of the one before has yet to be saved.
+    pub fn only_deletes(&self) -> bool {
+        self.stays_here() && !self.lineage.shown.versions.is_empty()
     }
 
     pub fn stays_here(&self) -> bool {
@@ -44,16 +49,21 @@ impl Tree {
         due.map(|(path, _)| path.clone()).collect()
     }
 
+    /// Whether a path shows a file that stays here.
+    pub fn keeps_back(&self, path: &DocPath) -> bool {
+        self.names.contains_key(path) && self.drafts.get(path).is_some_and(Draft::stays_here)
+    }
+
     pub fn has_rules_in_doubt(&self) -> bool {
         self.drafts.values().any(|draft| draft.awaits_ruling() && draft.ruling.is_some())
     }
 
-    /// The paths in a folder that the rules count for, each with where a rename would take it.
+    /// A renamed path, and those below it that the rules count for, each with where it would go.
     pub fn ruled_moves(
         &self,
         from: (Ino, &str),
         to: (Ino, &str),
-    ) -> Result<(DocPath, Vec<[DocPath; 2]>)> {
+    ) -> Result<([DocPath; 2], Vec<[DocPath; 2]>)> {
         let (old, new) = (self.path_in(from.0, from.1)?, self.path_in(to.0, to.1)?);
         let files = below(&self.drafts, Some(&old)).filter(|(path, draft)| {
             draft.is_ruled() && self.node_at(path).is_some_and(|node| node.file.is_some())
@@ -62,7 +72,7 @@ impl Tree {
             Ok([path.clone(), join(Some(&new), &path.as_str()[old.as_str().len() + 1..])?])
         });
         let moves = moves.collect::<Result<_>>()?;
-        Ok((old, moves))
+        Ok(([old, new], moves))
     }
 
     pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {

@@ -100,9 +100,14 @@ impl Tree {
         take(&mut self.stirred)
     }
 
-    /// The hash of the version that was last read or written at a path.
+    /// The hash of the version that was last read or written at a path, or where its file was before.
     pub fn seen_hash(&self, path: &DocPath) -> Result<Option<Hash>> {
-        Ok(self.recorded_sight(path)?.and_then(|sight| sight.last.hash))
+        if let Some(hash) = self.recorded_sight(path)?.and_then(|sight| sight.last.hash) {
+            return Ok(Some(hash));
+        }
+        let now = self.space.entry(path)?.as_ref().map(Base::from).unwrap_or_default();
+        let former = self.former_sights(&now)?.into_iter().filter_map(|it| it.last.hash);
+        Ok(former.max_by_key(|it| Some(*it) == now.hash))
     }
 
     pub(super) fn sight(&self, path: &DocPath) -> Result<Sight> {
@@ -110,8 +115,33 @@ impl Tree {
             return Ok(sight);
         }
         let basis = self.basis(path);
-        let last = if self.is_news(&basis)? { Base::default() } else { basis };
-        Ok(Sight { last, programs: Vec::new() })
+        if self.is_news(&basis)? {
+            // Another version may be the other side of a conflict, which no edit here replaces.
+            let mut former = self.former_sights(&basis)?.into_iter();
+            return Ok(former.find(|it| it.last.hash == basis.hash).unwrap_or_default());
+        }
+        Ok(Sight { last: basis, programs: Vec::new() })
+    }
+
+    /// The sights that a version's document has at the paths where it was, before a colleague moved it.
+    fn former_sights(&self, base: &Base) -> Result<Vec<Sight>> {
+        let history = doc(base).map(|doc| self.space.history(doc)).transpose()?;
+        let mut sights = Vec::new();
+        for path in BTreeSet::from_iter(history.into_iter().flatten().filter_map(|it| it.path)) {
+            sights.extend(self.recorded_sight(&path)?.filter(|it| doc(&it.last) == doc(base)));
+        }
+        Ok(sights)
+    }
+
+    /// The sight that a moved version brings to a path. A process there still holds what that replaces.
+    pub(super) fn moved_sight(&self, old: &DocPath, new: &DocPath) -> Result<Sight> {
+        let mut sight = self.sight(old)?;
+        let mut holders = self.recorded_sight(new)?.unwrap_or_default().programs;
+        holders.retain(|(it, _)| {
+            it.is_process() && !it.has_ended() && sight.programs.iter().all(|(own, _)| own != it)
+        });
+        sight.programs.splice(..0, holders);
+        Ok(sight)
     }
 
     /// Fits a path's sight to its draft from an earlier run. A save may have let go of the version

@@ -115,7 +115,7 @@ const entryRow = (folder, { path, file, is_here }, name, reload) => {
       "folder",
       [link, !is_here && badge("Not kept here")],
       null,
-      tool("Share", () => share(folder, path, true)),
+      tool("Share", () => share(folder, path, null)),
       evict || change("Keep here", "Fetching", { Follow: { path: full } }),
     );
   }
@@ -128,7 +128,7 @@ const entryRow = (folder, { path, file, is_here }, name, reload) => {
     ],
     `${size(file.size)} · ${moment(file.modified)}`,
     tool("History", () => history(folder, path)),
-    tool("Share", () => share(folder, path, false)),
+    tool("Share", () => share(folder, path, file.version)),
     evict || change("Fetch", "Fetching", { Get: { file: full } }),
   );
 };

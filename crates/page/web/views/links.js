@@ -9,8 +9,9 @@ import { detailsOf, watch } from "../service/live.js";
 
 /** @import * as api from "#api" */
 
-/** @type {(folder: string, path: string, isFolder: boolean) => void} */
-export const share = (folder, path, isFolder) => {
+/** @type {(folder: string, path: string, shown: string | null) => void} With a file's version, or none for a folder. */
+export const share = (folder, path, shown) => {
+  const isFolder = shown === null;
   const hasPage = Boolean(detailsOf(folder)?.page);
   const opener = select({ web: "Any browser", program: "The Cranny program" }, hasPage || isFolder ? "web" : "program");
   const days = select({ d1: "A day", d7: "A week", d30: "30 days", d90: "90 days" }, "d7");
@@ -30,8 +31,8 @@ export const share = (folder, path, isFolder) => {
   const request = () => {
     const [full, life] = [join(folder, path), duration(86400 * Number(days.value.slice(1)))];
     return opener.value === "web"
-      ? { ShareOnWeb: { path: full, life, with_key: withKey.box.checked } }
-      : { Share: { file: full, follow: follow.box.checked, redundant: false, only: null } };
+      ? { ShareOnWeb: { path: full, life, with_key: withKey.box.checked, shown } }
+      : { Share: { file: full, follow: follow.box.checked, redundant: false, only: null, shown } };
   };
   formDialog(
     `Share ${baseName(path)}`,
@@ -121,7 +122,9 @@ const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, is_
         : shows[showing],
     showing === "Earlier" &&
       !is_ending &&
-      button("Update", () => task("Sharing", { Share: { file, follow: follows, redundant: is_redundant, only: id } })),
+      button("Update", () =>
+        task("Sharing", { Share: { file, follow: follows, redundant: is_redundant, only: id, shown: null } }),
+      ),
     button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } })),
   );
 };

@@ -21,6 +21,7 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
     }
     let terms = LinkTerms { follows: args.follow, is_redundant: args.redundant };
     let Chosen { version, is_seen } = saved_version(&session, &args.file, &path, terms, cx).await?;
+    require_shown(&session, &path, version, args.shown.as_deref())?;
     let before = session.space.links();
     let would_change = |it: &LinkInfo| {
         (it.doc, it.stage, it.follows) == (version.doc, LinkStage::Open, false)
@@ -65,6 +66,22 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// Fails if a colleague's version has taken the place of the one that a client has `shown`.
+pub fn require_shown(
+    session: &Session,
+    path: &DocPath,
+    version: VersionRef,
+    shown: Option<&str>,
+) -> Result<()> {
+    if shown.is_none_or(|it| it == version.id.to_string())
+        || session.space.revision(version)?.is_some_and(|it| it.author == session.space.device())
+    {
+        return Ok(());
+    }
+    let failure = Failure::error(format!("{path} has changed since it was listed"));
+    Err(failure.hint("Nothing was shared. Look at the file, and share it again.").into())
+}
+
 /// The version that a user means.
 pub struct Chosen {
     pub version: VersionRef,
@@ -85,7 +102,7 @@ pub async fn saved_version(
     cx.showing(|| Progress::SavingChanges, cx.retry(|| session.folder.sync_file(path))).await?;
     cx.retry(|| session.folder.set_apart(path)).await?;
     // The stored version may hold the very words that the user has just taken out.
-    if session.folder.has_unsaved_file(path)? {
+    if session.folder.has_unsaved_file(path)? || session.mount.keeps_back(path)? {
         let failure = Failure::error(format!(
             "this device's {path} is not saved, and the space's may be older"
         ));

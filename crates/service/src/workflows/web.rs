@@ -18,7 +18,7 @@ use cranny_store::{Connector, Presigned, probe};
 
 use super::{
     page,
-    share::{known_at, saved_version},
+    share::{known_at, require_shown, saved_version},
 };
 use crate::{
     context::Context,
@@ -35,13 +35,14 @@ pub async fn run(args: ShareOnWeb, cx: &Context) -> Result<()> {
     let path = path.ok_or_else(|| {
         Failure::error("a link cannot show a whole space").hint("Name a file or a folder in it.")
     })?;
-    cx.save_mounted(&session, &args.path, &Some(path.clone())).await?;
+    let came = save_mounted(&session, &args.path, &path, cx).await?;
     let is_folder = cx.path(&args.path).is_dir() || has_entries_below(&session, &path)?;
     let selection = match is_folder {
-        true => saved_folder(&session, &args.path, &path, cx).await?,
+        true => saved_folder(&session, &args.path, &path, &came, cx).await?,
         false => {
             let version =
                 saved_version(&session, &args.path, &path, LinkTerms::default(), cx).await?.version;
+            require_shown(&session, &path, version, args.shown.as_deref())?;
             refuse_if_ignored(&session, &path)?;
             session.space.select_file(version)?
         }
@@ -108,11 +109,31 @@ fn refuse_if_ignored(session: &Session, path: &DocPath) -> Result<()> {
         .into())
 }
 
-/// Saves a folder, and selects its files if they are what the user last saw.
+/// Saves a mount's changes at or below a path, and gives what colleagues have saved there meanwhile.
+async fn save_mounted(
+    session: &Session,
+    typed: &Path,
+    path: &DocPath,
+    cx: &Context,
+) -> Result<BTreeSet<DocPath>> {
+    let (space, within) = (&session.space, Some(path.clone()));
+    if !session.mount.has_unsaved(&within)? {
+        return Ok(BTreeSet::new());
+    }
+    let before = space.entries(Some(path)).map(|it| it.map(|it| it.version.id));
+    let before = before.collect::<Result<BTreeSet<_>, _>>()?;
+    cx.save_mounted(session, typed, &within).await?;
+    let mut came = space.entries(Some(path)).collect::<Result<Vec<_>, _>>()?;
+    came.retain(|it| it.author != space.device() && !before.contains(&it.version.id));
+    Ok(came.into_iter().map(|it| it.path).collect())
+}
+
+/// Saves a folder, and selects its files if they are what the user last saw. She has seen none that `came`.
 async fn saved_folder(
     session: &Session,
     typed: &Path,
     path: &DocPath,
+    came: &BTreeSet<DocPath>,
     cx: &Context,
 ) -> Result<Selection> {
     let (space, folder) = (&session.space, &session.folder);
@@ -144,7 +165,7 @@ async fn saved_folder(
                 .hint("It is held, skipped, ignored or still being written. Nothing was shared.")
                 .into());
         }
-        if !seen.contains(&(file.map(|file| file.hash), path.clone())) {
+        if came.contains(path) || !seen.contains(&(file.map(|file| file.hash), path.clone())) {
             let failure = Failure::error(format!("{path} has only just arrived or changed"));
             return Err(failure
                 .hint("Nothing was shared. Look at the folder, and share it again.")

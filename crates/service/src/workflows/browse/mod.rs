@@ -106,6 +106,7 @@ fn describe_entry(session: &Session, entry: cranny_engine::Entry) -> Result<Entr
         size: file.size,
         modified: (file.attributes.modified_ns / 1_000_000_000).try_into().unwrap_or(0),
         is_conflict_copy: entry.conflict_of.is_some(),
+        version: entry.version.id.to_string(),
     });
     Ok(Entry { is_here: session.folder.holds(&entry.path)?, path: Text::of(entry.path), file })
 }
