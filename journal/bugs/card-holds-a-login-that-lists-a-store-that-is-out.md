@@ -11,6 +11,7 @@ credential on the device's stores of that server, and a joiner tries each home's
 
 **Cost.** While a neighbour has never answered, a card does without the other stores of its server, and `card new` may find none. `card new --store` waits for such a store.
 
-**Still open.** An invite names only the homes, so a joiner's first sheet is untried on the space's other stores.
+**Still open.** An invite names only the homes, so a joiner's first sheet is untried on the space's other stores. Withholding them would leave the card unable to
+destroy a joiner's keys. `joiners-card-holds-a-key-that-lists-a-store-for-content` is expected to fail.
 
 **Tests.** The case of this name, `card-is-given-a-login-whose-trial-stays-open` and `card-is-given-an-untried-key-by-a-join-or-its-owner`. All failed before the fix.

@@ -6,6 +6,11 @@
 
 **Cause.** Only the device knows how long the log was, and it no longer runs for its owner.
 
-**Still open.** If the card's store is the only one that it knows, no client can tell. Otherwise the device could leave the log's length on its spaces' homes. That was not tried.
+**Fix.** The device leaves a *bookmark*, the position of the log's last record, on each space's homes unless those all keep the log. A card that finds a bookmark past its log waits S and
+reads again. If the record is still missing, `card use` says `pending` and `card check` fails. Earlier releases never ask for that name.
 
-**Tests.** The case of this name, which is expected to fail.
+**Cost.** A put on those homes whenever the log has grown, at the next `sync` or within a minute in `run`. The small object is never deleted. The card gives its look 4 s, and does without an answer.
+
+**Still open.** If every store that the card knows goes back, no client can tell. Nor can it if the device was taken before it had opened an older space again.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** `credentials/neighbours.rs` tries it on the space's other stores of its server. A revocation leaves out one that no lost device has, or whose cancellation it awaits at that stage anyway. `unshare` tries those that the link holds.
 
-The clearing of a removed store tries no neighbour's credential. That would hold up every move between two buckets of one account.
+Removed stores are [another bug](second-stores-key-undeletes-on-a-removed-one.md).
 
 **Cost.** A few requests for each pair of stores on one server. A server may log them as refused.
 

@@ -314,7 +314,10 @@ impl Device {
 }
 
 fn already_in(slot: &Slot) -> Error {
-    Error::Invalid(format!("{:?} is already in that space", slot.folder()))
+    Error::Invalid(format!(
+        "{:?} is already in that space; `cranny sync` fetches what it lacks",
+        slot.folder()
+    ))
 }
 
 /// Removes a half-made space if its making fails or is dropped. Nobody has seen its kit.

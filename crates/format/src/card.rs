@@ -313,6 +313,11 @@ impl Tie {
         Place::derive(&self.0, "card receipt", &position)
     }
 
+    /// On a space's homes: the position of a record that the card's own stores have had.
+    pub fn bookmark(&self) -> Place {
+        Place::derive(&self.0, "card bookmark", &())
+    }
+
     /// How often the traveller has checked in with the words that give `key`.
     pub fn check_ins(&self, key: &Secret) -> Place {
         Place::derive(&self.0, "card check-ins", key)

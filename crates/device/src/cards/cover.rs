@@ -44,7 +44,9 @@ impl Device {
     #[boxed]
     pub async fn tell_card_of_unreached(&self) -> Result<()> {
         let (own, earlier) = futures::join!(self.tell_own_card(), self.tell_earlier_cards());
-        own.and(earlier)
+        let sessions = self.open_sessions();
+        let marked = join_all(Vec::from_iter(sessions.iter().map(|it| it.space.leave_bookmark())));
+        own.and(earlier).and(marked.await.into_iter().try_for_each(|it| Ok(it?)))
     }
 
     async fn tell_earlier_cards(&self) -> Result<()> {

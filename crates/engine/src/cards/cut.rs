@@ -447,6 +447,7 @@ impl Outside {
         let mut cut = Cut::new(reach, card, entry, &seen);
         Result::<()>::from_iter(cut.look().await)?;
         cut.verdict(false)?;
+        self.require_bookmarked(card, log, entry).await?;
         cut.require_no_heir().await
     }
 }

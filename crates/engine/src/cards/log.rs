@@ -80,6 +80,10 @@ impl CardLog {
         self.is_overlong() || self.chains.iter().any(has_gap)
     }
 
+    pub(super) fn has_record(&self, position: u64) -> bool {
+        self.chains.iter().any(|it| it.records.contains_key(&position))
+    }
+
     /// Whether the device has destroyed an entry's pickups itself.
     pub fn has_left(&self, entry: &Sheet) -> bool {
         // That word is about the entry that it had then.

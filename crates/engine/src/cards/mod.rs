@@ -2,6 +2,7 @@
 //!
 //! Reading and using a card takes a clock and stores, and no disk.
 
+mod bookmark;
 mod check_in;
 mod cut;
 mod health;

@@ -155,7 +155,17 @@ impl CardUse {
                 entry,
             )
         }));
-        let cuts = Vec::from_iter(entries.iter().map(|entry| self.cut(entry, log.has_left(entry))));
+        let cuts = Vec::from_iter(entries.iter().map(|entry| async move {
+            let has_left = log.has_left(entry);
+            let whole = async {
+                if has_left {
+                    return Ok(());
+                }
+                self.outside.require_bookmarked(&self.card, log, entry).await
+            };
+            let (cut, whole) = futures::join!(self.cut(entry, has_left), whole);
+            cut.and(whole)
+        }));
         let told = Vec::from_iter(pleas.iter().map(|(pleas, entry)| {
             pleas.leave(entry).map(|told| match told {
                 Told::Failed(_) if log.has_left(entry) => Told::Nobody,

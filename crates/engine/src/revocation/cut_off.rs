@@ -200,7 +200,12 @@ impl Space {
             self.clock().sleep_until(lapses_at).await;
             Ok(())
         };
-        let for_good = self.confirm_powers(homes.clone(), &[Power::Undelete], Traffic::Control);
+        let former = opened.iter().filter(|_| !everywhere).flat_map(|it| it.homes.clone());
+        let former = former.filter(|it| tickets.iter().all(|of| !of.homes.contains(it))).collect();
+        let for_good = async {
+            let present = self.confirm_powers(homes.clone(), &[Power::Undelete], Traffic::Control);
+            tokio::try_join!(biased; present, self.confirm_former_homes(former)).map(drop)
+        };
         // A place that may be the wrong one holds back the verdict, and none of the work.
         let in_use = homes.iter().filter(|home| self.top().stratum.stores.contains(home));
         let places = Vec::from_iter(in_use.map(|home| self.look_at_place(*home)));

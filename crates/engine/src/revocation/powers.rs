@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use cranny_format::{StoreId, epoch::StoreSpec};
 
 use crate::{
-    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Reach,
-    tasks::try_concurrently,
+    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
+    credentials::holders::RETRIAL_PATIENCE, reach::Reach, tasks::try_concurrently,
 };
 
 const STORES_AT_ONCE: usize = 32;
@@ -32,6 +32,26 @@ impl Space {
         self.confirm_own_powers(stores.clone(), powers, traffic).await?;
         let stores = self.reach.existing(&Vec::from_iter(stores));
         let checks = stores.iter().map(|store| self.require_neighbours_harmless(*store, powers));
+        try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
+    }
+
+    /// [`Self::confirm_powers`] for stores on which a device has deleted its own shares. A cut-off does
+    /// without one that is out. One that has been cleared was tried then.
+    #[boxed]
+    pub(super) async fn confirm_former_homes(&self, mut stores: BTreeSet<StoreId>) -> Result<()> {
+        stores.retain(|it| !self.is_vacated(*it) && self.reach.trouble(*it).is_none());
+        let stores = self.reach.existing(&Vec::from_iter(stores));
+        let checks = stores.iter().filter_map(|id| self.reach.spec(*id)).map(|store| async move {
+            let works = || self.clock().timeout(RETRIAL_PATIENCE, self.require_working(&store));
+            if works().await != Some(Ok(())) {
+                return Ok(());
+            }
+            match self.confirm_powers([store.id].into(), &[Power::Undelete], Traffic::Control).await
+            {
+                Err(Error::Unavailable { .. }) if works().await != Some(Ok(())) => Ok(()),
+                confirmed => confirmed,
+            }
+        });
         try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
     }
 

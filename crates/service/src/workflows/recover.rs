@@ -137,10 +137,13 @@ async fn awaiting_answers(kit: &Kit, folder: &Path, cx: &Context) -> Option<Sess
 /// All that follows the device's entry.
 async fn finish(session: &Session, cx: &Context) -> Result<()> {
     super::store::check_logins(session, cx).await?;
+    // Only the logs show its owner's other entries, whose cards must hear of it. The rest can take hours.
+    cx.showing(|| progress(session), cx.within(session.space.read_saved())).await;
+    super::card::own::cover(session, cx).await;
     review_admins(session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
     let synced = cx.showing(|| progress(session), fetched).await;
-    // Only now does it know its owner's other entries, whose cards must hear of it.
+    // The first reading may have failed.
     super::card::own::cover(session, cx).await;
     let synced = synced
         .map_err(|failure| failure.hint("Run `cranny sync` to finish."))
