@@ -300,3 +300,20 @@ fn limit_a_thiefs_slow_flag_delays_its_cut_off() {
         assert!((secs(16)..secs(30)).contains(&(cluster.world().now() - asked)));
     });
 }
+
+#[test]
+fn limit_cut_off_is_said_of_a_pickup_that_a_revoked_admin_could_copy() {
+    theft(async |cluster| {
+        let (admin, [laptop, thief]) = team(cluster, [Writer, Admin]).await;
+        [&laptop, &thief].into_iter().for_each(Node::go_away);
+        admin.revoke(&thief).await.unwrap();
+        admin.reach(&thief, Stage::CutOff).await;
+        cluster.world().sleep(secs(120)).await;
+        let copy = |(home, name)| (home, name, cluster.store(home).peek(name));
+        let copies = Vec::from_iter(shares(&laptop).into_iter().enumerate().map(copy));
+        assert!(!opens_after_cut_off(cluster, &admin, &laptop).await);
+        assert_eq!(admin.stage(&laptop), Some(Stage::CutOff));
+        copies.into_iter().for_each(|(home, name, share)| cluster.store(home).poke(name, share));
+        assert!(haul(cluster, Loot::new(anchor(&laptop))).await.pickup_opened);
+    });
+}
