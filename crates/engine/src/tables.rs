@@ -193,6 +193,7 @@ pub enum Table {
     /// "left share", store: the name of this device's last share there, until it has seen that.
     /// "way in": nothing, until a move has outlasted the devices that a restore left with no grant.
     /// "late deletion", blob: until when one that got no answer may land.
+    /// "sole sign", store: how often any store had gone back when a move left that one with only this admin's count.
     Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.

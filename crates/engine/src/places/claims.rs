@@ -79,9 +79,7 @@ impl Space {
     ) -> Result<Vec<StoreId>> {
         let (top, vacated) = (self.top(), self.with(State::vacated_stores));
         let (mut counted, removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
-            top.stratum.stores.contains(home)
-                || vacated.contains(home)
-                || self.with(|state| state.places.vouched.contains(home))
+            top.stratum.stores.contains(home) || vacated.contains(home) || self.is_trusted(**home)
         });
         if removed.is_empty() {
             return Ok(homes);

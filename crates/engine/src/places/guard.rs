@@ -43,6 +43,8 @@ pub(crate) struct PlaceChecks {
     pub(super) unproven: Mutex<BTreeSet<StoreId>>,
     /// The shares by which removed stores have been known.
     pub(super) shares_seen: Mutex<BTreeSet<Name>>,
+    /// The stores whose lack of a sign this run can explain.
+    pub(super) unmarked: Mutex<BTreeSet<StoreId>>,
     /// The removed stores that have taken a keepsake.
     pub(super) keepsakes: Mutex<BTreeSet<StoreId>>,
 }
@@ -88,11 +90,7 @@ impl Space {
         }
         let login = match self.own_login(store) {
             Some(own) if !self.is_known_place(&own)? => Some(own),
-            _ if self.reach.is_content_only(store)
-                && !self.with(|it| it.places.vouched.contains(&store)) =>
-            {
-                None
-            }
+            _ if self.reach.is_content_only(store) && !self.is_trusted(store) => None,
             _ => return Ok(()),
         };
         let turn = self.place_checks.of(store);

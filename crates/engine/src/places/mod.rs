@@ -6,6 +6,7 @@
 //! refill makes it look like the store.
 
 mod claims;
+mod full_stores;
 mod guard;
 mod keepsakes;
 mod last_shares;
@@ -36,7 +37,7 @@ use crate::{
     reach::Cover,
     state::{
         State,
-        places::{Places, tag_bytes, tag_name},
+        places::{Places, Suspicion, tag_bytes, tag_name},
     },
     tasks::try_concurrently,
 };
@@ -131,7 +132,8 @@ impl Space {
             && !self.suspects_itself(store)
             && self.are_markers_erased(store).await
         {
-            return self.vouch_for(store).map(|()| Glimpse::SPACE);
+            self.place_checks.unmarked.lock().insert(store);
+            return Ok(Glimpse::SPACE);
         }
         if first.sight == expected {
             return Ok(first);
@@ -153,7 +155,7 @@ impl Space {
     /// Puts the newest epoch's marker on a store.
     #[boxed]
     pub(crate) async fn put_marker(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
-        let is_vouched = self.with(|state| state.places.vouched.contains(&store));
+        let is_vouched = self.is_trusted(store);
         if !is_vouched && self.look_at_place(store).await? == Sight::Blank {
             // The marker hides the place from every other device. Only an admin can tell them of it first.
             if self.with(|state| state.is_kit() || !state.is_acting_admin()) {
@@ -179,34 +181,66 @@ impl Space {
         if is_vouched {
             self.trust_until_marker_shows(store).await;
         }
+        self.end_trust(store)
+    }
+
+    /// Whether a store has reason to show nothing.
+    fn is_trusted(&self, store: StoreId) -> bool {
+        self.with(|state| state.places.vouched.contains(&store) && !state.has_stale_trust(store))
+            || self.place_checks.unmarked.lock().contains(&store)
+    }
+
+    fn end_trust(&self, store: StoreId) -> Result<()> {
+        self.place_checks.unmarked.lock().remove(&store);
         self.edit_places(|places| _ = places.vouched.remove(&store))
     }
 
-    /// Looks at a store whose older markers are about to go, and sees that it can be known without them.
+    /// Gives each store that this admin has added its first marker, or else tells the others that it has none.
     #[boxed]
-    pub(crate) async fn keep_a_sign_on(&self, store: StoreId) -> Result<()> {
-        let top = &self.top().stratum;
-        if self.look_at_place(store).await? == Sight::Blank {
+    pub async fn mark_new_stores(&self) -> Result<()> {
+        let stratum = &self.top().stratum;
+        let mut new = stratum.stores.clone();
+        self.with(|state| new.retain(|it| state.places.vouched.contains(it)));
+        if new.is_empty() {
             return Ok(());
         }
-        if top.stores.contains(&store) {
+        let puts = Vec::from_iter(new.iter().map(|store| self.put_marker(stratum, *store)));
+        self.clock().timeout(self.reach.lease_length(), join_all(puts)).await;
+        self.tell_of_places(State::untold_of_markers).await
+    }
+
+    /// Looks at a store whose older markers are about to go, and sees that it can be known without them.
+    /// Returns it if it is in use, and has had no room for the newest.
+    #[boxed]
+    pub(crate) async fn keep_a_sign_on(&self, store: StoreId) -> Result<Option<StoreId>> {
+        let top = &self.top().stratum;
+        if self.look_at_place(store).await? == Sight::Blank {
+            return Ok(None);
+        }
+        let is_in_use = top.stores.contains(&store);
+        if is_in_use {
             if self.serves_intact::<()>(store, &top.key.marker()).await? {
-                return Ok(());
+                return Ok(None);
             }
             // Its absence may be all that tells a blob in escrow of a restore.
             self.release_left_deposits().await?;
             match self.put_marker(top, store).await {
                 Err(error) if error.is_full() => {}
-                put => return put,
+                put => return put.map(|()| None),
             }
         } else if self.leave_keepsake(store).await? {
-            return Ok(());
+            return Ok(None);
         }
         if self.with(|state| state.restores.has_count_on(store)) {
-            Ok(())
+            self.note_sole_sign(store)?;
+        } else if self.reach.is_content_only(store) {
+            // It would count as out.
+            self.vouch_for(store)?;
         } else {
-            self.vouch_for(store)
+            // By a later run it may have been given a marker and files, and then be away.
+            self.place_checks.unmarked.lock().insert(store);
         }
+        Ok(is_in_use.then_some(store))
     }
 
     /// Tells the other devices what this admin has found. What fails stays due.
@@ -256,13 +290,11 @@ impl Space {
     /// One look, whose answers may be stale.
     async fn glimpse(&self, store: StoreId) -> Result<Glimpse> {
         let is_suspect = self.suspects_itself(store);
-        let (own, told, is_vouched) = self.with(|state| {
-            let Places { tags, vouched, .. } = &state.places;
-            (tags.get(&store).copied(), state.stand_ins_of(store), vouched.contains(&store))
-        });
-        if is_vouched {
+        let (own, told) =
+            self.with(|state| (state.places.tags.get(&store).copied(), state.stand_ins_of(store)));
+        if self.is_trusted(store) {
             if self.serves_intact::<()>(store, &self.top().stratum.key.marker()).await? {
-                self.edit_places(|places| _ = places.vouched.remove(&store))?;
+                self.end_trust(store)?;
             }
             return Ok(Glimpse::SPACE);
         }
@@ -343,7 +375,7 @@ impl Space {
         tag_bytes(self.keys.trial(secret).name)
     }
 
-    /// A further tag beside the one that is `told`, which only this admin and one other can name.
+    /// A further tag, for a tag or a suspicion that is `told`, which only this admin and one other can name.
     fn pair_tag(&self, other: DeviceId, told: Name) -> Option<Bytes> {
         let identity = self.with(|state| state.identity(other))?;
         Some(tag_bytes(self.keys.pair(&identity).tag(told)))
@@ -354,7 +386,9 @@ impl Space {
         let (fresh, nonce) = (Name::random(&mut self.rng()), self.rng().random());
         let tag = self.update(|state, update| {
             // Its user may have spoken during the look.
-            if state.places.vouched.contains(&store) {
+            if state.has_stale_trust(store) {
+                state.places.edit(update, |places| _ = places.vouched.remove(&store));
+            } else if state.places.vouched.contains(&store) {
                 return Ok(None);
             }
             if state.has_spent_tag(store) {
@@ -377,7 +411,12 @@ impl Space {
             )
         });
         let told = tag_name(&tag_bytes(secret));
-        let paired = admins.into_iter().filter_map(|admin| self.pair_tag(admin, told));
+        let suspicions = self.with(|state| state.own_suspicions_of(store, Fault::Blank));
+        let subjects =
+            Vec::from_iter(suspicions.last().map(Suspicion::name).into_iter().chain([told]));
+        let paired = admins
+            .into_iter()
+            .flat_map(|admin| subjects.iter().filter_map(move |it| self.pair_tag(admin, *it)));
         let further = Vec::from_iter(paired.chain([self.hidden_tag(secret)]).map(&put));
         let puts = async {
             let further = try_concurrently(TAGS_AT_ONCE, further);

@@ -44,7 +44,7 @@ pub(crate) struct Restores {
     unswept: BTreeMap<StoreId, Sweep>,
     pub unfilled: BTreeSet<StoreId>,
     /// How often a store has gone back.
-    total: u64,
+    pub total: u64,
 }
 
 /// A sweep that is owed.
@@ -123,10 +123,21 @@ impl Space {
     /// Looks at a store's place before a count is put there. Contents that return have missed all
     /// deletions since, as a backup has.
     async fn review_place(&self, store: StoreId) -> Result<()> {
-        if !self.top().stratum.stores.contains(&store)
-            || self.look_at_place(store).await? != Sight::Back
-        {
+        if !self.top().stratum.stores.contains(&store) {
             return Ok(());
+        }
+        match self.look_at_place(store).await? {
+            Sight::Back => {}
+            Sight::Blank => return Ok(()),
+            Sight::Space => {
+                let refuted = self.suspicions_refuted_on(store).await?;
+                if !refuted.is_empty() {
+                    // Their finder may have met another place first.
+                    self.note_gone_back(store, false)?;
+                    self.edit_places(|places| places.settle(&refuted))?;
+                }
+                return Ok(());
+            }
         }
         let over = self.with(|state| state.own_suspicions_of(store, Fault::Blank));
         self.note_gone_back(store, true)?;

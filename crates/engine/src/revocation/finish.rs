@@ -177,11 +177,18 @@ impl Space {
         let powers = [Power::List, Power::ListOpenly, Power::Undelete];
         let places = &self.reach.existing(&self.stores_of(job.from.clone()));
         let read_back = async {
-            try_concurrently(STORES_AT_ONCE, places.iter().map(|it| self.keep_a_sign_on(*it)))
-                .await?;
+            let full =
+                try_concurrently(STORES_AT_ONCE, places.iter().map(|it| self.keep_a_sign_on(*it)))
+                    .await?;
             let erase =
                 |(store, name): &(StoreId, Name)| self.reach.erase(*store, *name, Traffic::Move);
             try_concurrently(STORES_AT_ONCE, markers.iter().map(erase)).await?;
+            for store in full.into_iter().flatten() {
+                // The old markers have left room for the new one.
+                self.put_marker(&self.top().stratum, store)
+                    .await
+                    .or_else(Error::unless_transient)?;
+            }
             // The store's client repeats a deletion through an outage.
             self.secure_way_in(job).await?;
             trace::step(self.me, "markers deleted");

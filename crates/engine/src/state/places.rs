@@ -52,6 +52,13 @@ pub(crate) struct Suspicion {
     nonce: u64,
 }
 
+impl Suspicion {
+    /// What the further tags for it are named by.
+    pub fn name(&self) -> Name {
+        Name(self.subject().0)
+    }
+}
+
 /// An admin's word that the place with this tag is not the store, since the store's own contents came back.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StandIn {
@@ -183,6 +190,13 @@ impl State {
         told.filter(|it| places.contains(&it.value)).map(|it| (it.author, it.value.tag)).collect()
     }
 
+    /// What other admins have told of finding a store blank, and none has settled, with who did.
+    pub fn others_suspicions_of(&self, store: StoreId) -> Vec<(DeviceId, Suspicion)> {
+        let open = self.suspicions_of(store, Fault::Blank);
+        let told = self.remarks.all::<Suspicion>().filter(|it| it.author != self.me);
+        told.filter(|it| open.contains(&it.value)).map(|it| (it.author, it.value)).collect()
+    }
+
     /// Whether this device's tag lies in a place that has been accepted as the store.
     pub fn has_spent_tag(&self, store: StoreId) -> bool {
         self.places.tags.get(&store).is_some_and(|secret| {
@@ -270,7 +284,17 @@ impl State {
         self.remarks.about::<FirstMarker>(&store).map(|it| it.value.is_put).max() == Some(false)
     }
 
-    /// What this admin has yet to say of that. Another would take such a store for a wiped one.
+    /// Whether another admin has marked a store since this one, which has no count there, took it for unmarked.
+    pub fn has_stale_trust(&self, store: StoreId) -> bool {
+        self.places.vouched.contains(&store)
+            && self.is_acting_admin()
+            && !self.restores.has_count_on(store)
+            && !self.restores.unfilled.contains(&store)
+            && self.standing.top.stratum.stores.contains(&store)
+            && self.remarks.about::<FirstMarker>(&store).any(|it| it.value.is_put)
+    }
+
+    /// What this admin has yet to say of a first marker. Another would take such a store for a wiped one.
     pub fn untold_of_markers(&self) -> Vec<Fact> {
         let word = |&store: &StoreId| {
             let is_put = !self.places.vouched.contains(&store);

@@ -104,7 +104,15 @@ impl State {
         let has_wishes = !(roles.is_empty() && stores.is_empty());
         let mut has_changed = false;
         if has_wishes && !is_publishing && !self.awaits_upgrade() {
+            let mut new = Vec::from_iter(stores.keys().copied());
+            new.retain(|id| self.bases.stores[id].before.is_none());
             let wishes = (self.live_role_wishes(update), self.live_store_wishes(&newest));
+            // Only the admin that adds a store knows that it has no marker yet.
+            new.retain(|id| match newest.stores.iter().any(|it| it.id == *id) {
+                true => newest.issuer != self.me,
+                false => !wishes.1.contains_key(id),
+            });
+            self.places.edit(update, |places| places.vouched.retain(|id| !new.contains(id)));
             for (id, _) in stores.iter().filter(|(id, it)| {
                 let is_gone = |store: &StoreSpec| store.state == StoreState::Destroyed;
                 let is_met = newest.stores.iter().any(|now| now.id == it.id && is_gone(now));

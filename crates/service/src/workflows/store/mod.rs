@@ -176,6 +176,8 @@ async fn carry_out(session: &Session, cx: &Context) -> Result<()> {
         // The first entries of a new epoch may have passed a new home by. `status` tells of any left.
         let _ = cx.within(session.space.replenish()).await;
     }
+    // What fails is told at the next `sync`.
+    let _ = cx.within(session.space.mark_new_stores()).await;
     // The change may hold already, even if data is still moving.
     super::signpost::show_if_owed(session, cx).await?;
     Ok(tended.map_err(|failure| failure.and_hint(REMEMBERED.into()))?)

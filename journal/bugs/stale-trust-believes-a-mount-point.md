@@ -1,0 +1,23 @@
+# An admin's stale trust believes a mount point
+
+**Found by.** A tester, a model, by following who clears `Places::vouched`.
+
+**How it showed.** An admin's `store add` was interrupted, and another admin added the store. Later that disk was not mounted. The first admin said `done`, and live keys read every document once the disk
+was back. On a drive for content only it saved a film into the empty folder, and lost it. An admin that had finished a move beside a full store said `done` likewise.
+
+**Cause.** An admin notes on disk that a store has reason to show nothing. Only its own next look took that back, however long others had used the store by then.
+
+**Fix.** Each reason now ends with its cause.
+
+| why it was trusted | when that ends |
+|---|---|
+| this admin wished to add it | another admin adds it, or the wish is dropped (state/wishes.rs) |
+| it missed its first marker | any admin says that it has one (`has_stale_trust`) |
+| a move left it with no sign, or a thief has erased the markers | with the run |
+
+**Cost.** An admin with no count on a store that still takes no marker suspects it at its next run, and [may need `store restored`](full-store-is-taken-for-an-empty-one.md).
+
+**Still open.** By reading, with no test. The trust stays on disk after an interrupted `store restored`, and after a move beside a full drive for content only, which would otherwise count as out.
+In format 2 nobody tells of a first marker. A running admin trusts until its next look.
+
+**Tests.** `interrupted-store-add-lets-a-mount-point-give-done`, `interrupted-store-add-saves-onto-a-drives-mount-point` and `full-store-lets-a-mount-point-give-done`, which failed before the fix.
