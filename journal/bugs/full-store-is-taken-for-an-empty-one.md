@@ -15,4 +15,4 @@ Telling the others that the store has no marker was rejected. They would believe
 
 **Still open.** It needs `store restored` if the admin that finished had no count there, never runs again, or has seen any store go back since. That wait names its way on.
 
-**Tests.** The case of this name, which failed before the fix.
+**Tests.** The case of this name, which failed before the fix. `full-store-is-taken-for-an-empty-one-by-an-admin-with-no-count` is expected to fail.

@@ -17,7 +17,8 @@ was back. On a drive for content only it saved a film into the empty folder, and
 
 **Cost.** An admin with no count on a store that still takes no marker suspects it at its next run, and [may need `store restored`](full-store-is-taken-for-an-empty-one.md).
 
-**Still open.** By reading, with no test. The trust stays on disk after an interrupted `store restored`, and after a move beside a full drive for content only, which would otherwise count as out.
+**Still open.** The trust stays on disk after an interrupted `store restored`, and after a move beside a full drive for content only, which would otherwise count as out.
 In format 2 nobody tells of a first marker. A running admin trusts until its next look.
 
 **Tests.** `interrupted-store-add-lets-a-mount-point-give-done`, `interrupted-store-add-saves-onto-a-drives-mount-point` and `full-store-lets-a-mount-point-give-done`, which failed before the fix.
+`interrupted-store-restored-lets-a-mount-point-give-done` is expected to fail.
