@@ -33,6 +33,8 @@ pub(crate) struct Grants {
     reach: Reach,
     keys: Arc<DeviceKeys>,
     space: SpaceId,
+    /// What a walk asks of the homes.
+    need: Need,
 }
 
 /// What following every lead turned up.
@@ -47,7 +49,12 @@ pub(crate) struct Walk {
 
 impl Grants {
     pub fn new(reach: Reach, keys: Arc<DeviceKeys>, space: SpaceId) -> Self {
-        Self { reach, keys, space }
+        Self { reach, keys, space, need: Need::Quorum }
+    }
+
+    /// Walks that count the "not found" of a store that has gone back. No lease may rest on them.
+    pub fn credulous(&self) -> Self {
+        Self { need: Need::Intact, ..Self::new(self.reach.clone(), self.keys.clone(), self.space) }
     }
 
     /// Follows grants from each lead until none is left. A grant whose commit is gone still names the

@@ -76,7 +76,7 @@ impl Grants {
     ) -> Result<BTreeSet<Name>> {
         offers.sort_by_key(|it| it.rotations.values().copied().map(u64::from).sum::<u64>());
         for offer in offers.into_iter().rev().take(NEWEST) {
-            let commit = self.read_commit(known, offer, Need::Quorum).await?;
+            let commit = self.read_commit(known, offer, self.need).await?;
             if let Some(epoch) = commit.and_then(|(branch, _)| branch.epoch) {
                 let earlier = epoch.ancestors.iter().rev().skip(NEWEST - 1);
                 let passed = earlier.filter(|it| it.key != offer.key);
@@ -96,9 +96,10 @@ impl Grants {
         is_wanted: &(dyn Fn(&Lead, &Offer) -> bool + Sync),
     ) -> Result<Vec<Granted<Read>>> {
         // An admin that follows its own grant may have gone back to a backup, and the first home with it.
-        let need = if lead.issuer == self.keys.identity() { Need::Wary } else { Need::Quorum };
+        let is_wary = lead.issuer == self.keys.identity() && self.need == Need::Quorum;
+        let need = if is_wary { Need::Wary } else { self.need };
         let mut followed = Vec::new();
-        let (offers, held) = self.read_lead(&lead, Need::Quorum).await?;
+        let (offers, held) = self.read_lead(&lead, self.need).await?;
         holds.lock().extend(held.into_iter().map(|hold| (lead.issuer.id(), hold)));
         for offer in offers {
             let commit = match is_wanted(&lead, &offer) {

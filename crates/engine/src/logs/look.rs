@@ -6,11 +6,12 @@ use cranny_format::{
     DeviceId, Name,
     epoch::{Epoch, EpochId, Stratum},
     hold::Hold,
+    keys::Secret,
 };
 use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 
 use crate::{
-    Result, Safeguard, Space,
+    Error, Result, Safeguard, Space,
     grants::{Lead, Walk},
     leases::{EpochLease, Holder, SLOW_EPOCH_LEASE},
     state::{State, authority::Branch, lease_lengths::put_lease},
@@ -100,6 +101,9 @@ impl Space {
         let former = self.clock().timeout(self.reading_lease_length() / 4, self.walk_from(former));
         let (walk, former, has_sign) =
             tokio::join!(biased; self.walk_from(leads), former, self.has_sign_of_life(&top));
+        if matches!(walk, Err(Error::Unavailable { .. })) {
+            self.adopt_beside_unfilled().await?;
+        }
         let Walk { mut commits, warden, holds } = walk?;
         let mut former = former.and_then(Result::ok).unwrap_or_default();
         if !has_sign && commits.is_empty() && former.commits.is_empty() {
@@ -119,15 +123,36 @@ impl Space {
                 *self.lookout.grant_due.lock() = Some((top.id(), sent + GRANT_PAUSES[1]));
             }
         }
+        self.adopt_commits(commits, warden)?;
+        self.judge_life(&top, has_sign).await?;
+        Ok(self.heed_holds(holds, sent))
+    }
+
+    fn adopt_commits(&self, commits: Vec<Branch>, warden: Option<Secret>) -> Result<()> {
         self.update(|state, update| {
             state.hear_commits(update, commits)?;
             if state.local.warden.is_none() && warden.is_some() {
                 state.edit_local(update, |local| local.warden = warden);
             }
             Ok(())
-        })?;
-        self.judge_life(&top, has_sign).await?;
-        Ok(self.heed_holds(holds, sent))
+        })
+    }
+
+    /// With one home out and another not refilled, no look can show that nothing follows. What it finds
+    /// is true all the same, and may be the only word that the first is destroyed.
+    #[boxed]
+    async fn adopt_beside_unfilled(&self) -> Result<()> {
+        if self.with(|state| state.restores.unfilled.is_empty()) {
+            return Ok(());
+        }
+        let (known, leads) = self.with(|state| (state.authority.own.chain.clone(), state.leads()));
+        let (grants, kit) = (self.grants.credulous(), self.top().settings.kit.0);
+        match grants.walk(Some(&known), kit, leads).await {
+            Ok(Walk { commits, warden, .. }) if !commits.is_empty() => {
+                self.adopt_commits(commits, warden)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Notes the holds that a look has found, and says whether it must obey any.

@@ -246,13 +246,22 @@ impl State {
                 all.contains(&it.store) && devices.iter().any(|id| leaves_a_pickup(all, id))
             })
         });
-        let first @ Suspicion { store, fault, .. } = urgent.or(open.first())?;
+        // No link ends on a store that may be another place, whichever epochs that had.
+        let under_links = open.is_empty().then(|| self.blank_store_under_links(devices)).flatten();
+        let first @ Suspicion { store, fault, .. } =
+            urgent.or(open.first()).or(under_links.as_ref())?;
         let told =
             self.remarks.about::<Suspicion>(&first.subject()).find(|it| it.author != self.me);
         let finder =
             told.and_then(|it| Some(self.roster.devices.get(&it.author)?.profile.device.clone()));
         let url = self.standing.stores.get(store)?.url.clone();
         Some(SuspectStore { url, fault: *fault, finder, may_open_a_pickup: urgent.is_some() })
+    }
+
+    fn blank_store_under_links(&self, devices: &[DeviceId]) -> Option<Suspicion> {
+        let mut all =
+            self.standing.stores.keys().flat_map(|it| self.suspicions_of(*it, Fault::Blank));
+        all.next().filter(|_| devices.iter().any(|id| self.knows_a_link(*id)))
     }
 
     /// What this admin has yet to say of its stores' places.
@@ -313,10 +322,16 @@ impl State {
             || self.remarks.about::<StandIn>(id).next().is_some()
     }
 
-    /// A device that is no admin can tell nobody, so its own last only until the admins have looked.
+    /// A device that is no admin can tell nobody, so its own last only until the admins have looked,
+    /// as they do to empty the epochs that a lost device held. Nothing need ever empty the others.
     fn open_suspicions(&self, lost: &[DeviceId]) -> impl Iterator<Item = Suspicion> {
-        let lasts = |it: &&Suspicion| {
-            self.is_acting_admin() || !it.epochs.is_subset(&self.standing.emptied)
+        let awaits_a_look = |id: &EpochId| {
+            let mut targets = self.standing.revoked.iter().chain(self.local.intents.keys());
+            self.epochs.strata.get(id).is_none_or(|it| targets.any(|id| !it.excluded.contains(id)))
+        };
+        let lasts = move |it: &&Suspicion| {
+            self.is_acting_admin()
+                || it.epochs.difference(&self.standing.emptied).any(awaits_a_look)
         };
         let own = self.places.suspicions.iter().filter(lasts).cloned();
         let told = self.remarks.all::<Suspicion>().map(|it| it.value);

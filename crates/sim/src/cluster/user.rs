@@ -241,6 +241,16 @@ impl Node {
         }
     }
 
+    /// The same for each store that was found empty, as `unshare` asks while a link waits for one.
+    pub(crate) fn declare_blank_stores_wiped(&self) {
+        let Some(space) = self.try_space() else { return };
+        for store in space.blank_stores() {
+            if space.declare_restored(store).is_ok() {
+                self.history().count("an admin said that a store was wiped");
+            }
+        }
+    }
+
     /// Sets its wall clock this many seconds ahead of true time.
     pub fn skew_clock(&self, seconds: i64) {
         self.machine().set_wall_offset(seconds);

@@ -117,6 +117,9 @@ pub(super) async fn check_settled(cluster: &Cluster, witness: &Node) {
                 judge!(Progress, witness, false, excuse, "a link of {shared:?} lags: {links:?}");
                 break;
             }
+            if links.iter().any(is_ending) {
+                cluster.nodes().iter().for_each(Node::declare_blank_stores_wiped);
+            }
             cluster.world().sleep(LOOK_EVERY).await;
         }
     }

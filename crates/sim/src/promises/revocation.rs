@@ -200,7 +200,8 @@ pub(super) fn check_client_fetched_nothing(node: &Node) {
         .flat_map(|ticket| {
             let shares = (0..ticket.homes.len()).map(|index| ticket.share_name(index));
             // The parity key opens only what lies under a share's name.
-            shares.chain([ticket.notice().name, ticket.parity_key().name])
+            // A traveller reads back its own farewell, which holds one fixed byte.
+            shares.chain([ticket.notice().name, ticket.parity_key().name, ticket.departure().name])
         })
         .collect();
     let fetched = world.with_log(|log| {

@@ -1,8 +1,11 @@
 //! Stories that random runs found.
 
 use cranny_engine::{Blocker, Stage, StoreErrorKind::Unreachable};
-use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Verb};
+use cranny_format::{
+    enrolment::Role::*,
+    epoch::{StoreSpec, StoreState},
+};
+use cranny_sim::{Action, Cluster, Node, Verb};
 
 use crate::script::*;
 
@@ -239,5 +242,124 @@ fn a_revocation_that_waits_for_a_link_on_a_wiped_store_names_the_store() {
         );
         admin.space().declare_restored(store.spec().id).unwrap();
         admin.reach(&lost, Stage::Done).await;
+    });
+}
+
+/// A move deletes no reserved name under which nothing shows, and could not stop the put if it did.
+#[test]
+fn a_lost_devices_late_put_under_a_reserved_name_goes_at_the_next_look() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        laptop.write("first", "a source").await.unwrap();
+        cluster.settle().await;
+        let late = on(cluster, Action::Late, (&laptop, Verb::Put), is_content);
+        laptop.write("second", "another source").await.unwrap_err();
+        laptop.crash();
+        revoke(&admin, &laptop).await;
+        late.release();
+        let name = late.caught()[0].name;
+        until(cluster, "it lands", || is_stored(cluster, name)).await;
+        cluster.world().sleep(secs(17 * 60)).await;
+        assert!(!is_stored(cluster, name));
+    });
+}
+
+#[test]
+fn a_traveller_that_is_cut_off_as_it_leaves_reads_only_its_own_farewell() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let farewell = named([anchor(&laptop).ticket.departure().name]);
+        let looks = on(cluster, Action::Watch, (&laptop, Verb::Get), farewell);
+        let deletions = on(cluster, Action::Watch, (&laptop, Verb::Delete), named(shares(&laptop)));
+        let cut_off = async {
+            caught(cluster, &deletions, 3).await;
+            laptop.machine().pause();
+            revoke(&admin, &laptop).await;
+            laptop.machine().resume();
+            looks.caught().len()
+        };
+        let (left, before) = tokio::join!(laptop.travel(), cut_off);
+        left.unwrap();
+        assert!(looks.caught().len() > before);
+    });
+}
+
+#[test]
+fn a_link_ends_on_a_wiped_store_once_the_user_has_said_so() {
+    play(setup(), async |cluster| {
+        let (admin, [_]) = team(cluster, [Writer]).await;
+        admin.write("plan", "a source").await.unwrap();
+        admin.share("plan").await.unwrap();
+        cluster.store(1).wipe();
+        until(cluster, "it is found empty", || !admin.space().blank_stores().is_empty()).await;
+        admin.unshare("plan").await.unwrap();
+    });
+}
+
+#[test]
+fn a_revocation_names_a_store_that_was_wiped_after_its_move_if_a_link_waits_for_that() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        laptop.write("plan", "a source").await.unwrap();
+        let link = laptop.share("plan").await.unwrap();
+        cluster.settle().await;
+        let copy = named(Vec::from_iter(link.key.places().map(|it| it.name)));
+        let refused = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Delete), copy);
+        admin.revoke(&laptop).await.unwrap();
+        let awaited = || admin.space().revocation(laptop.id())?.waiting_for.map(|it| it.blocker);
+        until(cluster, "only the link is left", || awaited() == Some(Blocker::Links)).await;
+        cluster.store(1).wipe();
+        until(cluster, "it is found empty", || !admin.space().blank_stores().is_empty()).await;
+        refused.release();
+        admin.reach(&laptop, Stage::Done).await;
+    });
+}
+
+/// A second admin was off while a store was wiped and refilled, and comes back with another store out.
+async fn return_beside_a_refilled_store(cluster: &Cluster) -> (Node, Node) {
+    let (admin, [deputy]) = team(cluster, [Admin]).await;
+    deputy.write("first", "").await.unwrap();
+    cluster.settle().await;
+    deputy.crash();
+    let wiped = cluster.store(2).spec().id;
+    cluster.store(2).wipe();
+    admin.space().declare_restored(wiped).unwrap();
+    admin.insist(|space| async move { space.mend_restored(wiped).await }).await.unwrap();
+    cluster.world().sleep(secs(60)).await;
+    cluster.store(1).stop();
+    deputy.start();
+    deputy.opened().await.unwrap();
+    cluster.world().sleep(secs(60)).await;
+    (admin, deputy)
+}
+
+#[test]
+fn an_admin_that_doubts_a_refilled_store_hears_that_another_is_destroyed() {
+    for is_silent in [false, true] {
+        play(setup(), async |cluster| {
+            let (admin, deputy) = return_beside_a_refilled_store(cluster).await;
+            if is_silent {
+                cluster.store(1).go_silent();
+            }
+            let gone = StoreSpec { state: StoreState::Destroyed, ..cluster.store(1).spec() };
+            admin.space().set_store(gone.clone()).unwrap();
+            until(cluster, "it hears", || deputy.space().stores().contains(&gone)).await;
+            admin.write("note", "").await.unwrap();
+            sees(cluster, &deputy, "note").await;
+            cluster.store(1).destroy();
+        });
+    }
+}
+
+/// A known issue, which `journal/bugs/second-admin-never-hears-that-a-store-is-destroyed.md` describes.
+#[test]
+#[should_panic(expected = "a file is late")]
+fn limit_an_admin_that_doubts_a_refilled_store_waits_for_one_that_is_out() {
+    play(setup(), async |cluster| {
+        let (admin, deputy) = return_beside_a_refilled_store(cluster).await;
+        admin.write("note", "").await.unwrap();
+        let is_prompt = cluster.world().until(secs(30), || deputy.entry("note").is_some()).await;
+        cluster.store(1).start();
+        assert!(is_prompt, "a file is late");
     });
 }
