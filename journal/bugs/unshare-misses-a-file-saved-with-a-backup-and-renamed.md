@@ -6,6 +6,8 @@
 
 **Cause.** By reading: the folder sees the shared file moved to `.bak`, and a new file. The link goes with the backup, and nothing ties the new file to it.
 
-**Open.** No fix was tried. The two differ in name, bytes and document, so only their likeness could tell. A mount sees each step, and ends the link.
+**Fix.** `unshare` fails and names the link, if one device gave its file a backup's name within an hour of beginning the named one.
 
-**Test.** The open case of this name.
+**Cost.** It may name such a link for an unrelated new file. A backup that is kept in another folder is not recognised.
+
+**Test.** [`unshare-misses-a-file-saved-with-a-backup-and-renamed`](../../tests/cases/unshare-misses-a-file-saved-with-a-backup-and-renamed.py).

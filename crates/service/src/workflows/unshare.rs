@@ -9,8 +9,8 @@ use cranny_api::{
     links::{Reply, Unshare},
 };
 use cranny_device::Session;
-use cranny_engine::{Grounds, LinkInfo, LinkStage, Space};
-use cranny_folder::Folder;
+use cranny_engine::{Grounds, LinkInfo, LinkStage, Revision, Space};
+use cranny_folder::{Folder, is_backup};
 use cranny_format::{DocId, DocPath, epoch::StoreSpec};
 
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+
+/// An upload may part the two halves of an editor's save by this many seconds.
+const SAVE_SECONDS: u64 = 3600;
 
 const RECORDED: &str = "The request is kept. `cranny run` or `cranny sync` finishes it.";
 
@@ -216,6 +219,11 @@ async fn require_unshown(
         *files.entry(entry.version.doc).or_default() |= entry.path == *path;
     }
     for (doc, is_named) in files {
+        for link in links.iter().filter(|it| is_named && !it.follows && it.doc != doc) {
+            if may_be_backup_of(&space.history(link.doc)?, &space.history(doc)?) {
+                return Err(refusal(link).into());
+            }
+        }
         // Folders often have a file in common.
         let weakest = if is_named { Grounds::AsCopy } else { Grounds::UntilRenewed };
         for (id, grounds) in space.links_showing(doc)? {
@@ -231,6 +239,24 @@ async fn require_unshown(
         }
     }
     Ok(())
+}
+
+/// Whether one device gave the document with the history `old` the backup's name that it still has, at about
+/// the time that it began `new`. A file that is saved with a backup and renamed in one step leaves no other trace.
+fn may_be_backup_of(old: &[Revision], new: &[Revision]) -> bool {
+    let mut steps = old.iter().filter(|it| it.live).flat_map(|moved| {
+        old.iter().filter(|it| moved.parents.contains(&it.version.id)).map(move |it| (it, moved))
+    });
+    steps.any(|(before, moved)| {
+        let Some((from, to)) = before.path.as_ref().zip(moved.path.as_ref()) else { return false };
+        from != to
+            && (is_backup(from, to) || to.as_str().starts_with(from.as_str()))
+            && new.iter().filter(|it| it.parents.is_empty()).any(|start| {
+                start.author == moved.author
+                    && start.time.abs_diff(moved.time) <= SAVE_SECONDS
+                    && (start.author != before.author || start.sequence > before.sequence)
+            })
+    })
 }
 
 fn folder_of(link: &LinkInfo) -> Option<&DocPath> {
