@@ -4,8 +4,10 @@
 
 **How it showed.** With `run` on and the stores out, a shared file was deleted, and another written at its path 10 s later. The link went on giving the deleted text.
 
-**Cause.** Not traced. It looks as if the folder compares only the two ends, and takes them for an edit.
+**Cause.** The deletion was never saved, so the folder compared only the two ends, and took them for an edit.
 
-**Open.** No fix was tried. A mount stops the link.
+**Fix.** A file that is made over 5 s after a linked one was missed starts a document of its own, and the linked one is deleted.
 
-**Test.** The open case of this name.
+**Still open.** The folder keeps that time in memory, so it needs `run` from the deletion until the save.
+
+**Test.** [`link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused`](../../tests/cases/link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused.py).

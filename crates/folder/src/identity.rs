@@ -102,7 +102,7 @@ impl Shared {
     }
 
     /// An open link that shows a version of this document.
-    fn link_to(&self, doc: DocId) -> Option<LinkInfo> {
+    pub fn link_to(&self, doc: DocId) -> Option<LinkInfo> {
         let mut links = self.space.links().into_iter();
         links.find(|link| link.doc == doc && link.stage == LinkStage::Open && !link.follows)
     }

@@ -41,6 +41,9 @@ pub const POSTPONE_MAX: Duration = Duration::from_secs(4);
 /// How long a file must stay away to count as deleted or moved. Editors move a file aside to save.
 pub const GRACE: Duration = Duration::from_millis(700);
 
+/// A file that is made so long after another of its name was removed is no version of that.
+pub const REWRITE_GAP_MAX: Duration = Duration::from_secs(5);
+
 /// How long a colleague's version waits for a save or a merge before it shows as a conflict copy.
 /// With the time that news takes, that stays within the promised 30 s.
 pub const SAVE_PATIENCE: Duration = Duration::from_secs(8);

@@ -1,7 +1,8 @@
 //! Files that take the place of another.
 //!
 //! One that the disk shows to have been moved there keeps or starts its own document, and the one that
-//! it replaced is deleted. Any other continues the document, as an editor's save must.
+//! it replaced is deleted. So does one that comes long after a linked file has left. Any other continues the
+//! document, as an editor's save must.
 
 use cranny_format::DocPath;
 
@@ -9,6 +10,7 @@ use crate::{
     disk::{Stamp, Tree},
     folder::Shared,
     index::Record,
+    limits::REWRITE_GAP_MAX,
     plan::Step,
     push::Outgoing,
 };
@@ -26,7 +28,10 @@ impl Shared {
                 Some((from, mover)) => {
                     record.file.is_some() && !self.is_side_of(from, mover, record)
                 }
-                None => self.is_older_than(tree, stamp, record),
+                None => {
+                    self.is_older_than(tree, stamp, record)
+                        || self.follows_deletion(&push.case.path, stamp, record)
+                }
             };
             if is_another {
                 push.is_newcomer = true;
@@ -34,6 +39,21 @@ impl Shared {
             }
         }
         pushes.append(&mut deletions);
+    }
+
+    /// Whether this file was made long after a linked one had left, whose deletion an outage has kept
+    /// from being saved. As an edit it would keep the link open. Without a link, an edit merges better.
+    fn follows_deletion(&self, path: &DocPath, stamp: Stamp, record: &Record) -> bool {
+        let Some(missed) = self.state.lock().missed.get(path).copied() else { return false };
+        let made_ns = if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns };
+        let made_ns = u128::try_from(made_ns).unwrap_or(0).min(self.runtime.wall().as_nanos());
+        let follows = made_ns > (missed + REWRITE_GAP_MAX).as_nanos()
+            && record.file.is_some_and(|old| !stamp.is_same_file(&old.stamp))
+            && self.link_to(record.version.doc).is_some();
+        if !follows {
+            self.state.lock().missed.remove(path);
+        }
+        follows
     }
 
     /// Whether this is another file than the recorded one, and was there before that last changed.

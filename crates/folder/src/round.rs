@@ -558,6 +558,7 @@ impl Round<'_> {
             state.vanished.brake.held.insert(case.path.clone());
         }
         let origin = case.facts.record.as_ref().and_then(|record| record.conflict_of.clone());
+        state.missed.entry(case.path.clone()).or_insert(self.shared.runtime.wall());
         let since = Some(self.shared.runtime.now());
         state.vanished.add(&case.path, Gone { stamp, origin, since, braked, is_confirmed: false });
         state.waiting.remove(&case.path);

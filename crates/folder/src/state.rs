@@ -73,6 +73,8 @@ pub struct State {
     pub touches: Touches,
     pub queue: Queue,
     pub vanished: Vanished,
+    /// When recorded files were first missed, by the wall clock, until their paths are settled.
+    pub missed: HashMap<DocPath, Duration>,
     pub hindsight: Hindsight,
     pub shuffles: Shuffles,
     pub overwrites: Overwrites,
@@ -173,6 +175,7 @@ impl State {
             touches: Touches::default(),
             queue: Queue::default(),
             vanished: Vanished::default(),
+            missed: HashMap::new(),
             hindsight: Hindsight::default(),
             shuffles: Shuffles::default(),
             overwrites: Overwrites::default(),
@@ -230,7 +233,7 @@ impl State {
     pub fn unload(&mut self) {
         (self.loaded, self.is_mended) = (false, false);
         (self.vanished, self.shuffles, self.overwrites) = Default::default();
-        (self.stranded, self.untallied) = Default::default();
+        (self.stranded, self.untallied, self.missed) = Default::default();
     }
 
     /// Takes in accepted manifests, and says whether they concern this folder. News of a path that
@@ -295,6 +298,7 @@ impl State {
 
         for path in report.settled.iter().chain(report.edits.iter().map(|edit| &edit.path)) {
             self.vanished.remove(path);
+            self.missed.remove(path);
         }
         for path in &report.settled {
             self.queued.remove(path);
