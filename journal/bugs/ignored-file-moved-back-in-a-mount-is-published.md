@@ -6,6 +6,10 @@
 
 **Cause.** Once the path shows a document of the space, whatever replaces that is saved.
 
-**Open.** No fix was tried. Editors also save by moving an ignored file over a document, so the mount would have to remember where this one came from.
+**Fix.** An unsaved file remembers the paths at which it was kept back. Back at one of those, it only hides the space's file again. An editor's temporary file never had the document's name.
 
-**Test.** The open case of this name.
+**Cost.** One more kind of row in the spool.
+
+**Still open.** An ignored file that is moved over a document whose name it never had is saved, since editors save so.
+
+**Test.** [`ignored-file-moved-back-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-back-in-a-mount-is-published.py).

@@ -6,6 +6,12 @@
 
 **Cause.** A mount refuses a rule file, and remembers nothing of that.
 
-**Open.** No fix was tried. The folder's new files could be held once its rule file is refused. That needs a stored hold with a way on, and a wait for rules that a copy brings last.
+**Fix.** A new folder's files wait until it is filled, as in the space's folder. If a rule file is refused in a folder that was made within the hour,
+what is new there is skipped, and `status` says why. The hold outlasts a restart and follows a rename. It ends once the space's folder has the rules.
+Writing them there unasked would put the project's name on the disk.
 
-**Test.** The open case of this name.
+**Cost.** Files in a new folder are saved up to 15 s later. One more kind of row in the spool.
+
+**Still open.** A copy into an older folder is not held, or one refused `touch` would stop all work there. A `sync` during the copy does not wait for its rules.
+
+**Test.** [`project-copied-into-a-mount-publishes-its-ignored-files`](../../tests/cases/project-copied-into-a-mount-publishes-its-ignored-files.py).

@@ -34,4 +34,6 @@ def check() -> str:
             (place / "off.env").rename(place / "site.env")
             settle()
             expect(b"SECRET" not in tree(ana).values(), f"Ana has {tree(ana)}")
+            expect(CONTROL or tree(ana) == {"site.env": b"hers"}, f"Ana has {tree(ana)}")
+            expect((place / "site.env").read_text() == "SECRET", "his file is gone")
             return "his file stays"

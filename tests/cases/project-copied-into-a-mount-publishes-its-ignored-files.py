@@ -1,6 +1,7 @@
 """Ben copies a project that has its own `.crannyignore` into his mount. `cp` is refused that one file, and copies the rest.
 
-Right: the file that it ignores stays here, as in a folder. CONTROL=1 first puts the rules in the space's folder.
+Right: the file that it ignores stays here, also after a restart and a rename. `sync` says what is missing, and the rest is saved once
+the rules are in the space's folder. CONTROL=1 first puts them there.
 """
 
 import subprocess
@@ -8,7 +9,7 @@ import time
 
 import rig
 from folders import put, tree
-from mounts import mounted, need_fuse
+from mounts import mounted, need_fuse, restart
 from rig import CONTROL, expect
 from world import World
 
@@ -26,7 +27,17 @@ def check() -> str:
                 put(ben, "project/.crannyignore", b"sources.txt\n")
                 time.sleep(3)
             subprocess.run(["cp", "-r", project, place], capture_output=True)
+            name = "project"
+            if not CONTROL:
+                ben.do("sync")
+                restart(ben, place)
+                (place / name).rename(place / (name := "renamed"))
+                said = ben.do("sync")
+                ana.do("sync")
+                expect(not any("sources" in path for path in tree(ana)), f"Ana has {list(tree(ana))}")
+                expect(".crannyignore" in str(said) and "story.txt" in str(said), f"`sync` gives {said}")
+                put(ben, f"{name}/.crannyignore", b"sources.txt\n")
             for device in (ben, ana) * 2:
                 device.do("sync")
-            expect("project/sources.txt" not in tree(ana), f"Ana has {list(tree(ana))}")
+            expect(tree(ana) == {f"{name}/story.txt": b"the story"}, f"Ana has {list(tree(ana))}")
             return "the ignored file stays"

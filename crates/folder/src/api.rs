@@ -244,6 +244,10 @@ pub enum SkipReason {
         "these ignore rules came from another device, and do not count; save the file again to make them yours, or delete it"
     )]
     ForeignRules,
+    #[error(
+        "the mount refused the .crannyignore that came with it; copy that file to the same path in the space's folder"
+    )]
+    RulesRefused,
 }
 
 impl SkipReason {

@@ -17,6 +17,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 /// The longest that its files wait. With the time that news takes, that stays within the promised 30 s.
 const WAIT_MAX: Duration = Duration::from_secs(15);
 
+/// The folders whose new files wait.
 #[derive(Default)]
 pub struct Filling {
     folders: BTreeMap<DocPath, Fill>,
@@ -37,6 +38,7 @@ struct Fill {
 }
 
 impl Filling {
+    /// Begins the wait for a new folder.
     pub fn note_made(&mut self, folder: &DocPath, now: Duration) {
         self.add(folder, now, now + PAUSE, SystemTime::UNIX_EPOCH);
     }
@@ -50,6 +52,7 @@ impl Filling {
         }
     }
 
+    /// Prolongs the wait for the folder around a path.
     pub fn note_written(&mut self, path: &DocPath, now: Duration) {
         if let Some(fill) = self.around(path) {
             fill.until = (now + PAUSE).min(fill.made + WAIT_MAX);
@@ -66,7 +69,13 @@ impl Filling {
         self.folders.values().any(|it| (it.made <= time || it.is_found) && !it.waiting.is_empty())
     }
 
-    fn take_due(&mut self, now: Duration) -> Vec<DocPath> {
+    /// Whether a path lies in such a folder.
+    pub fn covers(&self, path: &DocPath) -> bool {
+        self.deadline.is_some() && ancestors(path).any(|above| self.folders.contains_key(&above))
+    }
+
+    /// Forgets the folders that are filled, and gives the files that have waited.
+    pub fn take_due(&mut self, now: Duration) -> Vec<DocPath> {
         let filled = self.folders.extract_if(.., |_, fill| fill.until <= now);
         let due = filled.flat_map(|(_, fill)| fill.waiting).collect();
         self.deadline = self.folders.values().map(|fill| fill.until).min();

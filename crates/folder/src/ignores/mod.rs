@@ -192,7 +192,7 @@ impl Ignores {
         });
     }
 
-    fn text_at(&self, path: &str) -> Option<&str> {
+    pub(crate) fn text_at(&self, path: &str) -> Option<&str> {
         let found = self.files.get(split(path).0)?.iter().find(|file| file.path == path);
         found.map(|file| &*file.text)
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{SkipReason, ignores::Ignores};
+use crate::{IGNORE_FILE, SkipReason, ignores::Ignores};
 
 /// What becomes of a local file or folder.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +40,12 @@ impl Rules {
     /// The paths of the rule files.
     pub fn files(&self) -> impl Iterator<Item = String> {
         self.written.as_ref().unwrap_or(&self.accepted).paths()
+    }
+
+    /// Whether a folder has a rule file of its own, with something in it.
+    pub fn are_written_for(&self, folder: &str) -> bool {
+        let path = format!("{folder}/{IGNORE_FILE}");
+        self.written.as_ref().is_ok_and(|it| it.text_at(&path).is_some_and(|it| !it.is_empty()))
     }
 
     /// Whether a path may be published now.

@@ -41,6 +41,10 @@ pub enum Key {
     Removal(DocPath),
     /// Nothing: the file in a path's [`Record`] came long after the one that it hides had left.
     Anew(DocPath),
+    /// The new folders whose rule files were refused.
+    Unruled,
+    /// The paths at which the file in a path's [`Record`] was kept back before.
+    KeptAt(DocPath),
 }
 
 /// A version that a program has moved or removed unseen, perhaps as the first step of a save.

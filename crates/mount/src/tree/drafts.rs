@@ -76,12 +76,14 @@ impl Tree {
     pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
         self.passed = self.spool.get(&Key::Passed)?.unwrap_or_default();
         self.departures = self.spool.get(&Key::Departures)?.unwrap_or_default();
+        self.unruled = self.spool.get(&Key::Unruled)?.unwrap_or_default();
         self.written = self.spool.get(&Key::Written)?.unwrap_or_default();
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {
                 let extras = self.spool.get(&Key::Extras(path.clone()))?.unwrap_or_default();
                 let heritage = self.spool.get(&Key::Heritage(path.clone()))?.unwrap_or_default();
-                let file = File { body, extras, heritage, ..File::default() };
+                let kept_at = self.spool.get(&Key::KeptAt(path.clone()))?.unwrap_or_default();
+                let file = File { body, extras, heritage, kept_at, ..File::default() };
                 let file = match content {
                     Content::Folder => None,
                     Content::Stored(version, info) => {
@@ -128,6 +130,7 @@ impl Tree {
         self.spool.take(Note::default())?;
         self.keep_database_of(path)?;
         let (now, after) = (self.runtime.now(), self.space.last_written());
+        self.filling.note_written(path, now);
         let draft = self.draft(path);
         (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
         (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
@@ -194,6 +197,7 @@ impl Tree {
             draft.as_ref().is_some_and(|it| it.waits_for == Some(WaitReason::OldCopy));
         note.set(Key::Outdated(path.clone()), is_outdated.then_some(&()));
         note.set(Key::Anew(path.clone()), draft.as_ref().filter(|it| it.is_anew).map(|_| &()));
+        note.set(Key::KeptAt(path.clone()), file.map(|it| &it.kept_at).filter(|it| !it.is_empty()));
         note.set(Key::Heritage(path.clone()), heritage.filter(|it| **it != Heritage::default()));
         note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {

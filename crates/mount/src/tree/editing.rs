@@ -1,8 +1,9 @@
 //! The changes that programs make.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use cranny_engine::{databases::logs_of, without_conflict_mark};
+pub use cranny_folder::REWRITE_GAP_MAX;
 use cranny_folder::{holds_rules, is_backup};
 use cranny_format::DocPath;
 
@@ -21,9 +22,6 @@ use crate::{
 
 /// The kernel's pages are multiples of this.
 const PAGE_BYTES: usize = 4096;
-
-/// A file that is made so long after another of its name was removed is no version of that.
-pub const REWRITE_GAP_MAX: Duration = Duration::from_secs(5);
 
 /// What `truncate`, `chmod` and `utimensat` set.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -73,7 +71,10 @@ impl Tree {
         }
         match program {
             Some(program) => self.note_known(ino, program, true)?,
-            None => self.note_done(Note::default(), [&path]),
+            None => {
+                self.note_folder_made(ino, &path);
+                self.note_done(Note::default(), [&path]);
+            }
         }
         self.refer_to(ino)
     }
@@ -115,10 +116,14 @@ impl Tree {
     }
 
     /// Rules count only in the space's folder. One here would seem to keep files back, and not do so.
-    fn new_path(&self, parent: Ino, name: &str) -> Result<DocPath> {
+    fn new_path(&mut self, parent: Ino, name: &str) -> Result<DocPath> {
         self.check_writable()?;
         let path = self.path_in(parent, name)?;
-        if holds_rules(path.as_str()) { Err(errno(libc::EPERM)) } else { Ok(path) }
+        if holds_rules(path.as_str()) {
+            self.note_rules_refused(parent);
+            return Err(errno(libc::EPERM));
+        }
+        Ok(path)
     }
 
     pub fn write(&mut self, ino: Ino, program: Program, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -266,6 +271,7 @@ impl Tree {
         self.begin_change(&path)?;
         self.spare_unseen_backup(&path, program)?;
         self.vacate(&path, &mut note);
+        self.move_hold(path.as_str(), None);
         self.draft(&path).waits_for = None;
         self.note_done(note, [&path]);
         Ok(())
@@ -286,8 +292,11 @@ impl Tree {
         self.check_empty(&new)?;
         let moves = self.moves(old.clone(), new.clone())?;
         let is_file = self.node(ino)?.file.is_some();
-        let resumed = if is_file { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
-        let is_gone = |path| resumed == Resumed::No && self.is_long_gone(path);
+        let is_back = self.goes_back(&old, &new);
+        let only_hides = is_back && !self.is_gone(new.as_str());
+        let may_save = is_file && !is_back;
+        let resumed = if may_save { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
+        let is_gone = |path| is_back || resumed == Resumed::No && self.is_long_gone(path);
         let is_long_gone = is_gone(&new);
         let strangers = moves.iter().map(|(old, new)| {
             let is_long_gone = is_gone(new);
@@ -340,6 +349,10 @@ impl Tree {
                 self.go_on_from(new, &resumed);
             }
             self.draft(new).waits_for = self.draft(old).waits_for.take();
+            self.move_hold(old.as_str(), Some(new));
+        }
+        if only_hides {
+            self.hide_saved(&new);
         }
         self.draft(&new).awaits_rewrite = is_unseen && is_backup(&old, &new);
         self.draft(&old).awaits_rewrite = is_unseen;

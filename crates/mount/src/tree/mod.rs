@@ -6,6 +6,7 @@
 
 mod aside;
 mod brake;
+mod copies;
 mod databases;
 mod departures;
 mod drafts;
@@ -28,7 +29,7 @@ use std::{
 };
 
 use cranny_engine::{Child, Entry, FileInfo, Runtime, Space, VersionRef};
-use cranny_folder::vetting;
+use cranny_folder::{Filling, vetting};
 use cranny_format::{
     DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX, manifest::Vector,
 };
@@ -91,6 +92,9 @@ pub struct Tree {
     open: BTreeSet<Ino>,
     passed: Vec<Passed>,
     departures: Vec<Departure>,
+    filling: Filling,
+    /// What the spool has as [`Key::Unruled`].
+    unruled: BTreeSet<DocPath>,
     /// The one moment by which a plan goes, so that nothing comes to rest behind the brakes.
     planned_at: Duration,
     /// Whether some draft may be worth saving.
@@ -112,6 +116,8 @@ pub struct Node {
     opens: u32,
     writers: u32,
     reliance: Option<Reliance>,
+    /// When a program made it, if it is a folder of this run.
+    made_at: Option<Duration>,
 }
 
 /// A file's bytes. It has both while it stays open for writing after a save.
@@ -121,6 +127,8 @@ pub struct File {
     pub body: Option<Body>,
     pub extras: Extras,
     heritage: Heritage,
+    /// The earlier paths of an unsaved file, at which the rules may have kept it back.
+    kept_at: Vec<DocPath>,
     /// Whether another file has taken its place, and with that its document.
     has_heir: bool,
     /// Whether it alone keeps a version that was moved, unseen, out of a new file's way.
@@ -162,8 +170,19 @@ impl Node {
         attributes: Attributes,
         file: Option<File>,
     ) -> Self {
-        let (is_removed, lookups, opens, writers, reliance) = Default::default();
-        Self { path, is_removed, origin, attributes, file, lookups, opens, writers, reliance }
+        let (is_removed, lookups, opens, writers, reliance, made_at) = Default::default();
+        Self {
+            path,
+            is_removed,
+            origin,
+            attributes,
+            file,
+            lookups,
+            opens,
+            writers,
+            reliance,
+            made_at,
+        }
     }
 
     fn stored(&self) -> Option<&Arc<Stored>> {
@@ -225,6 +244,8 @@ impl Tree {
             open,
             passed,
             departures: Vec::new(),
+            filling: Filling::default(),
+            unruled: BTreeSet::new(),
             planned_at,
             is_due,
             is_closed,

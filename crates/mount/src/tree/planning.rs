@@ -151,6 +151,7 @@ impl Tree {
     /// Hands a lane its next changes. Those from before `hurry` need not have rested.
     pub fn plan(&mut self, lane: Lane, hurry: Option<Duration>) -> Result<Plan> {
         let ((logs, moved_from, deleted), shuffles) = (self.sort_out(hurry)?, self.shuffles());
+        self.filling.take_due(self.planned_at);
         let source_of = |path: &DocPath| moved_from.get(path).or(shuffles.get(path));
         // These are saved as a part of another path's change.
         let riders =
@@ -200,6 +201,7 @@ impl Tree {
             let is_ready = |part: &&DocPath| {
                 let mut claimed = [*part].into_iter().chain(source_of(part));
                 !(self.names.contains_key(*part) && self.drafts[*part].awaits_ruling())
+                    && (hurry.is_some() || !self.awaits_filling(part))
                     && claimed.all(|it| self.drafts[it].lane.is_none())
                     && self.has_rested(part, hurry)
             };

@@ -1,10 +1,17 @@
 //! Which drafts the ignore rules keep on this device.
 
-use cranny_folder::policy::{Rules, Ruling};
+use cranny_folder::{
+    SkipReason,
+    policy::{Rules, Ruling},
+};
 use cranny_format::DocPath;
+use rand::RngExt;
 
 use super::{Draft, File, Ino, Tree, below, join};
 use crate::error::Result;
+
+/// How many of a file's earlier paths are remembered.
+const KEPT_AT_MAX: usize = 8;
 
 impl Draft {
     /// A document of the space is saved whatever the rules say, since its change would be lost.
@@ -54,6 +61,28 @@ impl Tree {
         self.names.contains_key(path) && self.drafts.get(path).is_some_and(Draft::stays_here)
     }
 
+    /// Notes that an unsaved file is about to be renamed, and says whether it goes back to a path at which it
+    /// was kept here. An editor's temporary file never does, so this is no save of a document there.
+    pub(super) fn goes_back(&mut self, old: &DocPath, new: &DocPath) -> bool {
+        let is_kept =
+            self.drafts.get(old).is_some_and(|it| it.is_ruled() && it.ruling != Some(Ruling::Save))
+                && self.node_at(old).is_some_and(|node| node.descent().hash.is_none());
+        let Some(file) = self.file_at(old).filter(|_| is_kept) else { return false };
+        if file.kept_at.len() < KEPT_AT_MAX && !file.kept_at.contains(old) {
+            file.kept_at.push(old.clone());
+        }
+        file.kept_at.contains(new)
+    }
+
+    /// Has a path's file only hide the space's, and replace nothing.
+    pub(super) fn hide_saved(&mut self, path: &DocPath) {
+        let id = self.runtime.rng().random();
+        let draft = self.draft(path);
+        (draft.lineage.shown, draft.lineage.seen, draft.is_anew) = Default::default();
+        // A receipt for the file before it must not count.
+        draft.lineage.id = id;
+    }
+
     pub fn has_rules_in_doubt(&self) -> bool {
         self.drafts.values().any(|draft| draft.awaits_ruling() && draft.ruling.is_some())
     }
@@ -76,6 +105,7 @@ impl Tree {
     }
 
     pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {
+        let lacks_rules = self.drafts.contains_key(path) && self.lacks_rules(path, rules);
         let Some(node) = self.node_at(path).filter(|_| self.drafts.contains_key(path)) else {
             return Ok(());
         };
@@ -86,7 +116,10 @@ impl Tree {
         let has_sibling = |name: &str| join(path.parent().as_ref(), name).is_ok_and(is_there);
         let ruling = rules.on(path.as_str(), node.file.as_ref().map(File::size), has_sibling);
         let of_main = self.former_main(path).map(|main| rules.on(main.as_str(), Some(0), |_| true));
-        let ruling = of_main.filter(keeps).unwrap_or(ruling);
+        let ruling = match of_main.filter(keeps).unwrap_or(ruling) {
+            Ruling::Save if lacks_rules => Ruling::Skip(SkipReason::RulesRefused),
+            ruling => ruling,
+        };
         let origin = node.descent().versions.first().filter(|_| keeps(&ruling));
         let from = origin.map(|it| self.space.revision(*it)).transpose()?.flatten();
         let is_carried = (from.and_then(|it| it.path))
