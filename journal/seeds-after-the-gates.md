@@ -42,3 +42,8 @@ A link's store was wiped, and the link was then ended. `unshare` waits, and says
 does while a link is ending. No check is dropped.
 
 `a_link_ends_on_a_wiped_store_once_the_user_has_said_so` failed with the same words before.
+
+## After these changes
+
+Six of the eight seeds pass, and the two late puts fail as before. `faults` then ran `4005000000..4005000200`, with one failure.
+In 4005000012 [a traveller cannot finish](bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md). That is the product's fault, and is open.

@@ -5,7 +5,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, Node, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Verb};
 
 use crate::script::*;
 
@@ -361,5 +361,27 @@ fn limit_an_admin_that_doubts_a_refilled_store_waits_for_one_that_is_out() {
         let is_prompt = cluster.world().until(secs(30), || deputy.entry("note").is_some()).await;
         cluster.store(1).start();
         assert!(is_prompt, "a file is late");
+    });
+}
+
+/// A known issue, which `journal/bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md` describes.
+#[test]
+#[should_panic(expected = "it never leaves")]
+fn limit_a_traveller_cannot_finish_if_one_home_misses_its_farewell_and_another_loses_it() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let is_farewell = named([anchor(&laptop).ticket.departure().name]);
+        let on_second = move |it: &Request| it.store == 1 && is_farewell(it);
+        let refused = on(cluster, Action::Fail(Unreachable), (&laptop, Verb::Put), on_second);
+        let deletions = on(cluster, Action::Watch, (&laptop, Verb::Delete), named(shares(&laptop)));
+        let backup = cluster.store(2).backup();
+        let restore = async {
+            caught(cluster, &deletions, 3).await;
+            cluster.world().sleep(secs(1)).await;
+            cluster.store(2).restore(backup);
+            refused.release();
+        };
+        let (left, ()) = tokio::join!(tokio::time::timeout(secs(600), laptop.travel()), restore);
+        left.expect("it never leaves").unwrap();
     });
 }
