@@ -207,6 +207,7 @@ impl Space {
         let Some(holder) = needed.first().map(holder_of) else {
             return self.prove_by_records(pieces, ground).await;
         };
+        self.require_heirs_of(pieces.iter().map(|(store, _)| *store))?;
         if holder != needed[0].0.blob && self.keeps(Safeguard::BundleJudged) {
             self.flush().await?;
             self.with(|state| state.check_bundle_counts(&self.db, holder.upload))?;

@@ -22,6 +22,9 @@ const BLANK_AND_REMOVED: &str = "it was found empty, as if its disk were not mou
     nothing; mount that and have an admin run `cranny store restored FOLDER URL`, or if it was wiped, \
     `cranny store destroyed FOLDER URL`";
 
+const BLANK_ON_A_LOST_WORD: &str = "it was found empty, as if its disk were not mounted, and only a device that may \
+    have been lost by then has called it destroyed; mount that, or if it was wiped, run `cranny store destroyed FOLDER URL` here";
+
 const NO_PICKUP: &str = "it shows nothing of that device, as if its disk were not mounted; mount that, or if it was \
     wiped, run `cranny store destroyed FOLDER URL`; if it is as it was, run `cranny store restored FOLDER URL`";
 
@@ -31,7 +34,7 @@ pub(super) const NO_SHARE: &str = "it shows nothing of this device, as if its di
 impl Error {
     /// Whether a store answers, and may be another place.
     pub(crate) fn is_blank_place(&self) -> bool {
-        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED, NO_SHARE].contains(&&*cause.message))
+        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED, BLANK_ON_A_LOST_WORD, NO_SHARE].contains(&&*cause.message))
     }
 }
 
@@ -61,6 +64,8 @@ impl Space {
     }
 
     pub(super) fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
+        let is_hearsay = self.with(|state| state.doubts.answering.contains_key(&store));
+        let message = if is_hearsay { BLANK_ON_A_LOST_WORD } else { message };
         let cause = StoreError { kind: StoreErrorKind::Unreachable, message: message.into() };
         Error::Unavailable { url: self.reach.url(store), cause }
     }
@@ -79,7 +84,10 @@ impl Space {
     ) -> Result<Vec<StoreId>> {
         let (top, vacated) = (self.top(), self.with(State::vacated_stores));
         let (mut counted, removed): (Vec<_>, Vec<_>) = homes.iter().partition(|home| {
-            top.stratum.stores.contains(home) || vacated.contains(home) || self.is_trusted(**home)
+            top.stratum.stores.contains(home)
+                || vacated.contains(home)
+                || self.is_trusted(**home)
+                || self.with(|state| state.is_written_off(&*self.db, **home))
         });
         if removed.is_empty() {
             return Ok(homes);

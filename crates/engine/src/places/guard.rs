@@ -85,7 +85,9 @@ impl Space {
         }
         // A store that is emptied has no sign of the space left, and nothing of worth either.
         let is_drive = self.reach.is_content_only(store);
-        if !self.with(|it| it.is_live_store(store) || is_drive && it.lends_from(store)) {
+        if !self.with(|it| it.is_live_store(store) || is_drive && it.lends_from(store))
+            || self.with(|it| it.is_written_off(&*self.db, store))
+        {
             return Ok(());
         }
         let login = match self.own_login(store) {

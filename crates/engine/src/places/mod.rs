@@ -8,6 +8,7 @@
 mod claims;
 mod full_stores;
 mod guard;
+mod heirs;
 mod keepsakes;
 mod last_shares;
 mod sameness;
@@ -115,7 +116,9 @@ impl Space {
     /// The same look, which suspects nothing and leaves nothing in the place.
     #[boxed]
     async fn judge_place(&self, store: StoreId) -> Result<Glimpse> {
-        if self.is_sole_home(store) || !self.with(|it| it.expects_a_sign_on(store)) {
+        let is_due =
+            |it: &State| it.expects_a_sign_on(store) && !it.is_written_off(&*self.db, store);
+        if self.is_sole_home(store) || !self.with(is_due) {
             return Ok(Glimpse::SPACE);
         }
         if self.is_own_drive(store) {

@@ -122,7 +122,7 @@ impl Space {
 
     /// Looks at a store's place before a count is put there. Contents that return have missed all
     /// deletions since, as a backup has.
-    async fn review_place(&self, store: StoreId) -> Result<()> {
+    pub(crate) async fn review_place(&self, store: StoreId) -> Result<()> {
         if !self.top().stratum.stores.contains(&store) {
             return Ok(());
         }

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// An enrolment this young may be a thief's, so the user is asked about it.
-const RECENT_SECONDS: u64 = 14 * 24 * 3600;
+pub(crate) const RECENT_SECONDS: u64 = 14 * 24 * 3600;
 
 /// The strangers that an admin's user was being asked about when they revoked a device.
 #[derive(Serialize, Deserialize)]

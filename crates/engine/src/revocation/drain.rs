@@ -94,6 +94,8 @@ impl Space {
         let Some(epoch) = ready else { return Ok(soonest.map_or(Next::Idle, Next::After)) };
 
         self.settle().await?;
+        // Devices take their pickups off a removed store once its epochs are closed.
+        self.require_heirs()?;
         let waited = self.waited(Wait::Drain, epoch.id());
         let closing =
             self.at_work(Chore::Closing(epoch.id()), self.close_below(epoch.id(), waited));

@@ -48,6 +48,7 @@ pub(crate) mod vaults;
 mod wardens;
 mod wishes;
 mod wrapped;
+mod write_offs;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -94,6 +94,7 @@ impl State {
         let later = later.filter_map(|it| Some((it.signer, it.change.rotation()?.epoch)));
         let signers = later.take_while(|(_, epoch)| *epoch != before.id()).map(|(by, _)| by);
         let by = BTreeSet::from_iter(signers.filter(|by| *by != self.me));
+        super::write_offs::note(update, before, after, &by);
         if !(by.is_empty() || stores.is_empty() && credentials.is_empty()) {
             self.doubts.edit(update, |it| it.eased.push(Eased { by, stores, credentials }));
         }

@@ -91,6 +91,7 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
     let was_home = session.space.status().stores.iter().any(|s| s.url == store.url && s.home);
     if store.state == StoreState::Active {
+        session.space.check_removal(store.id).await?;
         advise_backup(&session, &store, cx);
         crate::workflows::unshare::name_those_that_end_with(&session, &store, cx);
         cx.confirm(Confirmation::RemoveStore(Text::of(&store.url))).await?;

@@ -1,0 +1,67 @@
+//! The stores that stay when another is removed. What is moved onto an empty mount point is hidden once the disk
+//! is back, so a removal waits while too many of them are suspected of being blank.
+
+use cranny_format::{
+    StoreId,
+    content_only::Size,
+    epoch::{StoreState, Stratum},
+};
+use cranny_protocol::revocation::Fault;
+use futures::future::join_all;
+
+use crate::{Error, Result, Space, StoreError, StoreErrorKind, state::State};
+
+const BLANK_HEIR: &str = "it was found empty, as if its disk were not mounted, so no other store is emptied onto it; \
+    mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
+
+impl State {
+    /// A blank store that an epoch cannot do without. Two stores or more outlast the loss of one.
+    fn blank_heir(&self, stratum: &Stratum) -> Option<StoreId> {
+        Size::ALL.into_iter().find_map(|size| {
+            let stores = stratum.stores_for(size);
+            let mut blank =
+                stores.iter().filter(|it| !self.suspicions_of(**it, Fault::Blank).is_empty());
+            blank.nth(usize::from(stores.len() > 1)).copied()
+        })
+    }
+
+    fn is_retired(&self, store: StoreId) -> bool {
+        self.standing.stores.get(&store).is_some_and(|it| it.state == StoreState::Retired)
+    }
+}
+
+impl Space {
+    /// Looks at the stores that would stay without this one, and fails if the space could not rest on them.
+    #[boxed]
+    pub async fn check_removal(&self, store: StoreId) -> Result<()> {
+        let mut rest = Stratum::clone(&self.top().stratum);
+        rest.stores.retain(|it| *it != store);
+        let looks = rest.stores.iter().map(|it| {
+            let patience = self.reach.lease_length() + self.staleness();
+            self.clock().timeout(patience, self.review_place(*it))
+        });
+        let looks = join_all(Vec::from_iter(looks)).await.into_iter().flatten();
+        looks.into_iter().try_for_each(|it| it.or_else(Error::unless_transient))?;
+        self.require_sound(&rest)
+    }
+
+    /// Fails if one of these stores is removed, and must keep what it holds for now.
+    pub(crate) fn require_heirs_of(&self, stores: impl IntoIterator<Item = StoreId>) -> Result<()> {
+        match self.with(|state| stores.into_iter().any(|it| state.is_retired(it))) {
+            true => self.require_sound(&self.top().stratum),
+            false => Ok(()),
+        }
+    }
+
+    /// The same for every store that a move has yet to empty.
+    pub(crate) fn require_heirs(&self) -> Result<()> {
+        let live = self.with(|state| Vec::from_iter(state.live_epochs()));
+        self.require_heirs_of(self.stores_of(live))
+    }
+
+    fn require_sound(&self, stratum: &Stratum) -> Result<()> {
+        let Some(store) = self.with(|state| state.blank_heir(stratum)) else { return Ok(()) };
+        let cause = StoreError { kind: StoreErrorKind::Unreachable, message: BLANK_HEIR.into() };
+        Err(Error::Unavailable { url: self.reach.url(store), cause })
+    }
+}

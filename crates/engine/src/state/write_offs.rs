@@ -1,0 +1,49 @@
+//! Whether another admin's word that a store is destroyed explains why it shows nothing.
+//!
+//! Deletions reach such a store for as long as it answers, whoever has spoken. But a thief may have called an
+//! empty mount point destroyed, so its word ends no wait for the store's contents.
+
+use std::collections::BTreeSet;
+
+use cranny_format::{
+    DeviceId, StoreId,
+    epoch::{Epoch, StoreState},
+};
+
+use super::{State, Update, local::Intent};
+use crate::{
+    Db,
+    revocation::RECENT_SECONDS,
+    tables::{self, Key, Table},
+};
+
+/// The admins that may have said so, and when this device first heard it.
+type Heard = (BTreeSet<DeviceId>, u64);
+
+fn key(store: StoreId) -> Key {
+    Table::Precautions.key(("called destroyed", store))
+}
+
+/// Notes the stores that the rotations of these admins have declared destroyed.
+pub(super) fn note(update: &mut Update, before: &Epoch, after: &Epoch, by: &BTreeSet<DeviceId>) {
+    let heard: Heard = (by.clone(), update.wall);
+    for store in after.stores.iter().filter(|it| it.state == StoreState::Destroyed) {
+        if before.stores.iter().any(|it| it.id == store.id && it.state != store.state) {
+            update.tx.put(key(store.id), &heard);
+        }
+    }
+}
+
+impl State {
+    /// Whether a store is declared destroyed, and not by a device that may have been lost by then.
+    pub fn is_written_off(&self, db: &dyn Db, store: StoreId) -> bool {
+        let may_be_a_thiefs = |(by, at): Heard| {
+            let lost_at =
+                |it: &Intent| it.since.unwrap_or(it.asked_at.saturating_sub(RECENT_SECONDS));
+            by.iter().filter_map(|id| self.local.intents.get(id)).any(|it| lost_at(it) < at)
+        };
+        self.standing.stores.get(&store).is_some_and(|it| it.state == StoreState::Destroyed)
+            && (self.doubts.written_off.contains(&store)
+                || tables::get(db, &key(store)).is_ok_and(|it| !it.is_some_and(may_be_a_thiefs)))
+    }
+}
