@@ -53,10 +53,16 @@ impl Space {
         }
     }
 
-    /// The same for every store that a move has yet to empty.
-    pub(crate) fn require_heirs(&self) -> Result<()> {
-        let live = self.with(|state| Vec::from_iter(state.live_epochs()));
-        self.require_heirs_of(self.stores_of(live))
+    /// The same for every store that a move has yet to empty. An admin looks whether the disk is back.
+    #[boxed]
+    pub(crate) async fn require_heirs(&self) -> Result<()> {
+        let stores = || self.stores_of(self.with(|state| Vec::from_iter(state.live_epochs())));
+        if self.require_heirs_of(stores()).is_err() && self.with(State::is_acting_admin) {
+            for store in self.blank_stores() {
+                self.review_place(store).await.or_else(Error::unless_transient)?;
+            }
+        }
+        self.require_heirs_of(stores())
     }
 
     fn require_sound(&self, stratum: &Stratum) -> Result<()> {
