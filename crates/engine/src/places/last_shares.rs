@@ -52,6 +52,7 @@ impl Space {
         let is_moot =
             self.with(|it| it.expects_a_keepsake_on(store) || it.vacated_stores().contains(&store));
         if !is_moot
+            && !self.with(|it| it.is_written_off(&*self.db, store))
             && !self.reach.holds(store, share, Traffic::Control).await?
             // Another task may have seen and deleted it meanwhile.
             && self.left_share(store)?.is_some()
