@@ -13,4 +13,5 @@ For a suspicion that comes later, the gate for blobs asks too. So do the closing
 
 **Not covered.** A store that is found empty only once it is this admin's sole home is not suspected: that is a sole store that goes back. Devices of an earlier release do not wait.
 
-**Tests.** The case of this name and `remembered-removal-empties-a-store-onto-a-mount-point`. Both failed before the fix.
+**Tests.** The case of this name and `remembered-removal-empties-a-store-onto-a-mount-point`. Both failed before the fix. The two `wipe-during-store-remove` cases
+expected the removal to end by itself on a store that came back empty, which is this very loss if it is a mount point. They now run `store restored`.

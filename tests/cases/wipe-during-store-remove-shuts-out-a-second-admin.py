@@ -27,6 +27,8 @@ def check() -> str:
         stays.heal(None if CONTROL else {})
         put_off.clear()
         ana.attempt("check", "--repair", ana.folder, timeout=20)
+        if not CONTROL:  # Only its user can tell a wiped store from an empty mount point.
+            ana.do("store", "restored", ana.folder, stays.url, timeout=120)
         status, _, said = ana.attempt("store", "remove", ana.folder, leaves.url, timeout=120)
         assert not status, said
         put(ben, "note", b"call her on Monday")

@@ -2,7 +2,8 @@
 
 It is out for 15 s first. Bob has not synced since before the removal, so he goes on saving under the old keys.
 
-Right: the admin refills a wiped store, the removal ends, and Bob's save reaches her. CONTROL=1 brings the store back with its own disk.
+Right: the admin refills a wiped store, the removal ends once she says that it was wiped, and Bob's save reaches her.
+CONTROL=1 brings the store back with its own disk.
 """
 
 import time
@@ -34,6 +35,10 @@ def check() -> str:
 
         ana.attempt("check", "--repair", ana.folder, timeout=10)
         removed, _, text = ana.attempt("store", "remove", ana.folder, leaves.url, timeout=40)
+        if removed and not CONTROL:  # Only its user can tell a wiped store from an empty mount point.
+            expect("cranny store restored" in " ".join(text.split()), text)
+            ana.do("store", "restored", ana.folder, stays.url, timeout=120)
+            removed, _, text = ana.attempt("store", "remove", ana.folder, leaves.url, timeout=40)
         put(bob, "note", b"call her on Monday")
         saved = bob.attempt("sync")[0]
         ana.attempt("sync", timeout=15)
