@@ -6,7 +6,7 @@
 
 **Cause.** A [suspicion](../places.md) held back only verdicts. The move took a copy in the suspected place for another copy.
 
-**Fix.** One rule, in `places/heirs.rs`: a removed store keeps what it holds while the only store that stays is suspected, or two that stay are. The command looks first, and refuses.
+**Fix.** One rule, in `blobs/heirs.rs`: a removed store keeps what it holds while the only store that stays is suspected, or two that stay are. The command looks first, and refuses.
 For a suspicion that comes later, the gate for blobs asks too. So do the closing, after which pickups leave the store, and the move, which also deletes logs. Each names `store restored`.
 
 **Cost.** After a real wipe such a removal needs `store restored` first. A revocation's move waits with a removal that is under way, but its `done` would have waited anyway.

@@ -8,6 +8,7 @@ mod disposal;
 mod escrow;
 mod first_copies;
 mod get;
+mod heirs;
 mod inherited;
 mod line;
 mod local;

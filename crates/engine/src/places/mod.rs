@@ -8,7 +8,6 @@
 mod claims;
 mod full_stores;
 mod guard;
-mod heirs;
 mod keepsakes;
 mod last_shares;
 mod sameness;

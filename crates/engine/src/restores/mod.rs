@@ -19,10 +19,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, StoreId,
-    epoch::{EpochId, StoreState},
+    epoch::{EpochId, StoreState, Stratum},
     pickup::read_quorum,
 };
 use cranny_protocol::revocation::{Fault, RestoredStore};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::counts::CountTurns;
@@ -120,9 +121,23 @@ impl Space {
         })
     }
 
+    /// Looks at the stores that would stay without this one, and fails if the space could not rest on them.
+    #[boxed]
+    pub async fn check_removal(&self, store: StoreId) -> Result<()> {
+        let mut rest = Stratum::clone(&self.top().stratum);
+        rest.stores.retain(|it| *it != store);
+        let looks = rest.stores.iter().map(|it| {
+            let patience = self.reach.lease_length() + self.staleness();
+            self.clock().timeout(patience, self.review_place(*it))
+        });
+        let looks = join_all(Vec::from_iter(looks)).await.into_iter().flatten();
+        looks.into_iter().try_for_each(|it| it.or_else(Error::unless_transient))?;
+        self.require_sound(&rest)
+    }
+
     /// Looks at a store's place before a count is put there. Contents that return have missed all
     /// deletions since, as a backup has.
-    pub(crate) async fn review_place(&self, store: StoreId) -> Result<()> {
+    async fn review_place(&self, store: StoreId) -> Result<()> {
         if !self.top().stratum.stores.contains(&store) {
             return Ok(());
         }
@@ -218,6 +233,12 @@ impl Space {
     /// Finishes the sweeps and the deletions that were interrupted, as far as their stores answer.
     #[boxed]
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
+        if self.require_heirs().is_err() && self.with(State::is_acting_admin) {
+            // A removal waits for a disk, which may be back.
+            for store in self.blank_stores() {
+                self.review_place(store).await.or_else(Error::unless_transient)?;
+            }
+        }
         self.release_left_deposits().await.or_else(Error::unless_transient)?;
         self.tell_of_restores().await?;
         self.look_at_sampled_epochs().await.or_else(Error::unless_transient)?;

@@ -14,11 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Space,
+    state::local::RECENT_SECONDS,
     state::{State, calendar::Reading, local::Intent, pleas::PleaStage, roster::Device},
 };
-
-/// An enrolment this young may be a thief's, so the user is asked about it.
-pub(crate) const RECENT_SECONDS: u64 = 14 * 24 * 3600;
 
 /// The strangers that an admin's user was being asked about when they revoked a device.
 #[derive(Serialize, Deserialize)]

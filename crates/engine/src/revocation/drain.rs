@@ -95,7 +95,7 @@ impl Space {
 
         self.settle().await?;
         // Devices take their pickups off a removed store once its epochs are closed.
-        self.require_heirs().await?;
+        self.require_heirs()?;
         let waited = self.waited(Wait::Drain, epoch.id());
         let closing =
             self.at_work(Chore::Closing(epoch.id()), self.close_below(epoch.id(), waited));

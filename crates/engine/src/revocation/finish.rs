@@ -168,7 +168,7 @@ impl Space {
 
     /// Deletes the markers, and looks for whatever would make the helpers' word false.
     async fn examine(&self, job: &Job, earlier: Option<oneshot::Receiver<()>>) -> Result<()> {
-        self.require_heirs().await?;
+        self.require_heirs()?;
         // A new archive would take in the lost log entries, which could then not be put back.
         self.secure_way_in(job).await?;
         Box::pin(self.empty_leaving_stores(job)).await?;
@@ -213,7 +213,7 @@ impl Space {
             self.check_hearsay(job).await
         };
         tokio::try_join!(biased; read_back, self.mend_archive(), hearsay, self.call_roll(job), closings)?;
-        self.require_heirs().await?;
+        self.require_heirs()?;
         self.release_deposits().await?;
         trace::step(self.me, "examined");
         Ok(())

@@ -41,7 +41,6 @@ use std::{
 use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
-pub(crate) use self::along::RECENT_SECONDS;
 pub(crate) use self::{batches::Subject, bundles::in_bundles, restored::Search};
 use crate::Error;
 

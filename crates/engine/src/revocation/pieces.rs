@@ -148,7 +148,7 @@ impl Space {
         if job.moves && job.helpers.len() > 1 {
             self.reach.rare("a move was shared");
         }
-        self.require_heirs().await?;
+        self.require_heirs()?;
         self.flush().await?;
         self.release_ripe_deposits().await?;
         self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;

@@ -60,6 +60,9 @@ pub(crate) struct Intent {
     pub stated: bool,
 }
 
+/// An enrolment this young may be a thief's, so the user is asked about it.
+pub(crate) const RECENT_SECONDS: u64 = 14 * 24 * 3600;
+
 /// The number of a device's pickups that are known to be destroyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cut {

@@ -10,10 +10,12 @@ use cranny_format::{
     epoch::{Epoch, StoreState},
 };
 
-use super::{State, Update, local::Intent};
+use super::{
+    State, Update,
+    local::{Intent, RECENT_SECONDS},
+};
 use crate::{
     Db,
-    revocation::RECENT_SECONDS,
     tables::{self, Key, Table},
 };
 

@@ -7,7 +7,6 @@ use cranny_format::{
     epoch::{StoreState, Stratum},
 };
 use cranny_protocol::revocation::Fault;
-use futures::future::join_all;
 
 use crate::{Error, Result, Space, StoreError, StoreErrorKind, state::State};
 
@@ -31,20 +30,6 @@ impl State {
 }
 
 impl Space {
-    /// Looks at the stores that would stay without this one, and fails if the space could not rest on them.
-    #[boxed]
-    pub async fn check_removal(&self, store: StoreId) -> Result<()> {
-        let mut rest = Stratum::clone(&self.top().stratum);
-        rest.stores.retain(|it| *it != store);
-        let looks = rest.stores.iter().map(|it| {
-            let patience = self.reach.lease_length() + self.staleness();
-            self.clock().timeout(patience, self.review_place(*it))
-        });
-        let looks = join_all(Vec::from_iter(looks)).await.into_iter().flatten();
-        looks.into_iter().try_for_each(|it| it.or_else(Error::unless_transient))?;
-        self.require_sound(&rest)
-    }
-
     /// Fails if one of these stores is removed, and must keep what it holds for now.
     pub(crate) fn require_heirs_of(&self, stores: impl IntoIterator<Item = StoreId>) -> Result<()> {
         match self.with(|state| stores.into_iter().any(|it| state.is_retired(it))) {
@@ -53,19 +38,16 @@ impl Space {
         }
     }
 
-    /// The same for every store that a move has yet to empty. An admin looks whether the disk is back.
-    #[boxed]
-    pub(crate) async fn require_heirs(&self) -> Result<()> {
-        let stores = || self.stores_of(self.with(|state| Vec::from_iter(state.live_epochs())));
-        if self.require_heirs_of(stores()).is_err() && self.with(State::is_acting_admin) {
-            for store in self.blank_stores() {
-                self.review_place(store).await.or_else(Error::unless_transient)?;
-            }
-        }
-        self.require_heirs_of(stores())
+    /// The same for every store that a move has yet to empty.
+    pub(crate) fn require_heirs(&self) -> Result<()> {
+        self.require_heirs_of(self.with(|state| {
+            let stores = state.live_epochs().flat_map(|id| state.epochs.strata[&id].stores.clone());
+            Vec::from_iter(stores)
+        }))
     }
 
-    fn require_sound(&self, stratum: &Stratum) -> Result<()> {
+    /// Fails if the space could not rest on these stores alone.
+    pub(crate) fn require_sound(&self, stratum: &Stratum) -> Result<()> {
         let Some(store) = self.with(|state| state.blank_heir(stratum)) else { return Ok(()) };
         let cause = StoreError { kind: StoreErrorKind::Unreachable, message: BLANK_HEIR.into() };
         Err(Error::Unavailable { url: self.reach.url(store), cause })
