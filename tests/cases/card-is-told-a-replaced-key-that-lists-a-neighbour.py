@@ -3,7 +3,7 @@
 Right: the card holds no credential that can list (CD5). CONTROL=1: the old key lists nothing, so the card may try it.
 """
 
-from rig import CONTROL, TOKEN, Answer, Headers, Rig, Word, bar, expect
+from rig import CONTROL, NOT_FINISHED, TOKEN, Answer, Headers, Rig, Word, bar, expect
 
 
 @bar
@@ -34,6 +34,7 @@ def check() -> str:
             desk.do(*words)
         card = desk.field("card", "card", "new")
         desk.do("sync")
-        editor.attempt("card", "use", card)
+        status = editor.attempt("card", "use", card)[0]
+        expect(status == (0 if CONTROL else NOT_FINISHED), f"`card use` exits {status}: {editor.stderr}")
         expect("narrow" in used and ("wide" in used) == CONTROL, f"the card's holder has the keys {sorted(used)}")
         return f"the card's holder has the keys {sorted(used)}"

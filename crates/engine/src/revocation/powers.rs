@@ -36,7 +36,7 @@ impl Space {
     }
 
     /// [`Self::confirm_powers`] for stores on which a device has deleted its own shares. A cut-off does
-    /// without one that is out. One that has been cleared was tried then.
+    /// without one that is out, or takes no trial, as a read-only one. One that has been cleared was tried then.
     #[boxed]
     pub(super) async fn confirm_former_homes(&self, mut stores: BTreeSet<StoreId>) -> Result<()> {
         stores.retain(|it| !self.is_vacated(*it) && self.reach.trouble(*it).is_none());
@@ -49,6 +49,12 @@ impl Space {
             match self.confirm_powers([store.id].into(), &[Power::Undelete], Traffic::Control).await
             {
                 Err(Error::Unavailable { .. }) if works().await != Some(Ok(())) => Ok(()),
+                Err(error @ Error::Unavailable { .. }) => {
+                    match self.grants(&store, Power::Undelete, Traffic::Control).await {
+                        Err(Error::Unavailable { .. }) => Ok(()),
+                        _ => Err(error),
+                    }
+                }
                 confirmed => confirmed,
             }
         });

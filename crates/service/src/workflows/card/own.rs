@@ -11,7 +11,7 @@ use cranny_device::{Session, Slot};
 use cranny_engine::{CardGap, CardHealth, Doubt, Error, StoreErrorKind, suits_cards};
 use cranny_format::{
     card::{Card, Mark},
-    epoch::StoreSpec,
+    epoch::{StoreSpec, StoreState},
     keys,
     limits::HOMES_MAX,
 };
@@ -143,6 +143,14 @@ async fn home_stores(
         let homes = Vec::from_iter(tried.into_iter().flatten().filter(suits_cards));
         if !homes.is_empty() {
             return Ok((homes, silent));
+        }
+    }
+    // A narrow credential is left out until it has been tried on each other store of its server.
+    for stores in sessions.iter().map(|it| it.space.stores()) {
+        let is_home = |it: &&StoreSpec| it.state == StoreState::Active && !it.content_only;
+        for store in stores.iter().filter(is_home).filter(|it| suits_cards(it)) {
+            let trial = cx.retry(|| outside.opens_any(store, &stores));
+            cx.showing(|| Progress::TryingStores, trial).await?;
         }
     }
     let why = "a card carries its stores' credentials, and those of this device can all list or undelete, or could not be tried";
