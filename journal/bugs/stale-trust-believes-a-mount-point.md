@@ -13,12 +13,13 @@ was back. On a drive for content only it saved a film into the empty folder, and
 |---|---|
 | this admin wished to add it | another admin adds it, or the wish is dropped (state/wishes.rs) |
 | it missed its first marker | any admin says that it has one (`has_stale_trust`) |
+| its user said that it was wiped | with the run, if another admin has ever said that it went back |
 | a move left it with no sign, or a thief has erased the markers | with the run |
 
-**Cost.** An admin with no count on a store that still takes no marker suspects it at its next run, and [may need `store restored`](full-store-is-taken-for-an-empty-one.md).
+**Cost.** An interrupted `store restored` may have to be run again. An admin with no count on a store that still takes no marker suspects it at its next run, and [may need `store restored`](full-store-is-taken-for-an-empty-one.md).
 
-**Still open.** The trust stays on disk after an interrupted `store restored`, and after a move beside a full drive for content only, which would otherwise count as out.
-In format 2 nobody tells of a first marker. A running admin trusts until its next look.
+**Still open.** By reading, with no test. The trust stays on disk after an interrupted `store restored` if only an admin with no count refills the store, and after a move beside a full drive for content only, which would otherwise count as out.
+In format 2 nobody tells of a first marker or a restore. A running admin trusts until its next look.
 
 **Tests.** `interrupted-store-add-lets-a-mount-point-give-done`, `interrupted-store-add-saves-onto-a-drives-mount-point` and `full-store-lets-a-mount-point-give-done`, which failed before the fix.
-`interrupted-store-restored-lets-a-mount-point-give-done` is expected to fail.
+So did `interrupted-store-restored-lets-a-mount-point-give-done`.

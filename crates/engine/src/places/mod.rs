@@ -192,6 +192,12 @@ impl Space {
             || self.place_checks.unmarked.lock().contains(&store)
     }
 
+    /// Takes the user's word that a store was wiped. Beyond this run, that yields to another admin's.
+    pub(crate) fn trust_as_wiped(&self, store: StoreId) -> Result<()> {
+        self.place_checks.unmarked.lock().insert(store);
+        self.vouch_for(store)
+    }
+
     fn end_trust(&self, store: StoreId) -> Result<()> {
         self.place_checks.unmarked.lock().remove(&store);
         self.edit_places(|places| _ = places.vouched.remove(&store))
@@ -388,7 +394,9 @@ impl Space {
         let (fresh, nonce) = (Name::random(&mut self.rng()), self.rng().random());
         let tag = self.update(|state, update| {
             // Its user may have spoken during the look.
-            if state.has_stale_trust(store) {
+            if self.place_checks.unmarked.lock().contains(&store) {
+                return Ok(None);
+            } else if state.has_stale_trust(store) {
                 state.places.edit(update, |places| _ = places.vouched.remove(&store));
             } else if state.places.vouched.contains(&store) {
                 return Ok(None);

@@ -107,7 +107,7 @@ impl Space {
             )),
             Some(_) => {
                 self.note_gone_back(store, true)?;
-                self.vouch_for(store)?;
+                self.trust_as_wiped(store)?;
                 self.accept_place(store)
             }
         }

@@ -12,17 +12,13 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, Space, logs::Draft, state::State};
+use crate::{
+    Error, Result, Space,
+    logs::Draft,
+    state::{State, places::GoneBack},
+};
 
 const TOLD_MEANWHILE: Error = Error::Waiting("another task has told of that store");
-
-/// An admin's word that a store has gone back.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct GoneBack {
-    store: StoreId,
-    /// Tells it from the other times that this admin has said so.
-    number: u64,
-}
 
 /// An admin's word that it has swept a store since it read the [`GoneBack`] in one manifest.
 #[derive(Serialize, Deserialize)]
@@ -30,15 +26,6 @@ pub(super) struct Swept {
     store: StoreId,
     author: DeviceId,
     sequence: u64,
-}
-
-impl Remark for GoneBack {
-    const KIND: Kind = Kind::new(211, Role::Admin, Keep::Latest);
-    type Subject = StoreId;
-
-    fn subject(&self) -> StoreId {
-        self.store
-    }
 }
 
 impl Remark for Swept {

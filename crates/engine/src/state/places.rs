@@ -106,6 +106,23 @@ impl Remark for FirstMarker {
     }
 }
 
+/// An admin's word that a store has gone back.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) struct GoneBack {
+    pub store: StoreId,
+    /// Tells it from the other times that this admin has said so.
+    pub number: u64,
+}
+
+impl Remark for GoneBack {
+    const KIND: Kind = Kind::new(211, Role::Admin, Keep::Latest);
+    type Subject = StoreId;
+
+    fn subject(&self) -> StoreId {
+        self.store
+    }
+}
+
 impl Remark for Suspicion {
     const KIND: Kind = Kind::new(250, Role::Admin, Keep::Latest);
     type Subject = Hash;
@@ -293,14 +310,19 @@ impl State {
         self.remarks.about::<FirstMarker>(&store).map(|it| it.value.is_put).max() == Some(false)
     }
 
-    /// Whether another admin has marked a store since this one, which has no count there, took it for unmarked.
+    /// Whether another admin may have marked a store since this one took it for new or for wiped.
     pub fn has_stale_trust(&self, store: StoreId) -> bool {
+        let may_be_marked = || match self.restores.unfilled.contains(&store) {
+            true => self.remarks.about::<GoneBack>(&store).any(|it| it.author != self.me),
+            false => {
+                !self.restores.has_count_on(store)
+                    && self.remarks.about::<FirstMarker>(&store).any(|it| it.value.is_put)
+            }
+        };
         self.places.vouched.contains(&store)
             && self.is_acting_admin()
-            && !self.restores.has_count_on(store)
-            && !self.restores.unfilled.contains(&store)
             && self.standing.top.stratum.stores.contains(&store)
-            && self.remarks.about::<FirstMarker>(&store).any(|it| it.value.is_put)
+            && may_be_marked()
     }
 
     /// What this admin has yet to say of a first marker. Another would take such a store for a wiped one.
