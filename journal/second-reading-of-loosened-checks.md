@@ -30,3 +30,9 @@ The four promises are delivery, views, revocation and retention.
 | `save_and_cut_off` judges cut-offs after the last seed. | mended in 8931c388 | No. Passing tests demand 15 s on each seed. Late news and slow cut-offs each have an expected failure. | None. |
 | Turns after a pause are tested on a store that is short. | 77af2997 | No. It tests an order of requests, and no promise. | Remove its two `note_refusal` calls. |
 | `r31` and the undone queued edit let a day pass. | 0a09ab33 | No. The day passes before the race, and the demands stand. | None. |
+
+## What came of those that can hide a breach
+
+- The excuse for a hidden pickup is gone (25eb2aef). No script and none of the suite's drawn runs needed it.
+- No drawn run may plead `TwoShares`, so a wrong parity with no thief fails there. Only a script can hide it.
+- The other four stand as they were: the undone edit, the copy whose pickup moved, trusted labels, and the vandal that spares the space.

@@ -1,7 +1,7 @@
 # A second reading of the proofs
 
 Some open bugs rest on an argument that no fix is possible. A model that wrote none of those arguments read them, and the code that the remedies name. It built and ran nothing.
-So each verdict is model-labelled, no remedy has been tried, and each size is a guess that leaves out tests.
+So each verdict is model-labelled, was given before [any remedy was tried](#what-came-of-the-remedies), and each size is a guess that leaves out tests.
 
 A proof *holds* if nothing both prevents the harm and keeps the promises. `pending`, a refusal and a question are true answers, so a proof must rule those out too. A cost is no proof.
 The worst come first. Paths are under `crates/`, without `src`.
@@ -45,3 +45,16 @@ The worst come first. Paths are under `crates/`, without `src`.
 | [Nothing opens without the stores](nothing-opens-without-the-stores.md), [nor does a mount](mount-with-no-store.md). | Holds. | What the disk alone opens, its copy opens. | | |
 | [Files wait during a refill and an outage](bugs/refill-and-an-outage-make-files-late.md). | Holds. | One share cannot rule out a cut-off. The refill gives shares back before it copies blobs, so the gap is already short. | | |
 | A cut-off needs [a first store](bugs/first-store-of-upgraded-space-blocks-cut-off.md), [an uncleared one](bugs/home-that-is-off-before-it-is-cleared-holds-done.md) or [a leaving one](bugs/leaving-store-blocks-an-admins-cut-off.md). | Hold. | A store that is out for the revoker may be up for the thief. `pending` is true. | | |
+
+## What came of the remedies
+
+Each bug's own file has the details, and [the known issues](../docs/known-issues.md) have what is left of those that were built.
+
+| outcome | remedies |
+|---|---|
+| Built | the slow script and the slow save in a mount; the card's listing key |
+| Built, and a part of the bug is left | the backdated accomplice; the deletion that times out; the card after a restore; another member's new home; the store with no keepsake; the erased tag; the first copy; exFAT; the restored draft; the credential on another store |
+| Tried, and not kept | [the tally](bugs/done-misses-an-erased-save-with-no-tally.md); [the pickup that a thief could copy](bugs/cut-off-of-a-pickup-that-a-revoked-device-could-copy.md); [the deleted rule](bugs/stalled-copy-publishes-files-before-their-rules.md) |
+| Not tried | two images; the copy that is seen to grow; a stolen admin's own store; a deletion in mid-restore; and the three that need a new format |
+
+The guesses of size were low. The deletion that times out took about 200 lines, where 50 were guessed, and its first form kept `travel` waiting for 16 minutes.
