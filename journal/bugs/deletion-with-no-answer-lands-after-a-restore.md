@@ -10,9 +10,9 @@
 It is read again at doubling ages, and put back if it is gone. So is a blob that an earlier run has left. The end of that time is on disk, and only a look after it lets go.
 After the first look the file gets another name, so that `travel` and `forget` need not wait.
 
-**Cost.** About ten more reads of each such blob, and of those that were being deleted beside it. Each `sync` in that time reads them once, and waits S for that.
+**Cost.** About ten more reads of each such blob, and of those that were being deleted beside it. Each `sync` in that time reads them once. [At first](watched-blobs-hold-up-sync-and-leaving.md) it also waited S for that.
 
 **What is left.** A deletion cannot be recalled, and has no bound, so only keeping the blob for good would be sure. The file is still lost if the deletion lands later, if the mover leaves or never runs again,
-or if such blobs take over half of a full escrow. Spaces with several stores keep nothing longer: one store's outage would have every blob watched, and a loss takes a restore and a late deletion on two.
+if its disk is full, or if such blobs take over half of a full escrow. Spaces with several stores keep nothing longer: one store's outage would have every blob watched, and a loss takes a restore and a late deletion on two.
 
 **Tests.** The case `deletion-with-no-answer-lands-after-a-restore`.

@@ -346,6 +346,14 @@ impl Space {
         if self.is_narrowing() { Ok(()) } else { self.release_deposits().await }
     }
 
+    /// The only store for content only, if the escrow has blobs and all are only being watched.
+    pub(crate) fn watched_drive(&self) -> Result<Option<StoreId>> {
+        let Some(drive) = self.sole_drive() else { return Ok(None) };
+        let mut files = self.reach.env.disk.deposits()?;
+        files.retain(|file| !is_remains(*file));
+        Ok((!files.is_empty() && !files.into_iter().any(may_be_last_copy)).then_some(drive))
+    }
+
     /// Looks at the blobs that are watched, or whose work has failed. Returns the time until the next is due.
     #[boxed]
     pub(crate) async fn tend_escrow(&self) -> Option<Duration> {
@@ -441,18 +449,24 @@ impl Space {
         Ok(())
     }
 
-    /// Gives a blob's file a name that keeps nobody from leaving the space, if the disk has room.
+    /// Gives a blob's file a name that keeps nobody from leaving the space. If the disk has no room for
+    /// that, the watch ends.
     async fn file_as_watched(&self, blob: BlobId, file: Name, uses: u64) -> Result<()> {
         let Some(contents) = self.read_from_escrow::<Contents>(file).await? else { return Ok(()) };
         let mut watched = Name::random(&mut self.rng());
         watched.0[..WATCHED.len()].copy_from_slice(&WATCHED);
-        if self.write_to_escrow(watched, blob, contents).await.is_err() {
-            return Ok(());
-        }
+        let has_room = self.write_to_escrow(watched, blob, contents).await.is_ok();
         let is_unused = self.freight.escrow.edit(|ledger| {
-            let unused = ledger.entries.get_mut(&blob).filter(|it| it.uses == uses);
-            unused.map(|it| it.kept = Some(Kept::File(watched))).is_some()
+            match ledger.entries.get_mut(&blob).filter(|it| it.uses == uses) {
+                None => return false,
+                Some(it) if has_room => it.kept = Some(Kept::File(watched)),
+                Some(_) => ledger.remove(blob),
+            }
+            true
         });
+        if is_unused && !has_room {
+            self.db.write(Batch::from([(threat_key(blob).0, None)]), false)?;
+        }
         self.remove_from_escrow(if is_unused { file } else { watched }).await
     }
 
@@ -520,6 +534,8 @@ impl Space {
                 match self.read_from_escrow(file).await? {
                     Some(Contents { blob, plain, .. }) if !entries.contains_key(&blob) => {
                         let (kept, bytes) = (Some(Kept::File(file)), plain.len() as u64);
+                        // A watched one was read S after its deletion.
+                        let ripe_at = if may_be_last_copy(file) { ripe_at } else { self.now() };
                         let mut entry = Entry { kept, bytes, ripe_at, ..Entry::default() };
                         // That run may have ended with a deletion on its way.
                         if self.sole_store_for(Size::of(blob.upload)).is_some() {

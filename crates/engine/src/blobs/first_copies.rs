@@ -107,7 +107,7 @@ impl Space {
     }
 
     /// The store for content only that alone has the large blobs. It can go back with no home.
-    fn sole_drive(&self) -> Option<StoreId> {
+    pub(super) fn sole_drive(&self) -> Option<StoreId> {
         self.sole_store_for(Size::Large).filter(|store| self.reach.is_content_only(*store))
     }
 

@@ -239,7 +239,11 @@ impl Space {
                 self.review_place(store).await.or_else(Error::unless_transient)?;
             }
         }
-        self.release_left_deposits().await.or_else(Error::unless_transient)?;
+        match self.watched_drive().or_else(Error::unless_transient)? {
+            // A watch is no reason to wait for it.
+            Some(drive) if !self.answers(drive).await => {}
+            _ => self.release_left_deposits().await.or_else(Error::unless_transient)?,
+        }
         self.tell_of_restores().await?;
         self.look_at_sampled_epochs().await.or_else(Error::unless_transient)?;
         let stores = Vec::from_iter(self.with(State::unswept_stores));
