@@ -6,7 +6,6 @@
 use std::{
     collections::{BTreeMap, HashMap},
     io,
-    pin::pin,
     sync::Arc,
 };
 
@@ -84,12 +83,15 @@ impl<P: Program> Line<P> {
                 call.caller.env.extend(env);
                 call.caller.can_ask = can_ask;
                 call.caller.is_unattended = is_unattended;
-                let (inbox, answers) = mpsc::unbounded_channel();
+                let (inbox, mut answers) = mpsc::unbounded_channel();
                 calls.insert(self.number, inbox);
                 tasks.spawn(async move {
                     // The page knows by the missing `End` that the call broke off.
-                    let _ = self.converse(call, answers).await;
+                    let stream = self.converse(call, &mut answers).await;
                     let _ = self.pass("null").await;
+                    // The program may start afresh once this hangs up, so the page must have it all by then.
+                    while answers.recv().await.is_some() {}
+                    drop(stream);
                     self.number
                 });
             }
@@ -101,12 +103,13 @@ impl<P: Program> Line<P> {
         None
     }
 
+    /// Ends once either side has no more to say, and returns the connection, still open.
     async fn converse(
         &self,
         call: Call,
-        mut answers: mpsc::UnboundedReceiver<Answer>,
-    ) -> io::Result<()> {
-        let stream = pin!(self.site.program.connect().await?);
+        answers: &mut mpsc::UnboundedReceiver<Answer>,
+    ) -> io::Result<Box<dyn Send + '_>> {
+        let stream = Box::pin(self.site.program.connect().await?);
         let (from_service, mut to_service) = tokio::io::split(stream);
         let mut messages = BufReader::new(from_service).lines();
         send(&mut to_service, call).await?;
@@ -114,11 +117,11 @@ impl<P: Program> Line<P> {
             tokio::select! {
                 answer = answers.recv() => match answer {
                     Some(answer) => send(&mut to_service, answer).await?,
-                    None => return Ok(()),
+                    None => return Ok(Box::new(to_service)),
                 },
                 message = messages.next_line() => match message? {
                     Some(message) => self.pass(&message).await?,
-                    None => return Ok(()),
+                    None => return Ok(Box::new(to_service)),
                 },
             }
         }

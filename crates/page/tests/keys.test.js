@@ -191,6 +191,28 @@ for (const hasPassphrase of [false, true]) {
   });
 }
 
+test("the restart after a journey waits until the page has the result", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const laptop = await admit(t, ana, "ana", "laptop");
+  const tab = await open(t, await laptop.url());
+  // The journey's last words are slow, and are lost if the connection ends before them.
+  await tab.page.routeWebSocket(/service/, (page) => {
+    let slow = "never";
+    page.connectToServer().onMessage((frame) => {
+      const number = `${frame}`.split(",")[0];
+      if (frame.includes('"Travelled"')) slow = number;
+      if (number === slow) setTimeout(() => page.send(frame), 3000);
+      else page.send(frame);
+    });
+  });
+  await tab.page.reload();
+  for (const name of ["Travel", "Remove from this device…"]) await tab.press(name);
+  await Promise.all([tab.page.waitForEvent("websocket"), tab.press("Remove them")]);
+  await tab.sees("No space is on this device");
+  await tab.sees("its names and its keys");
+  assert.doesNotMatch(await tab.page.content(), /before this had finished/);
+});
+
 test("the passphrase takes word that the device was revoked after an offline journey", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
   const laptop = await admit(t, ana, "ana", "laptop");

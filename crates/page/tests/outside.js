@@ -4,6 +4,7 @@ import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
 import http from "node:http";
+import net from "node:net";
 import path from "node:path";
 import { promisify } from "node:util";
 import { open } from "./browser.js";
@@ -24,10 +25,24 @@ export const listen = async (scope, answer) => {
   return { origin: `http://127.0.0.1:${port}`, server };
 };
 
+/**
+ * An origin whose port no other test is given: a connection keeps it bound. A server can listen there with `SO_REUSEADDR`.
+ * @type {(scope: Scope) => Promise<string>}
+ */
+const reserve = async (scope) => {
+  const server = net.createServer().listen(0, "127.0.0.1");
+  await once(server, "listening");
+  const { port } = /** @type {net.AddressInfo} */ (server.address());
+  const client = net.connect(port, "127.0.0.1");
+  const [accepted] = await once(server, "connection");
+  server.close();
+  scope.after(() => [client, accepted].map((it) => it.destroy()));
+  return `http://127.0.0.1:${port}`;
+};
+
 /** @type {(scope: Scope, program: string, words: (host: string, dir: string) => string[], env: Store["env"]) => Promise<string>} */
 const startServer = async (scope, program, words, env) => {
-  const [{ origin, server }, dir] = [await listen(scope), scratch()];
-  await once(server.close(), "close");
+  const [origin, dir] = [await reserve(scope), scratch()];
   const child = spawn(program, words(new URL(origin).host, dir), {
     env: { ...env, HOME: dir, PATH: process.env.PATH },
     stdio: "ignore",

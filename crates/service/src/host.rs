@@ -42,6 +42,9 @@ const CLOSING_GRACE: Duration = Duration::from_secs(2);
 /// A host that stays for others' commands says so after this long.
 const STAYING_NOTICE: Duration = Duration::from_secs(1);
 
+/// How long a client that does not hang up is given to take its command's last words.
+const HEARING_PATIENCE: Duration = Duration::from_secs(10);
+
 /// What a host must know of the process that it is in.
 #[derive(Clone)]
 pub struct Settings {
@@ -98,16 +101,18 @@ impl Shared {
 
     /// Waits until no command needs this very process, and sends all later ones on to the next. It says
     /// whether it did: those commands may have changed what `may_end` says.
+    ///
+    /// A command needs it until its client has heard the end, since the page's way there goes with the process.
     pub async fn take_no_more_commands(&self, may_end: impl Fn() -> bool) -> bool {
         let close_if_free = |door: &mut Door| {
-            door.is_ending = door.bound == 0;
+            door.is_ending = door.unheard == 0;
             door.is_ending
         };
         while may_end() {
             if self.door.send_if_modified(close_if_free) {
                 return true;
             }
-            let _ = self.door.subscribe().wait_for(|door| door.bound == 0).await;
+            let _ = self.door.subscribe().wait_for(|door| door.unheard == 0).await;
         }
         false
     }
@@ -128,6 +133,8 @@ struct Door {
     inside: usize,
     /// How many of them could not start over under another host.
     bound: usize,
+    /// Those, and such as have ended while their clients may not know it yet.
+    unheard: usize,
     /// Whether it begins no more commands, since its process is about to be replaced.
     is_ending: bool,
     /// Whether it begins no more commands, and ends those that are running.
@@ -140,6 +147,7 @@ struct Door {
 struct Stay {
     door: watch::Sender<Door>,
     is_bound: bool,
+    is_unheard: bool,
 }
 
 impl Stay {
@@ -149,10 +157,19 @@ impl Stay {
             it.is_awaited |= it.is_shut;
             if !it.is_shut && !it.is_ending {
                 (it.inside, it.bound) = (it.inside + 1, it.bound + usize::from(is_bound));
-                stay = Some(Self { door: door.clone(), is_bound });
+                it.unheard += usize::from(is_bound);
+                stay = Some(Self { door: door.clone(), is_bound, is_unheard: is_bound });
             }
         });
         stay
+    }
+
+    /// Says that the command has ended. The caller stops waiting as soon as the client hangs up.
+    async fn until_heard(&mut self) {
+        if std::mem::take(&mut self.is_bound) {
+            self.door.send_modify(|it| it.bound -= 1);
+            sleep(HEARING_PATIENCE).await;
+        }
     }
 }
 
@@ -160,6 +177,7 @@ impl Drop for Stay {
     fn drop(&mut self) {
         self.door.send_modify(|it| {
             (it.inside, it.bound) = (it.inside - 1, it.bound - usize::from(self.is_bound));
+            it.unheard -= usize::from(self.is_unheard);
         });
     }
 }
@@ -279,7 +297,7 @@ async fn serve(
     let (mut from_client, mut to_client) = (BufReader::new(from_client), BufWriter::new(to_client));
     let call = parse(&receive_line(&mut from_client).await?);
     let resumes = call.as_ref().is_ok_and(|call| call.request.manner().resumes());
-    let Some(_stay) = Stay::begin(&door, !resumes) else { return Ok(()) };
+    let Some(mut stay) = Stay::begin(&door, !resumes) else { return Ok(()) };
     let (messages, mut outbox) = mpsc::unbounded_channel();
     let (inbox, answers) = mpsc::unbounded_channel();
     send(&mut to_client, &Message::Started).await?;
@@ -302,6 +320,8 @@ async fn serve(
                 to_client.flush().await?;
             }
         }
+        to_client.shutdown().await?;
+        stay.until_heard().await;
         Ok(())
     };
     let listen = async {
