@@ -15,7 +15,7 @@ from world import Connection, Device, Store, World
 
 def take_over(lender: Device) -> None:
     """A run may leave the work to a lender that it hears from, so the news is read before it starts."""
-    lender.do("sync", timeout=180)  # its change of keys waits a minute for the lender that is off
+    lender.do("sync", timeout=180)  # it waits a minute for the puts that the stores never answer
     lender.start()
 
 
