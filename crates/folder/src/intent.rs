@@ -65,7 +65,7 @@ pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
             }
             // The new one may have the same size and time.
             Some(new) if stamp_of(&edit.old).is_some() && holds(&edit.path, &edit.old) => {
-                matches!(tree.look(&edit.path), Local::File(now) if now.is_same_file(&new))
+                matches!(tree.look(&edit.path), Local::File(now) if staging.is_same(&now, &new))
             }
             Some(new) if witness.is_some() && !unmoved.contains(&new.id()) => {
                 !holds(&edit.path, &edit.old)

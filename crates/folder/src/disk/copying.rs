@@ -3,6 +3,7 @@
 //! A rename there would destroy a save of that moment. Creating a file does not, so the download is
 //! copied to its path in one write. It stays staged until that is whole, under a marked name: a user who
 //! finds it at its path after a kill may take it away, and it then counts as a file that has arrived.
+//! Until the path has been created it has another mark, since nobody can have taken it away by then.
 
 use std::{
     fs::File,
@@ -29,22 +30,24 @@ impl Tree {
 
     /// Copies a staged file to a free name, and removes it. `AlreadyExists` says that a program was there.
     pub(super) fn copy_to(&self, name: &str, to: Spot<'_>) -> io::Result<Stamp> {
-        let (staged, marked) = ((&self.staging, name), (&self.staging, &*marked(name)));
-        rename_new(staged, marked)?;
-        let copied = self.copy(marked.1, to);
+        let (staged, [begun, marked]) = ((&self.staging, name), marks(name));
+        let (begun, marked) = ((&self.staging, &*begun), (&self.staging, &*marked));
+        rename_new(staged, begun)?;
+        let copied = self.copy(begun, marked, to);
         // If this fails, the next run finds it among the leftovers.
         let _ = match copied {
             Ok(_) => self.staging.remove_file(marked.1),
-            Err(_) => rename_new(marked, staged),
+            Err(_) => rename_new(marked, staged).or_else(|_| rename_new(begun, staged)),
         };
         copied
     }
 
-    fn copy(&self, name: &str, (parent, to): Spot<'_>) -> io::Result<Stamp> {
-        let source = self.staging.open_file(name)?;
+    fn copy(&self, begun: Spot<'_>, marked: Spot<'_>, (parent, to): Spot<'_>) -> io::Result<Stamp> {
+        let source = self.staging.open_file(begun.1)?;
         let (bytes, staged) = (read_all(&source)?, Stamp::from(Node::of(&source)?));
         let (access, mut copy) = (Access::of(&source)?, parent.create_to_append(to)?);
         let mut fill = || {
+            rename_new(begun, marked)?;
             copy.write_all(&bytes)?;
             let end = copy.stream_position()?;
             if end > staged.size && staged.size > 0 && end == copy.metadata()?.len() {
@@ -76,11 +79,16 @@ impl Tree {
         path: &DocPath,
         key: &ContentKey,
     ) -> Result<(), Trouble> {
-        let marked = marked(name);
+        let [begun, marked] = marks(name);
+        let has_only_begun = self.staging.stat(&begun).is_ok();
+        let marked = if has_only_begun { begun } else { marked };
         let Ok(staged) = self.staging.open_file(&marked).and_then(|it| read_all(&it)) else {
             return Ok(());
         };
-        let Local::File(stamp) = self.look(path) else { return Ok(()) };
+        let unmark = || Ok(rename_new((&self.staging, &marked), (&self.staging, name))?);
+        let Local::File(stamp) = self.look(path) else {
+            return if has_only_begun { unmark() } else { Ok(()) };
+        };
         let remove_part = || {
             let part = read_all(&self.open_file(path, &stamp)?)?;
             if staged.starts_with(&part) {
@@ -95,13 +103,13 @@ impl Tree {
             Ok(())
         };
         let removed = if stamp.size <= staged.len() as u64 { remove_part() } else { Ok(()) };
-        rename_new((&self.staging, &marked), (&self.staging, name))?;
-        removed
+        unmark().and(removed)
     }
 }
 
-fn marked(name: &str) -> String {
-    format!("{name}.copying")
+/// A staged file's names before its path is created, and after.
+fn marks(name: &str) -> [String; 2] {
+    ["begun", "copying"].map(|mark| format!("{name}.{mark}"))
 }
 
 fn read_all(mut file: &File) -> io::Result<Vec<u8>> {

@@ -16,12 +16,24 @@ pub struct Witness {
     stamp: Stamp,
 }
 
-/// The staged files' names, by their inodes and times of birth.
-pub struct Inventory(HashMap<(u64, i64), String>);
+pub struct Inventory {
+    /// The staged files' names and stamps, by their inodes and times of birth.
+    files: HashMap<(u64, i64), (String, Stamp)>,
+    /// A drive under FUSE gives the same numbers to other files when it is plugged in again.
+    do_inodes_last: bool,
+}
 
 impl Inventory {
     pub fn name_of(&self, file: &Stamp) -> Option<&str> {
-        self.0.get(&(file.inode, file.born_ns)).map(String::as_str)
+        let (name, now) = self.files.get(&(file.inode, file.born_ns))?;
+        self.is_same(now, file).then_some(name)
+    }
+
+    /// Whether a file is surely the one that had a stamp before the job was interrupted.
+    pub fn is_same(&self, now: &Stamp, before: &Stamp) -> bool {
+        now.is_same_file(before)
+            && (self.do_inodes_last
+                || (now.size, now.modified_ns) == (before.size, before.modified_ns))
     }
 
     pub fn bears_out(&self, witness: &Witness) -> bool {
@@ -31,12 +43,15 @@ impl Inventory {
     /// What lies here under a name that was made for taking a file away, and may be another.
     pub fn taken_for<'a>(&'a self, stamp: &Stamp) -> impl Iterator<Item = &'a str> + use<'a> {
         let description = describe_displaced(stamp);
-        self.0.values().map(String::as_str).filter(move |name| name.ends_with(&description))
+        self.files.values().map(|it| it.0.as_str()).filter(move |name| name.ends_with(&description))
     }
 
     /// The file that was at a path, if it lies here.
     pub fn displaced(&self, path: &DocPath, stamp: &Stamp) -> Option<Displaced> {
-        Some(Displaced { name: self.name_of(stamp)?.to_owned(), path: path.clone(), stamp: *stamp })
+        let is_for_it =
+            |name: &&str| self.do_inodes_last || name.ends_with(&describe_displaced(stamp));
+        let name = self.name_of(stamp).filter(is_for_it)?.to_owned();
+        Some(Displaced { name, path: path.clone(), stamp: *stamp })
     }
 }
 
@@ -59,7 +74,8 @@ impl Tree {
     }
 
     pub fn inventory(&self) -> Result<Inventory, Trouble> {
-        let mut inventory = Inventory(HashMap::new());
+        let mut inventory =
+            Inventory { files: HashMap::new(), do_inodes_last: self.is_on_local_disk() };
         list(&self.staging, "", &mut inventory)?;
         Ok(inventory)
     }
@@ -76,7 +92,8 @@ fn list(directory: &Directory, prefix: &str, inventory: &mut Inventory) -> io::R
                 list(&directory.enter(&name)?, &format!("{prefix}{name}/"), inventory)?;
             }
             Ok(node) => {
-                drop(inventory.0.insert((node.inode, node.born_ns), format!("{prefix}{name}")))
+                let (id, name) = ((node.inode, node.born_ns), format!("{prefix}{name}"));
+                inventory.files.insert(id, (name, node.into()));
             }
         }
     }

@@ -1,0 +1,28 @@
+"""On exFAT under FUSE, `sync` is killed just before it creates a colleague's file: a new one, and then its next version.
+
+Right: the next `sync` fetches it, and asks about no deletion. CONTROL=1 kills nothing.
+"""
+
+import os
+import subprocess
+
+import rig
+from drives import join_on, mounted
+from rig import CONTROL
+
+
+@rig.bar
+def check() -> str:
+    with rig.Rig() as world, mounted("exfat", world.root / "drive") as drive:
+        ana = world.found("ana")
+        ben = join_on(drive, ana, "ben")
+        for text in b"first\n", b"first\nsecond\n":
+            ana.write("story.doc", text)
+            ana.do("sync")
+            killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=openat:signal=KILL"]
+            sync = subprocess.run([*([] if CONTROL else killing), *ben.argv("sync")], env=ben.env, capture_output=True)
+            rig.expect(CONTROL or sync.returncode != 0 and not ben.tree(), "setting up: the kill")
+            world.settle(ben, ana)
+            for device in ana, ben:
+                rig.expect(device.tree() == {"story.doc": text}, f"{device.name} has {device.tree()}")
+        return "the file has come"
