@@ -10,9 +10,9 @@
 Otherwise a program has saved there, and both are kept. If that wrote first, the copy's bytes are cut off again. After a kill, a file that is only the start of the staged one is removed
 before the folder is surveyed. A placeholder with a rename over it would not do, since an editor replaces that too.
 
-The staged file is marked before the copy begins. Without that, a file that its user deleted after a kill came back, in 2 of 6 runs of `change-after-killed-sync-is-undone-on-exfat`.
+The staged file is [marked](interrupted-download-on-exfat-asks-about-a-deletion.md) before the copy is written. Without that, a file that its user deleted after a kill came back, in 2 of 6 runs of `change-after-killed-sync-is-undone-on-exfat`.
 
-**Cost.** A kill between the mark and the creation looks like that deletion, so `deletions` asks about the file. Such a file is written twice and read back. Programs can see it empty or in part meanwhile, and after a kill until the next run. If a power cut leaves other bytes there, those are saved as one side of a conflict.
+**Cost.** Such a file is written twice and read back. Programs can see it empty or in part meanwhile, and after a kill until the next run. If a power cut leaves other bytes there, those are saved as one side of a conflict.
 An editor that opens the path between the creation and the write, and writes less after it, keeps the copy's tail in its file.
 
 **What stays.** These are still renamed, with a gap of two system calls. [A case](../../tests/cases/save-before-a-large-files-rename-is-overwritten-on-exfat.py) shows the first.

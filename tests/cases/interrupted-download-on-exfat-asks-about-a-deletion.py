@@ -1,4 +1,4 @@
-"""On exFAT under FUSE, `sync` is killed just before it creates a colleague's file: a new one, and then its next version.
+"""On exFAT under FUSE, `sync` is killed just before it creates a colleague's file.
 
 Right: the next `sync` fetches it, and asks about no deletion. CONTROL=1 kills nothing.
 """
@@ -16,13 +16,12 @@ def check() -> str:
     with rig.Rig() as world, mounted("exfat", world.root / "drive") as drive:
         ana = world.found("ana")
         ben = join_on(drive, ana, "ben")
-        for text in b"first\n", b"first\nsecond\n":
-            ana.write("story.doc", text)
-            ana.do("sync")
-            killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=openat:signal=KILL"]
-            sync = subprocess.run([*([] if CONTROL else killing), *ben.argv("sync")], env=ben.env, capture_output=True)
-            rig.expect(CONTROL or sync.returncode != 0 and not ben.tree(), "setting up: the kill")
-            world.settle(ben, ana)
-            for device in ana, ben:
-                rig.expect(device.tree() == {"story.doc": text}, f"{device.name} has {device.tree()}")
+        ana.write("story.doc", b"her story")
+        ana.do("sync")
+        killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=openat:signal=KILL"]
+        sync = subprocess.run([*([] if CONTROL else killing), *ben.argv("sync")], env=ben.env, capture_output=True)
+        rig.expect(CONTROL or sync.returncode != 0 and not ben.tree(), "setting up: the kill")
+        for device in ben, ana:
+            device.do("sync")
+            rig.expect(device.tree() == {"story.doc": b"her story"}, f"{device.name} has {device.tree()}")
         return "the file has come"

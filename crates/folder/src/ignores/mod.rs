@@ -258,8 +258,10 @@ impl Ignores {
         let (name, drawn) = name.strip_prefix('.')?.rsplit_once('.')?;
         let has_capital = drawn.bytes().any(|it| it.is_ascii_uppercase());
         let is_drawn = drawn.len() == 6 && drawn.bytes().all(|it| it.is_ascii_alphanumeric());
-        // A person may have chosen it, as in `.env.sample`.
-        let most = if has_capital { Verdict::Ignored } else { Verdict::Doubted };
+        // A person may have chosen it, as in `.env.sample`, `.env.Docker` or `.env.SAMPLE`.
+        let is_mixed = drawn.bytes().skip(1).any(|it| it.is_ascii_uppercase())
+            && drawn.bytes().any(|it| it.is_ascii_lowercase());
+        let most = if is_mixed { Verdict::Ignored } else { Verdict::Doubted };
         (is_drawn && !name.is_empty() && (has_capital || name.contains('.'))).then(|| {
             let [plain, hidden] =
                 ["", "."].map(|dot| self.verdict_on_name(&format!("{folder}{dot}{name}"), false));
