@@ -21,9 +21,10 @@ def check() -> str:
         ben = join_on(drive, ana, "ben")
         meant = {}
         for number, (call, written) in enumerate(KILLS):
-            for _ in "new", "next":
+            # Versions of one size and second would meet `killed-download-on-exfat-leaves-a-rescued-file`.
+            for size in 50_000, 60_000:
                 name = f"story{number}.doc"
-                meant[name] = os.urandom(50_000)
+                meant[name] = os.urandom(size)
                 ana.write(name, meant[name])
                 ana.do("sync")
                 killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", str(ben.folder / name), "-e", f"inject={call}:signal=KILL"]

@@ -106,6 +106,10 @@ impl Tree {
 
     pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {
         let lacks_rules = self.drafts.contains_key(path) && self.lacks_rules(path, rules);
+        // It may have left a path before the rules were asked about that.
+        if let Some(file) = self.file_at(path) {
+            file.kept_at.retain(|it| !rules.allow(it.as_str(), false));
+        }
         let Some(node) = self.node_at(path).filter(|_| self.drafts.contains_key(path)) else {
             return Ok(());
         };
