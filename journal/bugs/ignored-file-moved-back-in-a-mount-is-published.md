@@ -13,3 +13,4 @@
 **Still open.** An ignored file that is moved over a document whose name it never had is saved, since editors save so.
 
 **Test.** [`ignored-file-moved-back-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-back-in-a-mount-is-published.py).
+Expected to fail, for what is still open: [`ignored-file-moved-over-a-document-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-over-a-document-in-a-mount-is-published.py).

@@ -11,3 +11,4 @@
 **Still open.** The folder keeps that time in memory, so it needs `run` from the deletion until the save.
 
 **Test.** [`link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused`](../../tests/cases/link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused.py).
+Expected to fail, for what is still open: [`link-outlasts-a-deletion-with-no-run-if-its-name-is-reused`](../../tests/cases/link-outlasts-a-deletion-with-no-run-if-its-name-is-reused.py).

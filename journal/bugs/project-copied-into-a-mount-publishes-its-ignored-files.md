@@ -15,3 +15,4 @@ Writing them there unasked would put the project's name on the disk.
 **Still open.** A copy into an older folder is not held, or one refused `touch` would stop all work there. A `sync` during the copy does not wait for its rules.
 
 **Test.** [`project-copied-into-a-mount-publishes-its-ignored-files`](../../tests/cases/project-copied-into-a-mount-publishes-its-ignored-files.py).
+Expected to fail, for what is still open: [`project-copied-into-a-mounts-older-folder-publishes-its-ignored-files`](../../tests/cases/project-copied-into-a-mounts-older-folder-publishes-its-ignored-files.py) and [`sync-during-a-copy-into-a-mount-publishes-ignored-files`](../../tests/cases/sync-during-a-copy-into-a-mount-publishes-ignored-files.py).

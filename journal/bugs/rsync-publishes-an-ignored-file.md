@@ -11,3 +11,4 @@
 **Cost.** A document such as `.env.Backup` stays back with `.env`, until a rule with `!` names it. One in 26 of rsync's endings has no capital, and an ignored name with no extension is then still published. So are other programs' temporary files.
 
 **Test.** [`rsync-publishes-an-ignored-file`](../../tests/cases/rsync-publishes-an-ignored-file.py).
+Expected to fail, for what is still open: [`ignored-file-is-published-under-a-temporary-name`](../../tests/cases/ignored-file-is-published-under-a-temporary-name.py).
