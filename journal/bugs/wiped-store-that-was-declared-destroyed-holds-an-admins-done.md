@@ -9,6 +9,6 @@
 **Fix.** Deletions still reach such a store, but it needs no sign. The exception is a word that may be the thief's, who could call an empty mount point destroyed. So each device notes who
 declared it, and when it first heard that. If that was after the moment of `--since`, or within 14 days where none is given, `done` waits for this admin's own word, and says why.
 
-**Not covered.** A device that heard the word before it had this note, or that entered the space later, believes it. So does an admin that has not asked for the revocation. A store that is silent was always believed.
+**Not covered.** An admin with no such note, or that has not asked for the revocation, [still waits for its own word](admin-believes-the-thief-about-a-mount-point.md). A store that is silent was always believed.
 
 **Tests.** The case of this name, which failed before the fix, and `thief-calls-a-mount-point-destroyed` for the exception.

@@ -38,14 +38,20 @@ pub(super) fn note(update: &mut Update, before: &Epoch, after: &Epoch, by: &BTre
 
 impl State {
     /// Whether a store is declared destroyed, and not by a device that may have been lost by then.
+    /// One that entered the space later cannot tell.
     pub fn is_written_off(&self, db: &dyn Db, store: StoreId) -> bool {
         let may_be_a_thiefs = |(by, at): Heard| {
             let lost_at =
                 |it: &Intent| it.since.unwrap_or(it.asked_at.saturating_sub(RECENT_SECONDS));
-            by.iter().filter_map(|id| self.local.intents.get(id)).any(|it| lost_at(it) < at)
+            by.iter().any(|id| match self.local.intents.get(id) {
+                Some(intent) => lost_at(intent) < at,
+                // Another device has asked for that, and this one's user has not said since when.
+                None => self.standing.revoked.contains(id),
+            })
         };
         self.standing.stores.get(&store).is_some_and(|it| it.state == StoreState::Destroyed)
             && (self.doubts.written_off.contains(&store)
-                || tables::get(db, &key(store)).is_ok_and(|it| !it.is_some_and(may_be_a_thiefs)))
+                || tables::get(db, &key(store))
+                    .is_ok_and(|it| it.is_some_and(|it| !may_be_a_thiefs(it))))
     }
 }
