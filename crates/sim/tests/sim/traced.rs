@@ -385,3 +385,47 @@ fn limit_a_traveller_cannot_finish_if_one_home_misses_its_farewell_and_another_l
         left.expect("it never leaves").unwrap();
     });
 }
+
+/// Removes a store, and may damage all that is left on it. Then the kit's device revokes the admin.
+async fn recover_beside_a_removed_store(cluster: &Cluster, is_damaged: bool) -> (Node, Node) {
+    let (admin, []) = team(cluster, []).await;
+    let store = cluster.store(1);
+    admin.write("plan", "a source").await.unwrap();
+    admin.space().set_store(StoreSpec { state: StoreState::Retired, ..store.spec() }).unwrap();
+    cluster.world().sleep(secs(60)).await;
+    store.backup().into_keys().filter(|_| is_damaged).for_each(|name| store.corrupt(name));
+    admin.go_away();
+    let heir = cluster.recover();
+    heir.opened().await.unwrap();
+    heir.revoke(&admin).await.unwrap();
+    cluster.world().sleep(secs(300)).await;
+    (heir, admin)
+}
+
+/// A known issue, which `journal/bugs/removed-store-with-a-damaged-sign-is-called-empty.md` describes.
+#[test]
+#[should_panic(expected = "it was found empty")]
+fn limit_a_removed_store_whose_sign_is_damaged_is_called_empty() {
+    play(setup(), async |cluster| {
+        let (heir, lost) = recover_beside_a_removed_store(cluster, true).await;
+        let report = heir.space().revocation(lost.id());
+        assert_eq!(heir.stage(&lost), Some(Stage::Done), "{report:?}");
+    });
+}
+
+#[test]
+fn store_restored_ends_the_wait_for_a_removed_store_whose_sign_is_damaged() {
+    play(setup(), async |cluster| {
+        let (heir, lost) = recover_beside_a_removed_store(cluster, true).await;
+        heir.space().declare_restored(cluster.store(1).spec().id).unwrap();
+        heir.reach(&lost, Stage::Done).await;
+    });
+}
+
+#[test]
+fn a_removed_store_whose_sign_is_whole_holds_up_no_recovery() {
+    play(setup(), async |cluster| {
+        let (heir, lost) = recover_beside_a_removed_store(cluster, false).await;
+        assert_eq!(heir.stage(&lost), Some(Stage::Done));
+    });
+}

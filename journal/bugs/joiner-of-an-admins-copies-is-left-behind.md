@@ -1,0 +1,16 @@
+# joiner-of-an-admins-copies-is-left-behind
+
+**Found by.** The simulator: `clones` 4104000673 at `1110c933`. That seed passes at `cf04aa18`, where its timings differ. A model read the narration.
+
+**How it showed.** Four copies of an admin's disk ran at once. Three of them enrolled one writer within 1.3 s, two of them under one sequence number.
+A second admin, which joined at the same time, changed the keys at 61 s. The writer never got the new ones, and saved under the old at 62 s.
+The second admin lacked that save 30 s later, and warned that an admin had let in a device whose keys are in no store.
+
+With the deadline lifted, the save had still not come after 20 minutes. The second admin revoked the copied one, said `done` and dropped its warning. It had no head of the writer's.
+The writer said that its epoch was abandoned, and that the stores had gone back.
+
+**Cause.** Not traced to a line. The second admin seems to lose the enrolment among the forks of its author's chain.
+
+**Fix.** None, and none was tried.
+
+**Tests.** None. Only the seed shows it.
