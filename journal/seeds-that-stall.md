@@ -38,6 +38,20 @@ In `clones` 4104001930, which fails at `cf04aa18` too, an admin revokes the one 
 The demoted device stays at `cut off`, and asks for an admin's `revoke`. By the code, that happens while its own request would put out a device that the kit's has spared.
 `faults` 4101003831 has the same demotion and the same wait, on both builds. The simulated user does not repeat a `revoke` for this. This is only read, and it is not known whether a second one would end the wait.
 
+## A device that is revoked as a store is removed
+
+In `faults --lenders` 4102001696 a writer is revoked 4 s after a sound store is removed. The checker reports a vault that is not emptied, but a probe
+showed what holds that up. The writer's cut-off stays `pending`, since the removed store "shows nothing of that device". With `store restored`, as that message says, the run passes.
+
+The needless wait is the product's fault, and resembles [a known one](bugs/laptop-stopped-as-it-leaves-a-removed-store-holds-its-cut-off.md). No keepsake is put before the move ends.
+Why the store lacks the writer's share was not traced. The seed passes at `cf04aa18`, which makes the same demand of a device's latest pickup.
+
+## A recovery beside a destroyed store
+
+In `faults` 4101003334, which fails at `cf04aa18` too, the kit is used after a store was declared destroyed, and its device takes 48 s to open. That device then pauses saving, and speaks of an
+earlier use of the kit. An admin's `done` waits for it. The simulated user recovers again, and that does not open, because the destroyed store is unavailable.
+This is only read. It is not known whether naming that store as destroyed would let the second recovery in, so either the product or the simulated user may be at fault.
+
 ## Late saves
 
 | seed | what happened | with the deadline lifted |
