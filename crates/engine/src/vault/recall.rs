@@ -134,7 +134,9 @@ impl Space {
             if self.with(|state| !state.knows_roster() || state.check_writable().is_err()) {
                 break;
             }
-            self.sweep_restored_stores(vault).await?;
+            if !self.sweep_restored_stores(vault).await? {
+                next = Next::Again;
+            }
             let is_live = self.with(|state| state.live_vaults().any(|(id, _)| id == vault.id));
             let step = match self.with(|state| state.is_vault_open(vault.id)) {
                 true => self.recall_step(vault, &mut recalls).await?,

@@ -153,12 +153,14 @@ impl Space {
     }
 
     /// Deletes again, from the stores that may have brought them back, the places that revoked devices
-    /// may know. Until then this device shows none of their revocations as done.
+    /// may know. Until then this device shows none of their revocations as done. Says whether that is over.
+    /// It is not if a store has gone back meanwhile.
     #[boxed]
-    pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<()> {
-        let stores = self.held(vault.id, |held| held.restored.clone());
+    pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<bool> {
+        let total = || self.with(|state| state.restores.total);
+        let (before, stores) = (total(), self.held(vault.id, |held| held.restored.clone()));
         if stores.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
         let lossy = self.held(vault.id, |held| &held.depleted & &stores);
@@ -184,7 +186,10 @@ impl Space {
             self.call_for_words()?;
         }
         self.reach.rare("a restored store was swept of recalled places");
-        self.edit_held(vault.id, |held| held.restored = &held.restored - &stores)
+        if total() != before {
+            return Ok(false);
+        }
+        self.edit_held(vault.id, |held| held.restored = &held.restored - &stores).map(|()| true)
     }
 
     /// Deletes the places of the loans that were taken back, and the answers that named them.

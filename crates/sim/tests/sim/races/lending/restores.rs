@@ -95,6 +95,32 @@ fn a_lender_notices_a_restore_within_minutes() {
     });
 }
 
+/// The second restore comes after the loans' deletion is read back, and before the sweep ends.
+#[test]
+fn a_store_that_goes_back_again_during_a_lenders_sweep_is_swept_again() {
+    for delay in [4, 6, 9] {
+        play(setup(), async |cluster| {
+            let (lender, [stolen]) = library(cluster, [ReadOnly]).await;
+            stolen.borrow(&[HOARD]).await;
+            let (store, loans) = (cluster.store(0), borrowed(cluster, &stolen).await);
+            let [first, second] = [store.backup(), store.backup()];
+            let go_back = |backup| {
+                store.restore(backup);
+                lender.space().declare_restored(store.spec().id).unwrap();
+            };
+            revoke(&lender, &stolen).await;
+            cluster.settle().await;
+            let deletions = on(cluster, Action::Watch, (&lender, Verb::Delete), named(loans));
+            go_back(first);
+            caught(cluster, &deletions, 1).await;
+            cluster.world().sleep(secs(delay)).await;
+            go_back(second);
+            lender.reach(&stolen, Stage::Done).await;
+            assert!(borrowed(cluster, &stolen).await.is_empty());
+        });
+    }
+}
+
 #[test]
 fn a_loan_whose_record_a_restore_took_holds_done_back_until_its_lender_returns() {
     play(setup(), async |cluster| {
