@@ -5,7 +5,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, Node, Request, Verb};
+use cranny_sim::{Action, Cluster, Node, Request, Setup, Verb};
 
 use crate::script::*;
 
@@ -428,4 +428,40 @@ fn a_removed_store_whose_sign_is_whole_holds_up_no_recovery() {
         let (heir, lost) = recover_beside_a_removed_store(cluster, false).await;
         assert_eq!(heir.stage(&lost), Some(Stage::Done));
     });
+}
+
+/// The thief edits one side of a conflict and deletes the other. A colleague's file then takes that name.
+async fn undo_beside_a_successor(cluster: &Cluster, deletes_a_side: bool) {
+    let (admin, [stolen]) = team(cluster, [Writer]).await;
+    stolen.write("plan", "a draft").await.unwrap();
+    let draft = stolen.entry("plan");
+    for text in ["one side", "the other"] {
+        stolen.change(draft.as_ref(), Some(("plan", Vec::from(text).into()))).await.unwrap();
+    }
+    let side = stolen.entries().into_iter().find(|it| it.path.as_str() != "plan");
+    for number in 0..5 {
+        admin.write("notes", format!("note {number}")).await.unwrap();
+    }
+    cluster.world().sleep(secs(120)).await;
+    stolen.mark_stolen();
+    stolen.write("plan", "a lie").await.unwrap();
+    if deletes_a_side {
+        stolen.change(Some(&side.unwrap()), None).await.unwrap();
+    }
+    revoke(&admin, &stolen).await;
+    admin.rename("notes", "plan").await.unwrap();
+    admin.undo(&stolen).await.unwrap();
+}
+
+#[test]
+fn undo_takes_back_an_edit_whose_name_a_colleagues_file_has_taken() {
+    let setup = Setup { history: secs(86_400), ..setup() };
+    play(setup, async |cluster| undo_beside_a_successor(cluster, false).await);
+}
+
+#[test]
+#[should_panic(expected = "undo leaves")]
+fn limit_undo_leaves_an_edit_beside_a_deleted_side_whose_name_a_colleagues_file_has_taken() {
+    let setup = Setup { history: secs(86_400), ..setup() };
+    play(setup, async |cluster| undo_beside_a_successor(cluster, true).await);
 }
