@@ -5,8 +5,11 @@
 **How it showed.** `sync` was interrupted after a colleague's text had reached its path, whole. The user cut its last line. The next `sync` put that line back and exited 0, with no conflict.
 Ctrl-C is enough: in 9 of 10 downloads of 80 small files it left one to three such files. A build from before the copy lost no cut in 10.
 
-**Cause.** `take_back_copy` in disk/copying.rs takes any start of the staged file for a copy that was cut short, and deletes it. The staged file keeps its mark until the copy is flushed and read back.
+**Cause.** `take_back_copy` in disk/copying.rs took any start of the staged file for a copy that was cut short, and deleted it. The staged file keeps its mark until the copy is flushed and read back.
 
-**Open.** No fix was tried. Another mark right after the write would narrow the gap, but must allow for a power cut. Keeping a shorter file as one side of a conflict would close it.
+**Fix.** Only the whole file, or a start that ends with a page of 4,096 bytes, is taken back, since the kernel hands a write over in pages. Any other stays, as an edit.
+Another mark right after the write would have left the gap of the write itself.
 
-**Test.** [The case of this name](../../tests/cases/cut-after-a-killed-copy-on-exfat-is-undone.py), which is expected to fail.
+**Left open.** A file that its user empties, or cuts to whole pages, is still put back. Keeping those too would make an empty conflict copy of each file that a kill caught before its write.
+
+**Tests.** [The case of this name](../../tests/cases/cut-after-a-killed-copy-on-exfat-is-undone.py), and [one of a whole page](../../tests/cases/cut-to-a-whole-page-after-a-killed-copy-on-exfat-is-undone.py) that is expected to fail.

@@ -21,6 +21,8 @@ use super::{Known, Local, Stamp, Tree, Trouble, staging::set_time};
 
 /// A larger file would lie half written at its path for seconds, where programs may open it.
 const COPIED_BYTES_MAX: u64 = 32 << 20;
+/// The kernel hands a write to the disk in whole pages, so one that is cut short ends with a page.
+const PAGE_BYTES: usize = 4096;
 
 impl Tree {
     /// Whether a staged file is small enough for that, and the disk has room to spare.
@@ -73,6 +75,7 @@ impl Tree {
     }
 
     /// Undoes a copy that was cut short, if its path has a file. A part would pass for an edit.
+    /// A start of the file that no write could have left is a user's cut, and stays.
     pub fn take_back_copy(
         &self,
         name: &str,
@@ -91,7 +94,7 @@ impl Tree {
         };
         let remove_part = || {
             let part = read_all(&self.open_file(path, &stamp)?)?;
-            if staged.starts_with(&part) {
+            if staged == part || part.len() % PAGE_BYTES == 0 && staged.starts_with(&part) {
                 let mut hasher = key.hasher();
                 hasher.update(&part);
                 self.discard(&self.displace(
