@@ -108,7 +108,10 @@ impl Plain {
             if power == Power::UndeleteOpenly {
                 request.headers_mut().remove(AUTHORIZATION);
             }
-            self.endpoint.client.send(request, Terms::GLANCE).await
+            let reply = self.endpoint.client.send(request, Terms::GLANCE).await?;
+            // A store that undeletes says 204. A gateway with no route says this to everything.
+            let is_gateway = reply.status.as_u16() == 200 && reply.body.is_empty();
+            if is_gateway { Err(web::failure(&reply)) } else { Ok(reply) }
         };
         let reply = ask().await?;
         if reply.status.as_u16() != 404 {
