@@ -52,12 +52,15 @@ That the replay met this very race, beside `run`, is inferred from its times. Th
 
 ## `change-stores`: four devices stay shut out
 
-**Not traced.** From the log: home store 0 is wiped at 50 s and declared destroyed. The removal of store 1 begins at 112 s, and the replay switches it off 45 s after
+**Partly traced, and not fixed.** From the log: home store 0 is wiped at 50 s and declared destroyed. The removal of store 1 begins at 112 s, and the replay switches it off 45 s after
 `store remove` has succeeded. A revocation runs from 218 s to 247 s. Device 8 got and saved nothing from about 250 s on, though it had been online since 155 s. At 477 s, devices 8, 12, 15
 and 16 could not open the space even in a new process. Each was refused a connection by the same store. Only stores 0 and 1 were off.
 
 **Read, and not confirmed.** Their pickups probably still needed a share on store 1. `store remove` does not wait for pickups to move, and `move_pickup_if_due` in
 `crates/engine/src/entry/pickup.rs` moves none while the device is behind or an older epoch is open. A device that has lost two shares of three cannot open the space again.
+
+**Seen in a second run**, at a load of about 95, which was still going when this was written. `store remove` succeeded at 214 s, and store 1 went off at 259 s. Ten seconds later, devices 8 and 13
+still named their old three homes on disk, and could not save. One of those refused device 13, and nothing listened at another. Most devices had moved to the new homes. Why these had not was not traced.
 
 ## `recovery`: a join was asked of a device that was not yet in
 
