@@ -59,7 +59,7 @@ and 16 could not open the space even in a new process. Each was refused a connec
 **Read, and not confirmed.** Their pickups probably still needed a share on store 1. `store remove` does not wait for pickups to move, and `move_pickup_if_due` in
 `crates/engine/src/entry/pickup.rs` moves none while the device is behind or an older epoch is open. A device that has lost two shares of three cannot open the space again.
 
-**Seen in a second run**, at a load of about 95, which was still going when this was written. `store remove` succeeded at 214 s, and store 1 went off at 259 s. Ten seconds later, devices 8 and 13
+**Seen in a second run** of that seed, at a load of about 95, which failed too: 138 late, 4 diverged and 19 stuck. `store remove` succeeded at 214 s, and store 1 went off at 259 s. Ten seconds later, devices 8 and 13
 still named their old three homes on disk, and could not save. One of those refused device 13, and nothing listened at another. Most devices had moved to the new homes. Why these had not was not traced.
 
 ## `recovery`: a join was asked of a device that was not yet in

@@ -47,3 +47,22 @@ does while a link is ending. No check is dropped.
 
 Six of the eight seeds pass, and the two late puts fail as before. `faults` then ran `4005000000..4005000200`, with one failure.
 In 4005000012 [a traveller cannot finish](bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md). That is the product's fault, and is open.
+
+## At 1110c933
+
+These are the first runs of 14,000 new seeds, of which 32 failed. Two small changes to the engine came later: 2fd7aa6e and 2a123f96.
+
+| against | from | runs | failed |
+|---|---|---:|---:|
+| `faults` | 4101000000 | 5,000 | 7 |
+| `faults --lenders` | 4102000000 | 5,000 | 12 |
+| `thief` | 4103000000 | 2,000 | 5 |
+| `clones` | 4104000000 | 2,000 | 8 |
+
+| seeds | what happened | outcome |
+|---|---|---|
+| 4102000361 | **`done`, but the old keys open a loan.** | [fixed](bugs/restore-during-a-lenders-sweep-leaves-a-loan.md) |
+| 4102000086, 4102000131, 4102001504 | **`done`, but the old keys open a blob** that the revoked device put late. | By the checker's words alone, [the same late put](#a-put-under-a-reserved-name). |
+| 4103001282 | `undo` leaves a thief's edit. | [open](bugs/undo-leaves-an-edit-beside-a-deleted-side.md) |
+| 23 others | Something stalls or is late. In one, a save never reaches another admin. | [traced apart](seeds-that-stall.md) |
+| 4102003402, 4102004541, 4102004634; 4102004337 | A link lags; a traveller never leaves. | Not traced. Their words are those of two kinds among the 23. |
