@@ -36,9 +36,13 @@ pub struct Args {
     /// Prints each step, fault and uncommon path, one seed after another.
     #[arg(long)]
     narrate: bool,
+    /// Prints a hash of each seed's requests and their times, in place of the report. Two builds
+    /// that behave alike print the same.
+    #[arg(long, conflicts_with = "narrate")]
+    fingerprints: bool,
 }
 
-/// Runs the seeds. The last line of output is the report, as JSON.
+/// Runs the seeds. The last line of output is the report, as JSON, unless fingerprints are asked for.
 pub fn run(args: Args) -> Result<ExitCode> {
     let cores = args.threads.or(thread::available_parallelism().ok()).map_or(1, NonZero::get);
     if !args.narrate {
@@ -51,7 +55,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Options { threat: args.against, dense, lenders, drives, naps, narrate, adapt: None };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
-        println!("seed {seed} ({}): {why}", options.threat_of(seed));
+        if !args.fingerprints {
+            println!("seed {seed} ({}): {why}", options.threat_of(seed));
+        }
     });
     totals.iter().for_each(|(threat, totals)| tell(*threat, totals));
     let first_failure = totals.values().flat_map(|totals| totals.failed.keys()).min();
@@ -65,7 +71,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{drives}{naps} --narrate`."
         );
     }
-    println!("{}", report(&totals, began));
+    if args.fingerprints {
+        fingerprints(&totals).iter().for_each(|(seed, print)| println!("seed {seed} {print}"));
+    } else {
+        println!("{}", report(&totals, began));
+    }
     Ok(if first_failure.is_none() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -79,6 +89,14 @@ fn tell(threat: Threat, totals: &Totals) {
     for (excuse, (seeds, times)) in &totals.excuses {
         eprintln!("  {:<20} {seeds:>7} seeds {times:>9} times", format!("{excuse:?}"));
     }
+}
+
+/// A seed that failed has no fingerprint.
+fn fingerprints(sweep: &Sweep) -> BTreeMap<u64, String> {
+    let passed = sweep.values().flat_map(|totals| &totals.fingerprints);
+    let failed = sweep.values().flat_map(|totals| totals.failed.keys());
+    let passed = passed.map(|(seed, hash)| (*seed, format!("{hash:016x}")));
+    passed.chain(failed.map(|seed| (*seed, "failed".into()))).collect()
 }
 
 fn report(sweep: &Sweep, began: Instant) -> Value {

@@ -24,6 +24,8 @@ pub struct Totals {
     pub passed: u64,
     /// The seeds that did not, each with what went wrong.
     pub failed: BTreeMap<u64, String>,
+    /// The [`Summary::fingerprint`] of each seed that passed.
+    pub fingerprints: BTreeMap<u64, u64>,
     /// Virtual time.
     pub time: Duration,
     /// Requests that reached a store.
@@ -58,7 +60,7 @@ pub fn sweep(
                     let threat = options.threat_of(seed);
                     let run = || catch_unwind(AssertUnwindSafe(|| run_seed(seed, options)));
                     match name_if_slow(seed, run) {
-                        Ok(summary) => totals.lock().entry(threat).or_default().add(summary),
+                        Ok(summary) => totals.lock().entry(threat).or_default().add(seed, summary),
                         Err(panic) => {
                             let text = panic.downcast_ref::<String>().map(String::as_str);
                             let text = text.or(panic.downcast_ref::<&str>().copied());
@@ -95,8 +97,9 @@ fn name_if_slow<T>(seed: u64, run: impl FnOnce() -> T) -> T {
 }
 
 impl Totals {
-    fn add(&mut self, summary: Summary) {
+    fn add(&mut self, seed: u64, summary: Summary) {
         self.passed += 1;
+        self.fingerprints.insert(seed, summary.fingerprint);
         self.time += summary.time;
         self.requests += summary.requests;
         self.saved += summary.saved;
