@@ -8,7 +8,9 @@
 //! its server can widen it later. Each revocation tries those.
 
 pub(crate) mod holders;
+mod logins;
 mod neighbours;
+mod powers;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,8 +32,7 @@ use crate::{
         State,
         store_notes::{Note, Word},
     },
-    tasks::concurrently,
-    upkeep::Next,
+    tasks::{Next, concurrently},
     waits::Wait,
 };
 

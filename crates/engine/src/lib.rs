@@ -11,13 +11,15 @@
 //! | `placement` | which stores hold each of an epoch's logs and hints |
 //! | `reach` | requests and quorums, under the read lease |
 //! | `grants`, `leases` | finding the next epoch; the epoch lease, which permits puts |
+//! | `leased` | puts under that lease, and what they leave to delete or to copy later |
 //! | `logs` | following epochs, and reading and writing logs and their archives |
 //! | `news` | deciding which logs to read, and when |
 //! | `content`, `blobs` | chunking and packing; placing and finding blobs |
 //! | `entry` | creating, joining, recovering and leaving a space |
 //! | `cards` | keeping a device's card up to date, and using one |
 //! | `admin` | deciding the records of the chain with other admins, and publishing them |
-//! | `revocation` | cut off, drain, move |
+//! | `revocation` | cutting a device off, the drain, and the look that `done` rests on |
+//! | `moves` | moving content under the newest key, shared among devices |
 //! | `restores` | deciding that a store has gone back to a backup, and what follows |
 //! | `credentials` | holding a revocation back while a credential can list or undelete |
 //! | `places` | telling a store from another place at its URL |
@@ -46,9 +48,11 @@ mod errands;
 mod error;
 mod grants;
 mod holdings;
+mod leased;
 mod leases;
 mod links;
 mod logs;
+mod moves;
 mod news;
 mod on_demand;
 mod own_logins;
@@ -68,6 +72,7 @@ mod superseded;
 pub mod tables;
 mod tasks;
 mod trace;
+mod turns;
 mod upgrade;
 mod upkeep;
 mod vault;

@@ -1,5 +1,7 @@
 //! Small tools for waiting and for running things side by side, all deterministic.
 
+use std::time::Duration;
+
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, Shared},
@@ -9,6 +11,15 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
 use crate::{Result, reach::Reach};
+
+/// When a duty wants to run next.
+pub(crate) enum Next {
+    Again,
+    /// After this long, or sooner if the space changes.
+    After(Duration),
+    /// When the space changes.
+    Idle,
+}
 
 /// Runs futures, at most `limit` at a time, and returns their results as they finished.
 pub(crate) fn concurrently<F: Future>(

@@ -38,7 +38,7 @@ use crate::{
     Result, Space,
     reach::Need,
     state::{State, authority::Branch},
-    upkeep::Next,
+    tasks::Next,
     waits::Wait,
 };
 

@@ -9,10 +9,10 @@ use cranny_format::{Name, StoreId, content_only::Size, encode, epoch::EpochId};
 
 use crate::{
     Batch, Error, Result, Space, Traffic,
+    leased::litter::{Litter, When},
     reach::{Cover, Need},
     state::State,
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
 };
 
 const ROWS: &str = "move token";

@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Batch, Result, Space, VersionRef,
+    leased::shortfalls::Shortfall,
     state::{bundles, catalogue::VersionRow},
     tables::{self, Table},
-    upkeep::replenish::Shortfall,
 };
 
 /// A row of [`Table::Loss`].

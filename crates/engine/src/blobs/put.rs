@@ -26,12 +26,12 @@ use super::{
 use crate::{
     Error, Obstacle, Result, Space, Traffic,
     content::{SMALL_SHIFT, offload},
+    leased::{
+        litter::{Litter, When},
+        shortfalls::Shortfall,
+    },
     leases::EpochLease,
     state::{State, uploads},
-    upkeep::{
-        litter::{Litter, When},
-        replenish::Shortfall,
-    },
 };
 
 /// Beyond this, a put waits for its last piece, so that a slow store cannot fill memory.

@@ -19,9 +19,9 @@ use super::{LOOKS, UNSERVED};
 use crate::{
     Error, Result, Space, StoreError, StoreErrorKind, Traffic,
     content::offload,
+    leased::litter::{Litter, When},
     reach::Cover,
     tasks::try_concurrently,
-    upkeep::litter::{Litter, When},
 };
 
 /// An interrupted trial's object is deleted after so many seconds.

@@ -18,10 +18,10 @@ use futures::FutureExt;
 use super::receipts::QUEUE_SECONDS_MAX;
 use crate::{
     Batch, Error, Event, Result, Space, Traffic,
+    leased::shortfalls::Shortfall,
     state::uploads::UploadRow,
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
-    upkeep::replenish::Shortfall,
 };
 
 const LOOKS_AT_ONCE: usize = 16;

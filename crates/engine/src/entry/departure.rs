@@ -17,9 +17,9 @@ use futures::{StreamExt, stream::FuturesUnordered};
 
 use crate::{
     Error, Result, Space, StoreError, StoreErrorKind, Traffic,
+    leased::litter::{Litter, When},
     reach::{Cover, Reach},
     tasks::concurrently,
-    upkeep::litter::{Litter, When},
 };
 
 /// What a farewell holds. A flag holds nothing.

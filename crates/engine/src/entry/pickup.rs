@@ -17,15 +17,12 @@ use cranny_format::{
 
 use crate::{
     Error, Result, Space, Traffic, Urgency, cards,
+    leased::litter::{Litter, When},
     places::note_left_share,
     reach::{Cover, Need, Reach},
     state::{State, roster::Papers},
     tables::{self, Table},
-    tasks::concurrently,
-    upkeep::{
-        Next,
-        litter::{Litter, When},
-    },
+    tasks::{Next, concurrently},
     waits::Wait,
 };
 

@@ -17,8 +17,7 @@ use crate::{
     own_logins::Finding,
     state::State,
     tables::{self, Table},
-    tasks::try_concurrently,
-    upkeep::Next,
+    tasks::{Next, try_concurrently},
 };
 
 const REQUESTS_AT_ONCE: usize = 64;

@@ -10,10 +10,10 @@ use cranny_format::{Name, StoreId, document::BlobId, layout::Layout, pickup::wri
 use crate::{
     Result, Space, Traffic,
     blobs::Ground,
+    leased::shortfalls::Shortfall,
     reach::{Cover, Reach},
     state::uploads::{self, UploadRow},
     tasks::{concurrently, try_concurrently},
-    upkeep::replenish::Shortfall,
 };
 
 /// Room enough for the records of a recovery in a small space.

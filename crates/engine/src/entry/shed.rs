@@ -13,7 +13,7 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::retired::RETRY_PAUSE;
-use crate::{Error, Result, Space, Traffic, state::State, upkeep::Next};
+use crate::{Error, Result, Space, Traffic, state::State, tasks::Next};
 
 /// A device's word that it has deleted the share whose name has this hash, and that its lease has run out.
 #[derive(Serialize, Deserialize)]

@@ -24,16 +24,13 @@ use super::{
 };
 use crate::{
     DeviceInfo, Error, InviteTerms, Result, Space, Traffic,
+    leased::litter::{Litter, When},
     logs::Draft,
     promise::PROMISE,
     reach::{Cover, Need},
     state::{State, Update, authority::Authority, invites::Entrant, member_keys::named_member},
     tables::{self, Key, Table},
-    tasks::{concurrently, try_concurrently},
-    upkeep::{
-        Next,
-        litter::{Litter, When},
-    },
+    tasks::{Next, concurrently, try_concurrently},
 };
 
 /// Someone is probably waiting at a screen for an invite this young, so it is polled often.

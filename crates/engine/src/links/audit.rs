@@ -7,7 +7,7 @@ use std::{io, time::Duration};
 use cranny_format::link::{Link, LinkId};
 
 use super::{Kept, open::Reader};
-use crate::{Error, LinkStage, Result, Sink, Space, upkeep::Next};
+use crate::{Error, LinkStage, Result, Sink, Space, tasks::Next};
 
 /// The pause before each reading. Each fetches the whole document, so there are few.
 const PAUSES: [Duration; 4] = [

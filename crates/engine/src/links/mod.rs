@@ -47,8 +47,8 @@ pub use self::{open::open_link, packing::Selection, snapshot_reader::SnapshotRea
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,
     state::{State, handouts::Handout, links::LinkRow},
-    tasks::{Signal, concurrently},
-    upkeep::{Duty, Next},
+    tasks::{Next, Signal, concurrently},
+    upkeep::Duty,
 };
 
 /// How long, beyond 2S, each keeper leaves a link to the one before it in the queue.

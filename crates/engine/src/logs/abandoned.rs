@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Name, StoreId,
-    epoch::{Epoch, EpochId, Stratum},
+    epoch::{Epoch, EpochId},
 };
 use futures::future::join_all;
 
@@ -19,7 +19,6 @@ use crate::{
     state::State,
     tables::{self, Table},
     tasks::try_concurrently,
-    upkeep::litter::{Litter, When},
 };
 
 /// Why nothing is saved in an epoch that has been emptied.
@@ -59,20 +58,7 @@ impl Space {
         shows == Ok(true)
     }
 
-    /// Arranges to delete a record that is about to be put, if its epoch is abandoned. No move will.
-    pub(crate) fn note_if_put_in_vain(&self, stratum: &Stratum, name: Name) -> Result<()> {
-        if !self.with(State::is_abandoned) {
-            return Ok(());
-        }
-        self.update(|_, update| {
-            let (stores, when) = (stratum.homes.clone(), When::Emptied(stratum.id));
-            Litter { name, stores, when }.record(update);
-            update.tx.put(Table::Sweeps.key((2u64, name)), &(name, stratum.id));
-            Ok(())
-        })
-    }
-
-    /// Whether a device's keys name such a record in an emptied epoch, which this one has yet to delete.
+    /// Whether a device's keys name a record that was put in vain into an emptied epoch, which this one has yet to delete.
     pub(crate) fn has_left_a_record_for(&self, state: &State, device: DeviceId) -> bool {
         let records = tables::values::<(Name, EpochId)>(&self.db, Table::Sweeps.key(2u64));
         records.flatten().any(|(name, epoch)| {

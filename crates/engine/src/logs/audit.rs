@@ -14,8 +14,7 @@ use crate::{
     reach::Need,
     state::{Update, chains::Verified},
     tables::{self, Table},
-    tasks::try_concurrently,
-    upkeep::Next,
+    tasks::{Next, try_concurrently},
 };
 
 /// How often the entries before those are read back too, in case the stores have lost them since.

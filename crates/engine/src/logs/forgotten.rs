@@ -18,8 +18,7 @@ use crate::{
     reach::Need,
     state::{State, Update, authority::Branch},
     tables::Table,
-    tasks::try_concurrently,
-    upkeep::Next,
+    tasks::{Next, try_concurrently},
 };
 
 /// How many rotations back a device looks for a grant that has changed, and for the admins' bell.

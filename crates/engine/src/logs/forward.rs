@@ -15,6 +15,7 @@ use cranny_format::{
 use super::Draft;
 use crate::{
     Result, Safeguard, Space, VersionRef,
+    leased::litter::OldCopies,
     promise::PROMISE,
     reach::Need,
     state::{
@@ -24,7 +25,7 @@ use crate::{
         uploads::UploadRow,
     },
     tables::{self, Table},
-    upkeep::{Next, litter::OldCopies},
+    tasks::Next,
     waits::Wait,
 };
 

@@ -22,9 +22,10 @@ use serde::{Deserialize, Serialize};
 use super::resave::chunks_of;
 use crate::{
     Result, Space, VersionRef,
+    leased::shortfalls::Shortfall,
     state::State,
     tables::{self, Key, Table},
-    upkeep::{Next, replenish::Shortfall},
+    tasks::Next,
 };
 
 /// The most successors that one manifest holds.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cranny_format::checkpoint::Closing;
 
-use crate::{Error, Result, Space, state::State, upkeep::Next};
+use crate::{Error, Result, Space, state::State, tasks::Next};
 
 impl Space {
     /// Reads the whole archive, and restates this admin's database if any of it is gone. A thief can

@@ -22,7 +22,7 @@ use crate::{
     Error, Result, Space, VersionRef,
     state::{State, Update, chains::ManifestRow, snapshot},
     tables::{self, Table},
-    upkeep::Next,
+    tasks::Next,
     waits::Wait,
 };
 

@@ -15,6 +15,7 @@ use cranny_format::{
 use super::{abandoned::ABANDONED, audit::Unaudited, resave::only_saves_again, unheard::is_claim};
 use crate::{
     Error, Result, Safeguard, Space, Urgency,
+    leased::litter::{Litter, When},
     logs::is_loud,
     reach::Need,
     state::{
@@ -22,7 +23,6 @@ use crate::{
         vaults::doubt_vaulting,
     },
     tables::{self, Table},
-    upkeep::litter::{Litter, When},
 };
 
 /// The largest manifest. The rest of a record is room to carry it into a later epoch.

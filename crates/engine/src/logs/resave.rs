@@ -21,9 +21,9 @@ use crate::{
     Error, Result, Source, Space, VersionRef,
     blobs::Transfer,
     content::{self, Buffer, Item, Wanted},
+    leased::shortfalls::Shortfall,
     state::{State, catalogue::VersionRow, chains::ManifestRow},
     tables::{self, Table},
-    upkeep::replenish::Shortfall,
 };
 
 /// A larger file is saved again only from the folder.

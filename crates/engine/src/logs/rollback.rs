@@ -24,8 +24,7 @@ use crate::{
         standing::FORKED,
     },
     tables::{self, Table},
-    tasks::try_concurrently,
-    upkeep::Next,
+    tasks::{Next, try_concurrently},
 };
 
 /// The first and the longest pause between looks at the logs that lead an admin to a revocation. An

@@ -14,13 +14,13 @@ use cranny_format::{
 
 use crate::{
     Error, Result, Space, Traffic,
+    leased::{litter::OldCopies, shortfalls::Shortfall},
     state::{
         State,
         uploads::{self, UploadRow},
     },
     tables::Table,
     tasks::{concurrently, try_concurrently},
-    upkeep::{litter::OldCopies, replenish::Shortfall},
 };
 
 const BLOBS_AT_ONCE: usize = 8;

@@ -16,12 +16,12 @@ use cranny_format::{
 use super::Log;
 use crate::{
     Error, Result, Space, Traffic,
+    leased::shortfalls::Shortfall,
     leases::EpochLease,
     reach::{Found, Need, Rest},
     state::{State, Update, chains::ManifestRow},
     tables::{self, Table},
     tasks::try_concurrently,
-    upkeep::replenish::Shortfall,
 };
 
 const CLAIMS_AT_ONCE: usize = 64;

@@ -11,6 +11,7 @@ mod guard;
 mod keepsakes;
 mod last_shares;
 mod sameness;
+mod vacate;
 
 use bytes::Bytes;
 use cranny_format::{

@@ -13,6 +13,8 @@
 //! each look also asks for the signs of what was deleted, and for what is new.
 
 mod counts;
+mod sweep;
+mod way_in;
 mod word;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,15 +28,14 @@ use cranny_protocol::revocation::{Fault, RestoredStore};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::counts::CountTurns;
+pub(crate) use self::{counts::CountTurns, sweep::Search};
 use crate::{
     Db, Error, Result, Space, Traffic,
+    leased::shortfalls::Shortfall,
     places::Sight,
-    revocation::Search,
     state::State,
     tables::{self, Table},
     tasks::concurrently,
-    upkeep::replenish::Shortfall,
 };
 
 /// What this device knows of stores that have gone back. It is the row of [`Table::Restores`].

@@ -97,7 +97,7 @@ impl Space {
 
 impl State {
     /// The devices that `lost` enrolled and that stay in.
-    pub(super) fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
+    pub(crate) fn spared(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
         let forebears = self.forebears(self.me);
         let stays = |(id, _): &(DeviceId, &Device)| {
             let enrolled_at = self.roster.enrolled_at(*id, intent.asked_at);

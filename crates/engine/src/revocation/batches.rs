@@ -250,7 +250,7 @@ impl Space {
 
     /// The same for only the logs of one epoch, or only its members.
     #[boxed]
-    pub(super) async fn sweep_batches_of(
+    pub(crate) async fn sweep_batches_of(
         &self,
         epoch: EpochId,
         store: StoreId,

@@ -14,9 +14,9 @@ use crate::{
     Error, Power, Result, Safeguard, Space, StoreError, StoreErrorKind, Traffic, Urgency,
     reach::{Cover, Need, Reach},
     state::{State, local::Cut},
-    tasks::{concurrently, try_concurrently},
+    tasks::{Next, concurrently, try_concurrently},
     trace,
-    upkeep::{Duty, Next},
+    upkeep::Duty,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);

@@ -18,8 +18,8 @@ use crate::{
         jobs::Legacy,
         lease_lengths::{put_lease, sure_part},
     },
+    tasks::Next,
     trace,
-    upkeep::Next,
     waits::Wait,
 };
 
@@ -30,8 +30,8 @@ const GRANT_PATIENCE: Duration = Duration::from_secs(3);
 
 impl State {
     /// This admin's own epochs that have open ancestors, lowest first. Only their issuer knows that
-    /// every device has a grant which no thief can erase, so only it closes what lies below, or else its
-    /// [heir](super::heirs) once it has said so.
+    /// every device has a grant which no thief can erase, so only it closes what lies below, or else an
+    /// admin that steps in for it, once it has said so.
     pub fn undrained(&self) -> Vec<Arc<Epoch>> {
         if self.authority.is_forked || !self.is_acting_admin() {
             return Vec::new();
@@ -103,7 +103,7 @@ impl Space {
     }
 
     /// Starts the waits of a drain whose issuer has said that it has begun, in case that one falls silent.
-    pub(super) fn begin_drain_for_issuer(&self, epoch: &Epoch) {
+    pub(crate) fn begin_drain_for_issuer(&self, epoch: &Epoch) {
         self.waited(Wait::Drain, epoch.id());
         self.last_saves_left(epoch, true);
     }

@@ -13,15 +13,14 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 
-use super::share::owner;
 use crate::{
     Error, Power, Result, Safeguard, Space, Traffic,
     logs::Draft,
+    moves::owner,
     reach::Need,
     state::{State, Update, jobs::JobState},
-    tasks::try_concurrently,
+    tasks::{Next, try_concurrently},
     trace,
-    upkeep::Next,
     waits::Wait,
 };
 
@@ -291,7 +290,7 @@ impl Space {
 
     /// Waits until nothing that was just deleted from a job's epochs can be served, and all that was moved is.
     #[boxed]
-    pub(super) async fn wait_out_staleness(&self, job: &Job) {
+    pub(crate) async fn wait_out_staleness(&self, job: &Job) {
         if self.keeps(Safeguard::StalenessWait) {
             self.clock().sleep_until(self.now() + self.staleness_in(job)).await;
         }

@@ -163,7 +163,7 @@ impl Space {
     /// Asks `stores` for every name that these epochs may have had, and sweeps whatever shows. `leaving`
     /// are the epochs that an unfinished job is emptying. Returns the stores that had a move's leftovers.
     #[boxed]
-    pub(super) async fn look_at_every_name(
+    pub(crate) async fn look_at_every_name(
         &self,
         epochs: &BTreeSet<EpochId>,
         stores: &[StoreId],

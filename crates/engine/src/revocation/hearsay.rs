@@ -25,8 +25,7 @@ use crate::{
         facts::raise,
     },
     tables::{self, Table},
-    tasks::{concurrently, try_concurrently},
-    upkeep::Next,
+    tasks::{Next, concurrently, try_concurrently},
     waits::Wait,
 };
 
@@ -295,7 +294,7 @@ impl Space {
 
     /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
     #[boxed]
-    pub(super) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
+    pub(crate) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
         self.measure_logs_on(stratum, &stratum.homes).await
     }
 
@@ -351,7 +350,7 @@ impl Space {
     /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
     /// are the epochs that an unfinished job is emptying.
     #[boxed]
-    pub(super) async fn sweep_leftovers(
+    pub(crate) async fn sweep_leftovers(
         &self,
         stratum: &Stratum,
         (stores, pieces): (&BTreeSet<StoreId>, &BTreeSet<u16>),

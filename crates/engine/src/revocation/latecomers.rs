@@ -17,12 +17,12 @@ use cranny_format::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::Search;
 use crate::{
     Result, Space,
+    leased::hung::LAST_AGE,
+    restores::Search,
     state::{State, Update},
     tables::{self, Key, Table},
-    upkeep::hung::LAST_AGE,
 };
 
 /// The seconds from the end of a move to the first look. Each further one comes at twice the age.

@@ -1,36 +1,23 @@
-//! Revocation, layer by layer: the request, the cut-off, the rotation, the drain and the move.
+//! Revocation, layer by layer: the request, the cut-off, the drain, and the look that ends a [move](crate::moves).
 
 mod along;
 mod batches;
-mod bundles;
-mod clear;
-mod crew;
 mod cut_off;
 mod drain;
 mod evidence;
 mod finish;
 mod full_look;
 mod hearsay;
-mod heirs;
 mod hidden;
-mod hints;
 mod latecomers;
-mod logins;
-mod pieces;
 mod pleas;
-mod powers;
 mod precedence;
 mod read_back;
 mod request;
-mod restored;
 mod roll_call;
-mod share;
 mod sleepers;
 mod third_home;
-mod turns;
 mod undated;
-mod vacate;
-mod way_in;
 mod witnesses;
 
 use std::{
@@ -41,7 +28,7 @@ use std::{
 use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
-pub(crate) use self::{batches::Subject, bundles::in_bundles, restored::Search};
+pub(crate) use self::batches::Subject;
 use crate::Error;
 
 /// How far this run has come with each layer.
@@ -51,12 +38,8 @@ pub(crate) struct Revoker {
     cutting: Mutex<BTreeMap<DeviceId, Option<Error>>>,
     /// For each draining epoch, the revoked devices that may have got no grant of it.
     stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
-    /// When this device last reported on a job.
-    reported_at: Mutex<Duration>,
     /// When this admin is next to look for the devices that are marked absent.
     roll_due: Mutex<Duration>,
-    /// When it last looked for other admins' signs of life.
-    watched_at: Mutex<Duration>,
     emptied_since: latecomers::EmptiedSince,
 }
 

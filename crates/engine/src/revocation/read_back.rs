@@ -89,7 +89,7 @@ impl Space {
 
     /// [`Self::confirm_gone`] for a cut-off or a move, which go on past a store that keeps an object.
     #[boxed]
-    pub(super) async fn read_back(
+    pub(crate) async fn read_back(
         &self,
         deleted: Vec<(StoreId, impl Named)>,
         traffic: Traffic,
@@ -123,7 +123,7 @@ impl Space {
 
     /// [`Self::confirm_gone`] for a piece of a move, which keeps within the helper's leeway.
     #[boxed]
-    pub(super) async fn confirm_moved(
+    pub(crate) async fn confirm_moved(
         &self,
         deleted: Copies,
         leeway: &Leeway,

@@ -10,7 +10,7 @@ use crate::{
     promise::PROMISE,
     reach::Need,
     state::{State, Update, local::Intent, roster::accumulate},
-    upkeep::Next,
+    tasks::Next,
 };
 
 impl Space {

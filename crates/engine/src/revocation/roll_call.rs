@@ -16,7 +16,7 @@ use crate::{
         State,
         roll::{Lack, Mark, Word},
     },
-    upkeep::Next,
+    tasks::Next,
     waits::Wait,
 };
 

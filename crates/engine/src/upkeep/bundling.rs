@@ -14,16 +14,18 @@ use cranny_format::{
     manifest::{Fact, Vector},
 };
 
-use super::{Next, hung::LAST_AGE};
 use crate::{
     Error, Result, Space,
     content::offload,
-    revocation::{Subject, in_bundles},
+    leased::hung::LAST_AGE,
+    moves::in_bundles,
+    revocation::Subject,
     state::{
         State,
         uploads::{self, UploadRow},
     },
     tables::{self, Table},
+    tasks::Next,
 };
 
 /// How often a running admin counts. That makes no request.

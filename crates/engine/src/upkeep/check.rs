@@ -18,7 +18,7 @@ use crate::{
     Check, Error, Result, Space, VersionRef,
     admin::GrantSite,
     blobs::LOOKS,
-    revocation::Search,
+    restores::Search,
     state::{
         State,
         uploads::{self, UploadRow},

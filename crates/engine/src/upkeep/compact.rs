@@ -22,7 +22,6 @@ use cranny_format::{
 };
 
 use super::{
-    Next,
     census::{Census, Document, Overdue},
     repack::sparse_blobs,
 };
@@ -39,7 +38,7 @@ use crate::{
         uploads::{self, UploadRow},
     },
     tables::{self, Key, Table},
-    tasks::try_concurrently,
+    tasks::{Next, try_concurrently},
 };
 
 const DAY_SECONDS: u64 = 24 * 3600;

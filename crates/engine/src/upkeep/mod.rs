@@ -4,13 +4,12 @@ mod bundling;
 mod census;
 mod check;
 mod compact;
-pub(crate) mod hung;
-pub(crate) mod litter;
+mod litter;
 mod refill;
 mod reinstate;
 mod repack;
 mod repair;
-pub(crate) mod replenish;
+mod replenish;
 mod tidy;
 mod views;
 mod witness;
@@ -20,7 +19,12 @@ use std::{collections::BTreeMap, time::Duration};
 use parking_lot::Mutex;
 
 pub(crate) use self::compact::Verdict;
-use crate::{Error, Obstacle, Result, Space, Urgency, state::State, tasks::Signal, trace};
+use crate::{
+    Error, Obstacle, Result, Space, Urgency,
+    state::State,
+    tasks::{Next, Signal},
+    trace,
+};
 
 /// The first and the longest pause after a duty fails.
 const RETRY_PAUSES: [Duration; 2] = [Duration::from_millis(250), Duration::from_secs(4)];
@@ -102,15 +106,6 @@ impl Duties {
     pub fn troubles(&self) -> BTreeMap<Duty, Error> {
         self.troubles.lock().clone()
     }
-}
-
-/// When a duty wants to run next.
-pub(crate) enum Next {
-    Again,
-    /// After this long, or sooner if the space changes.
-    After(Duration),
-    /// When the space changes.
-    Idle,
 }
 
 impl Duty {

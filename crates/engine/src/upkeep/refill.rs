@@ -9,9 +9,10 @@ use cranny_format::{DocPath, StoreId, document::BlobId, layout::Layout};
 use futures::{StreamExt, TryStreamExt, future, stream};
 use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::{check::Scope, replenish::Shortfall};
+use super::check::Scope;
 use crate::{
     Error, Result, Space, Traffic, VersionRef,
+    leased::shortfalls::Shortfall,
     state::{State, uploads},
     tables::{self, Table, UploadRow},
     tasks::try_concurrently,

@@ -5,10 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use super::Next;
 use crate::{
     Result, Space,
     state::{State, catalogue, drops},
+    tasks::Next,
 };
 
 impl Space {

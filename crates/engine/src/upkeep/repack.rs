@@ -16,10 +16,7 @@ use cranny_format::{
     manifest::Fact,
 };
 
-use super::{
-    Next,
-    census::{Census, Document, live_files},
-};
+use super::census::{Census, Document, live_files};
 use crate::{
     Error, Obstacle, Result, Space, VersionRef,
     blobs::Transfer,
@@ -32,6 +29,7 @@ use crate::{
         uploads::UploadRow,
     },
     tables::{self, Table},
+    tasks::Next,
 };
 
 /// Less garbage than this in a blob may be only its padding, and is not worth a version.

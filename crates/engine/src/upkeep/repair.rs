@@ -12,14 +12,13 @@ use cranny_format::{
 };
 use cranny_protocol::proven::Proven;
 
-use super::Next;
 use crate::{
     Check, Error, Result, Space, Traffic,
     blobs::LOOKS,
-    revocation::Search,
+    restores::Search,
     state::{State, chains::Verified},
     tables::{self, Table},
-    tasks::{concurrently, try_concurrently},
+    tasks::{Next, concurrently, try_concurrently},
 };
 
 /// How often an admin looks at every store's markers, and how soon at one that has been out.

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use cranny_format::{Name, content_only::Size, epoch::EpochId};
 
-use super::litter::{Litter, When};
 use crate::{
     Error, Result, Space, Traffic,
+    leased::litter::{Litter, When},
     reach::Cover,
     state::State,
     tables::{self, Table},

@@ -15,9 +15,9 @@ use cranny_format::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::replenish::Shortfall;
 use crate::{
     Batch, Error, Result, Space, Traffic,
+    leased::shortfalls::Shortfall,
     logs::Log,
     state::State,
     tables::{self, Key, ManifestRow, Table},

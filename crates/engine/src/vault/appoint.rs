@@ -10,7 +10,7 @@ use cranny_format::{
 };
 
 use super::custody::{Held, Kept, Part};
-use crate::{Error, Result, Space, state::State, upkeep::Next};
+use crate::{Error, Result, Space, state::State, tasks::Next};
 
 /// How long the other lenders get to hear of a new one, beyond three drains.
 const WELCOME_PATIENCE: Duration = Duration::from_secs(60);

@@ -19,7 +19,7 @@ use crate::{
     logs::Draft,
     state::{State, uploads::UploadRow},
     tables::{self, Table},
-    upkeep::Next,
+    tasks::Next,
 };
 
 impl Space {

@@ -28,8 +28,7 @@ use crate::{
     reach::{Cover, Need},
     state::{State, standing::FORKED},
     tables,
-    tasks::concurrently,
-    upkeep::Next,
+    tasks::{Next, concurrently},
 };
 
 /// The pause between looks for asks: while nobody borrows, and while somebody does.

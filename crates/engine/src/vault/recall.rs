@@ -27,7 +27,7 @@ use super::{
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     state::{State, epochs::must_leave, uploads},
-    upkeep::Next,
+    tasks::Next,
 };
 
 /// How long each lender leaves a recall to the one before it.

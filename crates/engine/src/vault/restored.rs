@@ -20,9 +20,9 @@ use super::{
 };
 use crate::{
     Error, Result, Space,
-    revocation::Search,
+    restores::Search,
     state::{State, vaults::AwaitsWords},
-    upkeep::Next,
+    tasks::Next,
 };
 
 /// How soon the keeper of an emptied vault looks again at a store that was out.

@@ -26,10 +26,13 @@ use super::{
 use crate::{
     Batch, Error, Event, Result, Space, Traffic,
     content::offload,
-    state::{State, doubts::Evidence, uploads, uploads::UploadRow},
+    state::{
+        State,
+        doubts::Evidence,
+        uploads::{self, UploadRow},
+    },
     tables::{self, Table},
-    tasks::try_concurrently,
-    upkeep::Next,
+    tasks::{Next, try_concurrently},
 };
 
 /// The shortest and the longest pause between passes over the catalogue.

@@ -11,8 +11,8 @@ use cranny_format::{
 use super::Offered;
 use crate::{
     Result, Space,
+    leased::litter::{Litter, When},
     reach::Cover,
-    upkeep::litter::{Litter, When},
 };
 
 /// A preface costs each joiner another read, which may be stale, so it must spare the sponsor this much.

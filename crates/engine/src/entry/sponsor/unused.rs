@@ -11,13 +11,13 @@ use cranny_protocol::witness::{InviteId, WitnessId};
 use super::{Gate, Offered, REMARKS_AT_ONCE, Stage};
 use crate::{
     Error, Result, Space,
-    state::handouts::Handout,
+    leased::litter::{Litter, When},
     state::{
         State, Update,
+        handouts::Handout,
         invites::{Barred, Entrant, Spent, UnusedInvite, Used},
     },
     tables::{self, Key, Table},
-    upkeep::litter::{Litter, When},
 };
 
 const TOO_LATE: &str = "a device has been let in by that invite; `cranny revoke` takes it out";

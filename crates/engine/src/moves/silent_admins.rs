@@ -15,7 +15,8 @@ use crate::{
     Space,
     reach::Need,
     state::{State, jobs::Legacy},
-    upkeep::{Duty, Next},
+    tasks::Next,
+    upkeep::Duty,
     waits::Wait,
 };
 
@@ -45,7 +46,7 @@ impl State {
 
     /// Whether this admin could close below the newest epoch on its issuer's word, which is that every
     /// home store has the grants. One that was appointed lately would find no trace of a rival.
-    pub(super) fn may_close_for_issuer(&self) -> bool {
+    pub(crate) fn may_close_for_issuer(&self) -> bool {
         let top = &self.standing.top;
         self.jobs.signs.last(top.issuer, Chore::Closing(top.id())).is_some()
             && self.standing.is_clean()
@@ -103,11 +104,11 @@ impl Space {
         let pause = youngest.map(|age| LOOK_PAUSE.max(age / 16));
         let mut has_read = false;
         if let Some(pause) = pause {
-            let due = *self.revoker.watched_at.lock() + pause;
+            let due = *self.mover.watched_at.lock() + pause;
             if now < due {
                 return Some(due - now);
             }
-            *self.revoker.watched_at.lock() = now;
+            *self.mover.watched_at.lock() = now;
             let logs = self.with(|it| it.logs_of(it.acting_admins().filter(|id| *id != self.me)));
             let read = self.scan(logs, Need::Quorum);
             has_read = self.clock().timeout(self.reach.lease_length(), read).await == Some(Ok(()));

@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use self::ahead::Ahead;
-use super::share::owner;
+use super::assignment::owner;
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::{Deposit, Ground, LOOKS, Piece, Recipes, UNSERVED, Warrant},
@@ -127,7 +127,7 @@ struct Round {
     rebuilt: Mutex<BTreeSet<u16>>,
 }
 
-pub(super) fn piece_of(key: &impl serde::Serialize) -> u16 {
+pub(crate) fn piece_of(key: &impl serde::Serialize) -> u16 {
     let hash = Hash::of(&encode(key)).0;
     u16::from_le_bytes([hash[0], hash[1]]) % JOB_PIECES
 }
@@ -250,8 +250,8 @@ impl Space {
         Ok(tasks)
     }
 
-    /// [`Self::log_names`], less those of a [batch](super::batches).
-    pub(super) fn unarchived_log_names(&self, stratum: &Stratum) -> Result<Vec<Name>> {
+    /// [`Self::log_names`], less those of a batch.
+    pub(crate) fn unarchived_log_names(&self, stratum: &Stratum) -> Result<Vec<Name>> {
         match self.with(State::archived_epochs).contains(&stratum.id) {
             true => Ok(vec![stratum.key.bell().name]),
             false => self.log_names(stratum),

@@ -23,7 +23,7 @@ fn is_known(store: &StoreSpec, power: Power) -> bool {
 impl Space {
     /// [`Self::confirm_own_powers`], which also tries what a lost device has for the stores' neighbours.
     #[boxed]
-    pub(super) async fn confirm_powers(
+    pub(crate) async fn confirm_powers(
         &self,
         stores: BTreeSet<StoreId>,
         powers: &[Power],
@@ -38,7 +38,7 @@ impl Space {
     /// [`Self::confirm_powers`] for stores on which a device has deleted its own shares. A cut-off does
     /// without one that is out, or takes no trial, as a read-only one. One that has been cleared was tried then.
     #[boxed]
-    pub(super) async fn confirm_former_homes(&self, mut stores: BTreeSet<StoreId>) -> Result<()> {
+    pub(crate) async fn confirm_former_homes(&self, mut stores: BTreeSet<StoreId>) -> Result<()> {
         stores.retain(|it| !self.is_vacated(*it) && self.reach.trouble(*it).is_none());
         let stores = self.reach.existing(&Vec::from_iter(stores));
         let checks = stores.iter().filter_map(|id| self.reach.spec(*id)).map(|store| async move {
@@ -67,7 +67,7 @@ impl Space {
     ///
     /// It must be called after the deletions that it is to vouch for.
     #[boxed]
-    pub(super) async fn confirm_own_powers(
+    pub(crate) async fn confirm_own_powers(
         &self,
         stores: BTreeSet<StoreId>,
         powers: &[Power],

@@ -48,7 +48,7 @@ impl Space {
     /// Deletes what the helpers have spared, and notes each piece that is done. Each blob that the store
     /// which stays no longer shows is moved again first.
     #[boxed]
-    pub(in crate::revocation) async fn empty_leaving_stores(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn empty_leaving_stores(&self, job: &Job) -> Result<()> {
         let key = Table::Emptied.key(job.below);
         let emptied: BTreeSet<u16> = tables::get(&*self.db, &key)?.unwrap_or_default();
         let due = Vec::from_iter((0..JOB_PIECES).filter(|piece| !emptied.contains(piece)));

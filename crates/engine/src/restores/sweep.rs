@@ -13,9 +13,9 @@ use cranny_format::{
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::pieces::piece_of;
 use crate::{
     Result, Space, Traffic,
+    moves::piece_of,
     reach::Object,
     state::{State, uploads},
     tables::{self, Table},
@@ -120,7 +120,7 @@ impl Space {
     }
 
     #[boxed]
-    pub(super) async fn has_come_back(
+    pub(crate) async fn has_come_back(
         &self,
         stratum: &Stratum,
         store: StoreId,
@@ -150,7 +150,7 @@ impl Space {
     /// A backup from before an earlier job, restored at any time, shows that job's markers instead, and
     /// the leavers have those keys too.
     #[boxed]
-    pub(super) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let earlier = all.into_iter().map(|store| async move {
             // One that was removed and emptied before this job may be switched off.
@@ -175,7 +175,7 @@ impl Space {
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
     /// that an unfinished job is emptying.
     #[boxed]
-    pub(super) async fn sweep_again(
+    pub(crate) async fn sweep_again(
         &self,
         stratum: &Stratum,
         store: StoreId,
@@ -308,7 +308,7 @@ impl Space {
     }
 
     /// The same for every store, and for some pieces of the epoch's move.
-    pub(super) fn names_by_store(
+    pub(crate) fn names_by_store(
         &self,
         stratum: &Stratum,
         is_wanted: impl Fn(u16) -> bool,

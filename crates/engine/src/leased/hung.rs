@@ -10,14 +10,12 @@ use crate::{
     Space,
     leases::EpochLease,
     reach::{Named, Object},
-    tasks::concurrently,
 };
 
 /// A name is deleted again this long after its put failed, and then each time that age has doubled.
 const FIRST_AGE: Duration = Duration::from_secs(30);
 /// Linux gives a connection up after about 15 minutes of retransmission.
 pub(crate) const LAST_AGE: Duration = Duration::from_secs(16 * 60);
-const DELETIONS_AT_ONCE: usize = 32;
 
 /// The puts of this run that may still land. Their litter stays on record, so the next run deletes them once more.
 #[derive(Default)]
@@ -35,15 +33,34 @@ struct HungPut {
 
 impl HungPuts {
     /// Whether a name has been deleted once, and is left to these sweeps for the rest of this run.
-    pub(super) fn is_swept(&self, name: Object) -> bool {
+    pub(crate) fn is_swept(&self, name: Object) -> bool {
         self.0.lock().iter().any(|((other, _), put)| *other == name && put.is_swept)
     }
 
     /// Notes that a name has been deleted, and returns whether a put of it may still land.
-    pub(super) fn note_swept(&self, name: Object) -> bool {
+    pub(crate) fn note_swept(&self, name: Object) -> bool {
         let mut puts = self.0.lock();
         let puts = puts.iter_mut().filter(|((other, _), _)| *other == name);
         puts.map(|(_, put)| put.is_swept = true).count() > 0
+    }
+
+    /// The copies that are to be deleted again now, each with its epoch.
+    pub(crate) fn take_due(&self, now: Duration) -> Vec<(EpochId, (Object, Vec<StoreId>))> {
+        let mut due = Vec::new();
+        self.0.lock().retain(|copies, put| {
+            let age = now - put.failed_at;
+            if age < put.age {
+                return true;
+            }
+            due.push((put.epoch, copies.clone()));
+            put.age = LAST_AGE.min(2 * age);
+            age < LAST_AGE
+        });
+        due
+    }
+
+    pub(crate) fn next_due(&self) -> Option<Duration> {
+        self.0.lock().values().map(|it| it.failed_at + it.age).min()
     }
 }
 
@@ -62,28 +79,5 @@ impl Space {
             self.hung_puts.0.lock().insert((name.into(), stores), put);
             self.reach.wake_duties();
         }
-    }
-
-    /// Deletes the names that are due and whose epochs are empty. Returns the time until the next is.
-    #[boxed]
-    pub(super) async fn sweep_hung_puts(&self) -> Option<Duration> {
-        let (now, mut due) = (self.now(), Vec::new());
-        self.hung_puts.0.lock().retain(|copies, put| {
-            let age = now - put.failed_at;
-            if age < put.age {
-                return true;
-            }
-            due.push((put.epoch, copies.clone()));
-            put.age = LAST_AGE.min(2 * age);
-            age < LAST_AGE
-        });
-        self.with(|state| due.retain(|(epoch, _)| state.standing.emptied.contains(epoch)));
-        // One that fails is made again at the next age.
-        let deletions = due.into_iter().map(|(_, (name, stores))| async move {
-            self.delete_litter(name, &stores, false).await
-        });
-        concurrently(DELETIONS_AT_ONCE, deletions).await;
-        let next = self.hung_puts.0.lock().values().map(|it| it.failed_at + it.age).min();
-        next.map(|at| at.saturating_sub(self.now()))
     }
 }

@@ -9,11 +9,11 @@ use cranny_format::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
-use super::share::{Crew, owner};
+use super::assignment::{Crew, owner};
 use crate::{
     Result, Space,
     state::{State, jobs::JobState},
-    upkeep::Next,
+    tasks::Next,
     waits::Wait,
 };
 
@@ -100,7 +100,7 @@ impl Space {
     }
 
     /// The active job, if this device can work on it now.
-    pub(super) fn job_at_hand(&self) -> Option<(Job, JobState)> {
+    pub(crate) fn job_at_hand(&self) -> Option<(Job, JobState)> {
         let at_hand = self.with(|state| {
             let (job, progress) = state.active_job()?;
             // Only the closing knows every upload and log in those epochs.
@@ -124,7 +124,7 @@ impl Space {
     }
 
     /// How long a helper may be silent before others take its pieces.
-    pub(super) fn helper_patience(&self, job: &Job) -> Duration {
+    pub(crate) fn helper_patience(&self, job: &Job) -> Duration {
         3 * self.staleness()
             + 2 * self.heartbeat(job, LONG_JOB / 2)
             + 16 * self.reach.mean_latency()
@@ -214,7 +214,7 @@ impl Space {
     }
 
     fn is_heartbeat_due(&self, job: &Job) -> bool {
-        let silent_for = self.now() - *self.revoker.reported_at.lock();
+        let silent_for = self.now() - *self.mover.reported_at.lock();
         silent_for.min(self.waited(Wait::Job, job.below)) >= self.heartbeat(job, LONG_JOB)
     }
 
@@ -248,7 +248,7 @@ impl Space {
         self.attend();
         self.publish(vec![Fact::Progress { below: job.below, moves: job.moves, pieces }]).await?;
         finished.lock().drain(..count);
-        *self.revoker.reported_at.lock() = self.now();
+        *self.mover.reported_at.lock() = self.now();
         Ok(())
     }
 

@@ -21,7 +21,7 @@ pub(super) struct Crew<'a> {
 }
 
 /// The helper that a piece was dealt to.
-pub(super) fn owner(helpers: &[DeviceId], piece: u16) -> Option<DeviceId> {
+pub(crate) fn owner(helpers: &[DeviceId], piece: u16) -> Option<DeviceId> {
     helpers.get(usize::from(piece) % helpers.len().max(1)).copied()
 }
 

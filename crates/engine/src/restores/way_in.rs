@@ -23,7 +23,7 @@ impl Space {
     /// Puts back the records that lead to the newest epoch, if the homes have gone back to a backup
     /// from before its commit. The job deletes the older way in.
     #[boxed]
-    pub(super) async fn secure_way_in(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn secure_way_in(&self, job: &Job) -> Result<()> {
         let (top, sole) = (self.top(), self.sole_store());
         let has_commit = async |epoch| {
             let commit = self.stratum(epoch).key.commit().name;
@@ -50,7 +50,7 @@ impl Space {
     /// Puts back this admin's grants that lead out of a job's epochs. The caller has deleted the markers
     /// and waited out staleness, so they show any later restore.
     #[boxed]
-    pub(super) async fn secure_grants(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn secure_grants(&self, job: &Job) -> Result<()> {
         let mends = self.grants_out_of(&job.from)?.into_iter().map(|site| async move {
             if !self.can_be_missed(&site).await? {
                 return Ok(());
@@ -83,7 +83,7 @@ impl Space {
     /// Waits until all shows that such a device has put, and says whether there may be one. The caller has
     /// secured the way in.
     #[boxed]
-    pub(super) async fn outlast_stranded(&self) -> Result<bool> {
+    pub(crate) async fn outlast_stranded(&self) -> Result<bool> {
         let is_due = tables::any(&*self.db, &key())?;
         if is_due {
             self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;

@@ -7,12 +7,12 @@ use cranny_format::{
     manifest::Fact,
 };
 
-use super::turns::draw;
 use crate::{
     Env, Obstacle, Overwrite, Result, Space,
     reach::Need,
     state::{State, jobs::HELPERS_MAX},
-    upkeep::Next,
+    tasks::Next,
+    turns::draw,
     waits::Wait,
 };
 
@@ -163,7 +163,7 @@ impl Space {
 
     /// Reads the offers that no relay has brought yet. One that is slow to come is done without.
     #[boxed]
-    pub(super) async fn hear_volunteers(&self, epoch: EpochId) {
+    pub(crate) async fn hear_volunteers(&self, epoch: EpochId) {
         let awaited =
             self.with(|state| state.awaited_volunteers(&self.reach.env, epoch, self.now()));
         let logs = awaited.into_iter().map(|device| (epoch, device));
@@ -173,7 +173,7 @@ impl Space {
     }
 
     /// How much longer a large move is worth putting off for more volunteers.
-    pub(super) fn muster_left(&self, epoch: EpochId) -> Option<Duration> {
+    pub(crate) fn muster_left(&self, epoch: EpochId) -> Option<Duration> {
         let worth = self.with(|state| {
             let crew = 1 + state.volunteers(epoch).map_or(0, |it| it.len() as u64);
             let worth = match state.totals.bytes > crew * BYTES_WORTH_WAITING {

@@ -106,7 +106,7 @@ impl Space {
 
     /// Fails while a credential that a lost device has for another store in use has one of these powers on `store`.
     #[boxed]
-    pub(super) async fn require_neighbours_harmless(
+    pub(crate) async fn require_neighbours_harmless(
         &self,
         store: StoreId,
         powers: &[Power],

@@ -135,7 +135,7 @@ impl Space {
 
     /// Sees that each of these members can be read from its bundle, or else bundles it again.
     #[boxed]
-    pub(super) async fn secure_members(&self, mut rows: Vec<Arc<UploadRow>>) -> Result<()> {
+    pub(crate) async fn secure_members(&self, mut rows: Vec<Arc<UploadRow>>) -> Result<()> {
         self.flush().await?;
         for _ in 0..LOOKS {
             let exposed = self.read_bundles_of(rows).await?;

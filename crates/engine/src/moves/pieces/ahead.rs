@@ -26,7 +26,7 @@ const GRACE: Duration = Duration::from_secs(2);
 
 /// What the job takes over.
 #[derive(Default)]
-pub(in crate::revocation) struct Ahead {
+pub(in crate::moves) struct Ahead {
     /// The blobs that may need no further copy. That is only a hint, on which no deletion rests.
     blobs: Mutex<BTreeSet<BlobId>>,
     /// How wide the link has proved.
@@ -63,7 +63,7 @@ impl State {
 impl Space {
     /// Copies blobs for as long as a move of this admin's own is coming. The job does what fails here.
     #[boxed]
-    pub(in crate::revocation) async fn copy_ahead(&self) -> Result<Arc<Ahead>> {
+    pub(in crate::moves) async fn copy_ahead(&self) -> Result<Arc<Ahead>> {
         let ahead = Arc::<Ahead>::default();
         let coming_job = || self.with(|state| state.coming_job(self.reach.env.bulk_bytes));
         let Some(job) = &coming_job().filter(|_| self.is_caught_up()) else {
