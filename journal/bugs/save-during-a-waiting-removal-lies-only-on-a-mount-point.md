@@ -8,6 +8,11 @@ Once the disk is mounted, no store has the file. A device that keeps its copy sa
 **Cause.** [The rule on a removal's heirs](store-remove-moves-everything-onto-a-mount-point.md) holds back the closing and the move, but not the change of keys. The new epoch has only
 the store that stays, so saves go there alone. It was lost before that rule too.
 
-**Fix.** None, and none was tried. A remembered removal could look at its heirs before it changes the keys, as the command does. It must not hold up a revocation's change of keys.
+**Fix.** A remembered removal looks at the stores that stay just before its ballot (`look_at_planned_heirs`), and does not go on if none answers. While the rule on heirs holds it back, it is
+left out of every new epoch (`store_changes_ready`). So a revocation still changes the keys, with both stores, and saves go to both.
 
-**Tests.** The open case of this name.
+**Cost.** While a removal is remembered, a silent store that is to stay delays a change of keys by one read lease and S.
+
+**Not covered.** A disk that goes away after that look. The store that stays is then a sole store that goes back.
+
+**Tests.** The case of this name, which failed before the fix.

@@ -172,6 +172,7 @@ impl Space {
         if turn > 0 && self.give_way(Chore::Rotation(0), deference.unwrap_or_default()).await {
             return Ok(Next::Again);
         }
+        self.look_at_planned_heirs().await?;
         let before = self.with(State::chain_progress);
         self.advance_chain(None).await?;
         // A record may have nowhere to be published, as in an epoch that looks emptied.

@@ -3,10 +3,8 @@
 
 use cranny_format::{
     StoreId,
-    content_only::Size,
     epoch::{StoreState, Stratum},
 };
-use cranny_protocol::revocation::Fault;
 
 use crate::{Error, Result, Space, StoreError, StoreErrorKind, state::State};
 
@@ -14,16 +12,6 @@ const BLANK_HEIR: &str = "it was found empty, as if its disk were not mounted, s
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
 
 impl State {
-    /// A blank store that an epoch cannot do without. Two stores or more outlast the loss of one.
-    fn blank_heir(&self, stratum: &Stratum) -> Option<StoreId> {
-        Size::ALL.into_iter().find_map(|size| {
-            let stores = stratum.stores_for(size);
-            let mut blank =
-                stores.iter().filter(|it| !self.suspicions_of(**it, Fault::Blank).is_empty());
-            blank.nth(usize::from(stores.len() > 1)).copied()
-        })
-    }
-
     fn is_retired(&self, store: StoreId) -> bool {
         self.standing.stores.get(&store).is_some_and(|it| it.state == StoreState::Retired)
     }

@@ -16,6 +16,7 @@ mod vacate;
 use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, StoreId,
+    content_only::Size,
     enrolment::Role,
     envelope::Place,
     epoch::{EpochId, Stratum},
@@ -47,6 +48,7 @@ use crate::{
 const EPOCHS_MAX: usize = 32;
 const TAGS_AT_ONCE: usize = 16;
 const TRIAL: Bytes = Bytes::from_static(b"\x01trial");
+const NO_HEIR: Error = Error::Waiting("no store answers that is to stay after the removal");
 
 /// What a look has found at a store's URL.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -185,6 +187,22 @@ impl Space {
             self.trust_until_marker_shows(store).await;
         }
         self.end_trust(store)
+    }
+
+    /// Looks at the stores that a remembered removal would leave, just before the keys change. Fails if none
+    /// answers, since the first to come back may be blank.
+    #[boxed]
+    pub(crate) async fn look_at_planned_heirs(&self) -> Result<()> {
+        let due = self.with(|it| it.planned_heirs().filter(|_| !it.is_removal_held()));
+        let Some(rest) = due else { return Ok(()) };
+        let patience = self.reach.lease_length() + self.staleness();
+        let heirs = rest.stores_for(Size::Small);
+        let looks = heirs.iter().map(|it| self.clock().timeout(patience, self.look_at_place(*it)));
+        let mut sights = join_all(Vec::from_iter(looks)).await.into_iter().flatten();
+        match sights.clone().any(|it| it == Ok(Sight::Space)) || self.with(State::is_removal_held) {
+            true => Ok(()),
+            false => Err(sights.find_map(Result::err).unwrap_or(NO_HEIR)),
+        }
     }
 
     /// Whether a store has reason to show nothing.

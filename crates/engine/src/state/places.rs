@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use cranny_format::{
-    DeviceId, Hash, Name, StoreId, encode,
+    DeviceId, Hash, Name, StoreId,
+    content_only::Size,
+    encode,
     enrolment::Role,
-    epoch::{EpochId, StoreState},
+    epoch::{EpochId, StoreSpec, StoreState, Stratum},
     manifest::Fact,
     pickup::read_quorum,
     remark::{Keep, Kind, Remark},
@@ -187,7 +189,45 @@ impl State {
         self.open_suspicions(&revoked).filter(|it| (it.store, it.fault) == (store, fault)).collect()
     }
 
-    /// The part of that which this device has found.
+    /// A blank store that an epoch cannot do without. Two stores or more outlast the loss of one.
+    pub fn blank_heir(&self, stratum: &Stratum) -> Option<StoreId> {
+        Size::ALL.into_iter().find_map(|size| {
+            let stores = stratum.stores_for(size);
+            let mut blank =
+                stores.iter().filter(|it| !self.suspicions_of(**it, Fault::Blank).is_empty());
+            blank.nth(usize::from(stores.len() > 1)).copied()
+        })
+    }
+
+    /// The newest epoch with the stores that would be left, if this admin is to remove one.
+    pub fn planned_heirs(&self) -> Option<Stratum> {
+        let wishes = || self.local.store_changes.values();
+        wishes().find(|it| self.is_removal(it))?;
+        let mut rest = Stratum::clone(&self.standing.top.stratum);
+        for wish in wishes() {
+            rest.stores.retain(|it| *it != wish.id);
+            rest.stores.extend((wish.state == StoreState::Active).then_some(wish.id));
+            rest.content_only.extend(wish.content_only.then_some(wish.id));
+        }
+        Some(rest)
+    }
+
+    /// Whether a removal waits for a blank store. After the change of keys, saves would lie there alone.
+    pub fn is_removal_held(&self) -> bool {
+        self.planned_heirs().is_some_and(|rest| self.blank_heir(&rest).is_some())
+    }
+
+    /// The changes of stores to make now.
+    pub fn store_changes_ready(&self) -> impl Iterator<Item = &StoreSpec> {
+        let is_held = self.is_removal_held();
+        self.local.store_changes.values().filter(move |it| !(is_held && self.is_removal(it)))
+    }
+
+    fn is_removal(&self, wish: &StoreSpec) -> bool {
+        wish.state == StoreState::Retired && self.standing.top.stratum.stores.contains(&wish.id)
+    }
+
+    /// The part of [`Self::suspicions_of`] that this device has found.
     pub fn own_suspicions_of(&self, store: StoreId, fault: Fault) -> Vec<Suspicion> {
         let own = self.places.suspicions.iter().filter(|it| (it.store, it.fault) == (store, fault));
         own.filter(|it| self.is_open(it, &[])).cloned().collect()

@@ -29,7 +29,7 @@ impl State {
     /// Whether this device has a reason of its own to rotate, which no other admin knows of.
     pub fn wants_rotation(&self) -> bool {
         let local = &self.local;
-        !local.store_changes.is_empty()
+        self.store_changes_ready().next().is_some()
             || self.wants_upgrade()
             || !self.role_changes_ready().is_empty()
             || local.rotate_from == Some(self.standing.top.id())
@@ -222,7 +222,7 @@ impl State {
         let mut stores = BTreeMap::new();
         earlier.iter().rev().flat_map(|it| &it.stores).for_each(|spec| restate(&mut stores, spec));
         let before = Vec::from_iter(stores.values().cloned());
-        self.local.store_changes.values().for_each(|spec| restate(&mut stores, spec));
+        self.store_changes_ready().for_each(|spec| restate(&mut stores, spec));
         let active = Vec::from_iter(stores.values().filter(|it| it.state == StoreState::Active));
         let staleness = content_only::staleness_without(active.clone()).ok_or_else(homeless)?;
         let mut stratum = Stratum {

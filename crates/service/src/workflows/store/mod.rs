@@ -140,6 +140,10 @@ async fn restate(
     if session.space.stores().iter().any(is_met) {
         return Ok(());
     }
+    if spec.state == StoreState::Retired {
+        // A store that is to stay may have been found empty since the command looked.
+        session.space.check_removal(spec.id).await?;
+    }
     Err(match session.space.planned_stores().iter().any(|it| it.id == spec.id) {
         true => Failure::unfinished("the other devices have not been told yet").hint(REMEMBERED),
         false => Failure::error(format!(
