@@ -15,7 +15,7 @@ minutes after the move it asks every store for every name. Every admin's hourly 
 The landing itself cannot be stopped: a store refuses nothing, and a writer that is gone cannot say what it had sent. Holding
 `done` for 16 minutes was weighed. Any device may have such a put on its way, so every revocation would wait, and the store's
 contract gives no bound that would make the answer true even then. A blob or entry that lands later than that still stays until its
-writer runs or an admin is revoked. So does a lender's put in the vault.
+writer runs or an admin is revoked.
 
 **Cost.** One more get for each name of a move, once, at the lowest urgency. One more get for each home and emptied epoch at each look.
 

@@ -106,6 +106,8 @@ pub struct Details {
     /// Whether a compaction is running on this device, or will go on by itself.
     pub is_compacting: bool,
     pub stores: Vec<Store>,
+    /// On an admin, the seconds within which it has asked the stores for every copy, if it ever has.
+    pub scrub_age_s: Option<u64>,
     pub links: Vec<Link>,
     /// Where links open in a browser.
     pub page: Option<Text>,

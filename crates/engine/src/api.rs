@@ -468,6 +468,8 @@ pub struct Status {
     pub saved: u64,
     /// How old the newest news may be, or `None` if the stores have not been read in this run.
     pub news_age: Option<Duration>,
+    /// On an admin, the time within which it has asked the stores for every copy that it can name, if it ever has.
+    pub scrub_age: Option<Duration>,
     /// Why writes are queued, or why news may be late.
     pub warnings: Vec<Warning>,
     /// The stores in use.

@@ -65,6 +65,7 @@ impl Space {
             written: state.chains.get(self.me).head.sequence,
             saved: self.vouched_part(state.chains.surely_saved()),
             news_age,
+            scrub_age: state.scrub_age(self.wall()),
             warnings: self.warnings(&state, news_age),
             stores: stores
                 .map(|store| StoreStatus {

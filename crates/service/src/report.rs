@@ -147,6 +147,7 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         moving: status.moving.map(describe::moving),
         is_compacting: space.is_compacting(),
         stores: stores.collect(),
+        scrub_age_s: status.scrub_age.map(|age| age.as_secs()),
         links: links(space),
         page: space.page().map(Text),
         vault: describe::vault(&status.vault, &roster),

@@ -1,5 +1,7 @@
 //! What lies behind the verdict on an open space.
 
+use std::time::Duration;
+
 use cranny_api::{
     Reason, Role, Stage, Text,
     links::{Link, Showing},
@@ -13,6 +15,8 @@ use crate::words::{self, count};
 
 const DELETIONS_HINT: &str =
     "Run `cranny deletions FOLDER --confirm` if you meant it, or `--undo`.";
+/// In seconds. A small space is asked for whole at each hourly look.
+const SCRUB_AGE_WORTH_TELLING: u64 = 2 * 3600;
 
 /// The fields for scripts. For a space that is not open each is null or an empty list, so that a script
 /// written for an open one runs on.
@@ -45,6 +49,7 @@ pub fn json(open: Option<&Details>) -> Value {
         ("held_deletions", value(&|it| json!(it.held_deletions))),
         ("held_overwrites", value(&|it| json!(it.held_overwrites))),
         ("compacting", value(&|it| json!(it.is_compacting))),
+        ("scrub_age_s", value(&|it| json!(it.scrub_age_s))),
         ("bytes_to_move", value(&|it| json!(it.moving.as_ref().map(|it| it.bytes_left)))),
         (
             "held_garbage",
@@ -199,6 +204,10 @@ pub fn background(it: &Details) -> Vec<String> {
         .stores
         .iter()
         .filter_map(|it| Some(format!("Store {}: {}.", it.url, it.trouble.as_ref()?)))));
+    lines.extend(it.scrub_age_s.filter(|age| *age >= SCRUB_AGE_WORTH_TELLING).map(|age| {
+        let age = words::span(Duration::from_secs(age));
+        format!("The stores were asked for every copy within the last {age}. `cranny check` reads them all now.")
+    }));
     lines.extend(cost_line(&it.stores));
     lines.extend(few(it.links.iter().map(link_line)));
     lines.extend(it.moving.iter().map(|moving| words::sentence(&moving.to_string())));

@@ -10,9 +10,12 @@
 //! | refilled | its "not found" counts for no quorum | `upkeep::refill` |
 //!
 //! A count shows nothing of a backup from after its last raise, nor to an admin that went back too. So
-//! each look also asks for the signs of what was deleted, and for what is new.
+//! each look also asks for the signs of what was deleted, for what is new, and for [some of all the
+//! rest](scrub).
 
 mod counts;
+mod old_names;
+pub(crate) mod scrub;
 mod sweep;
 mod way_in;
 mod word;
@@ -47,6 +50,9 @@ pub(crate) struct Restores {
     pub unfilled: BTreeSet<StoreId>,
     /// How often a store has gone back.
     pub total: u64,
+    /// It has a row of its own.
+    #[serde(skip)]
+    scrubs: scrub::Scrubs,
 }
 
 /// A sweep that is owed.
@@ -61,7 +67,8 @@ struct Sweep {
 
 impl Restores {
     pub fn load(db: &dyn Db) -> Result<Self> {
-        Ok(tables::get(db, &Table::Restores.key(()))?.unwrap_or_default())
+        let row: Self = tables::get(db, &Table::Restores.key(()))?.unwrap_or_default();
+        Ok(Self { scrubs: scrub::Scrubs::load(db)?, ..row })
     }
 }
 
@@ -234,7 +241,8 @@ impl Space {
     /// Finishes the sweeps and the deletions that were interrupted, as far as their stores answer.
     #[boxed]
     pub(crate) async fn resume_sweeps(&self) -> Result<()> {
-        if self.require_heirs().is_err() && self.with(State::is_acting_admin) {
+        let is_held = self.require_heirs().is_err() || self.with(State::is_removal_held);
+        if is_held && self.with(State::is_acting_admin) {
             // A removal waits for a disk, which may be back.
             for store in self.blank_stores() {
                 self.review_place(store).await.or_else(Error::unless_transient)?;

@@ -31,7 +31,7 @@ const TRIES: usize = 4;
 const BATCHES_AT_ONCE: usize = 4;
 
 /// Names by the store that they may lie on.
-pub(super) type Names = BTreeMap<StoreId, Vec<Object>>;
+pub(crate) type Names = BTreeMap<StoreId, Vec<Object>>;
 
 /// Whose names a batch is.
 #[derive(Clone, Copy)]
@@ -113,7 +113,7 @@ impl Space {
 
     /// A batch's names, with the members that had them.
     #[boxed]
-    async fn names_of(&self, batch: &Batch) -> Result<(Vec<Arc<UploadRow>>, Names)> {
+    pub(crate) async fn names_of(&self, batch: &Batch) -> Result<(Vec<Arc<UploadRow>>, Names)> {
         let (space, Batch { subject, epochs, .. }) = (self.clone(), batch.clone());
         let list = move || match subject {
             Subject::Logs(epoch) => {
@@ -241,7 +241,7 @@ impl Space {
 
     /// The names that their stores serve.
     #[boxed]
-    pub(super) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
+    pub(crate) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
         let holds = |space: Space, store, name| async move {
             space.reach.holds(store, name, Traffic::Move).await
         };

@@ -187,6 +187,9 @@ impl Space {
             owed.push((watch.key(), Some(watch.after_look(wall, last_age, sure_age))));
         }
         self.look_at_every_name(&whole, &[store], &[]).await?;
+        if !whole.is_empty() {
+            self.look_for_late_vault_puts(store).await?;
+        }
         self.update(|_, update| {
             for (key, watch) in owed {
                 match watch {

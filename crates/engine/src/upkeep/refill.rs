@@ -1,27 +1,23 @@
 //! Noticing objects that a store lacks, and filling it again.
 //!
 //! Its [count](crate::restores) vouches for what it had at the last look. So a look asks for the newest
-//! marker, for the [objects](super::witness) that are new, and for a few blobs, drawn anew.
+//! marker, for the [objects](super::witness) that are new, and for the next blobs of its [pass](crate::restores::scrub).
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DocPath, StoreId, document::BlobId, layout::Layout};
+use cranny_format::{DocPath, StoreId, document::BlobId, epoch::EpochId, layout::Layout};
 use futures::{StreamExt, TryStreamExt, future, stream};
-use rand::seq::{IteratorRandom, SliceRandom};
 
-use super::check::Scope;
+use super::{check::Scope, witness::Witness};
 use crate::{
     Error, Result, Space, Traffic, VersionRef,
     leased::shortfalls::Shortfall,
+    restores::scrub::{Budget, Stretch},
     state::{State, uploads},
     tables::{self, Table, UploadRow},
     tasks::try_concurrently,
 };
 
-/// How many blobs one look asks a store for.
-const SAMPLE: usize = 16;
-/// It stops at this size, since some stores send a whole blob to a client that has gone.
-const SAMPLE_BYTES: u64 = 3 << 20;
 const LOOKS_AT_ONCE: usize = 128;
 const BLOBS_AT_ONCE: usize = 16;
 /// Keeps the running admins from all refilling at once.
@@ -34,8 +30,7 @@ impl Space {
         if !self.may_refill(store) {
             return Ok(());
         }
-        let marker = self.top().stratum.key.marker().name;
-        let (mut records, latest, seen) = self.witnesses_on(store)?;
+        let (records, latest, seen) = self.witnesses_on(store)?;
         // That comes first, or a backup that came back between the two would never show.
         let is_counted = seen.is_some()
             && self
@@ -44,7 +39,8 @@ impl Space {
                 .map(|()| true)
                 .or_else(Error::unless_transient)?;
         let seen = seen.filter(|_| is_counted);
-        let mut blobs = self.draw_blobs()?;
+        let stretch = self.next_stretch(store, Budget::USUAL)?;
+        let mut blobs = stretch.common.clone();
         blobs.retain(|blob| !latest.young.contains(&blob.upload));
         for blob in latest.blobs {
             let row = tables::get::<UploadRow>(&*self.db, &Table::Upload.key(blob.upload))?;
@@ -53,6 +49,45 @@ impl Space {
                 blobs.push(blob);
             }
         }
+        let (top, is_whole) = (self.top().id(), self.serves_all(store, blobs, records).await?);
+        if let Some(seen) = seen.filter(|_| is_whole) {
+            self.note_seen(store, &seen)?;
+        }
+        let mut goes_on = self.end_stretch(store, stretch, top).await? && is_whole;
+        for _ in 0..Budget::OVERDUE_STRETCHES {
+            if !goes_on || !self.is_scrub_overdue(store) {
+                break;
+            }
+            let (top, stretch) = (self.top().id(), self.next_stretch(store, Budget::OVERDUE)?);
+            let is_whole = self.serves_all(store, stretch.common.clone(), Vec::new()).await?;
+            goes_on = self.end_stretch(store, stretch, top).await? && is_whole;
+        }
+        Ok(())
+    }
+
+    /// Asks for a stretch's vaulted blobs, and moves the cursor past it. Returns false instead if a move may have had
+    /// some passed over since `top` was the newest epoch.
+    async fn end_stretch(&self, store: StoreId, stretch: Stretch, top: EpochId) -> Result<bool> {
+        let Some(lost) = self.mend_vaulted_on(store, &stretch.vaulted).await? else {
+            return Ok(false);
+        };
+        if !lost.is_empty() {
+            self.note_damage(&lost)?;
+        }
+        if self.top().id() != top || self.with(State::owes_move) {
+            return Ok(false);
+        }
+        self.note_scrubbed(store, &stretch).map(|()| true)
+    }
+
+    /// Whether a store has the newest marker and all of these. If not, notes that it is to be refilled.
+    async fn serves_all(
+        &self,
+        store: StoreId,
+        mut blobs: Vec<BlobId>,
+        mut records: Vec<Witness>,
+    ) -> Result<bool> {
+        let marker = self.top().stratum.key.marker().name;
         for is_last_look in [false, true] {
             blobs = self.short_on(store, blobs.into_iter().map(Ok), true).await?;
             records = self.lacking_on(store, records).await?;
@@ -60,7 +95,7 @@ impl Space {
                 && self.reach.holds(store, marker, Traffic::Move).await?
                 && (records.is_empty() || is_last_look && self.doubt_new_entries(&records)?)
             {
-                return seen.map_or(Ok(()), |seen| self.note_seen(store, &seen));
+                return Ok(true);
             }
             if !is_last_look {
                 // The answer may be stale, a copy on its way, or the blob freed.
@@ -71,7 +106,7 @@ impl Space {
             }
         }
         self.reach.rare("a wiped store was refilled");
-        self.note_shortfalls([Shortfall::Store(store)])
+        self.note_shortfalls([Shortfall::Store(store)]).map(|()| false)
     }
 
     /// Puts back a store's records, and notes each blob that it lacks. Returns whether that is all done.
@@ -194,18 +229,6 @@ impl Space {
     fn may_refill(&self, store: StoreId) -> bool {
         self.top().stratum.stores.contains(&store)
             && self.with(|state| state.is_acting_admin() && !state.is_abandoned())
-    }
-
-    fn draw_blobs(&self) -> Result<Vec<BlobId>> {
-        let rng = &mut self.rng();
-        let mut drawn = self.expected_blobs().sample(rng, SAMPLE);
-        drawn.shuffle(rng);
-        let (mut blobs, mut bytes) = (Vec::new(), 0);
-        while let Some(blob) = drawn.pop().transpose()?.filter(|_| bytes < SAMPLE_BYTES) {
-            bytes += self.upload_row(blob.upload)?.blob_size(blob.index).unwrap_or(0);
-            blobs.push(blob);
-        }
-        Ok(blobs)
     }
 
     /// The blobs that the stores should hold.

@@ -84,6 +84,7 @@ impl Space {
         });
         let owed = self.with(State::cuts_owed);
         try_concurrently(STORES_AT_ONCE, sweeps).await?;
+        self.look_for_old_names().await?;
         self.tell_of_places(State::untold_of_markers).await?;
         let planned = self.planned_stores();
         self.remove_late_twins().await.or_else(Error::unless_transient)?;
@@ -186,7 +187,8 @@ impl Space {
             let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
             let (drives, others): (Vec<_>, Vec<_>) =
                 all.into_iter().partition(|store| self.reach.is_content_only(*store));
-            if is_admin && self.now() >= due {
+            let is_hourly = is_admin && self.now() >= due;
+            if is_hourly {
                 stores.extend(&others);
                 (due, swept_at) = (self.now() + WATCH_PAUSE, self.now());
             }
@@ -243,6 +245,9 @@ impl Space {
             let _ = self.look_at_sampled_epochs().await;
             let looks = late.into_iter().map(|store| self.look_for_latecomers(store));
             concurrently(STORES_AT_ONCE, looks).await;
+            if is_hourly {
+                self.look_for_old_names().await?;
+            }
         }
     }
 

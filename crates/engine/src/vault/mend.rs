@@ -6,14 +6,15 @@ use cranny_format::{StoreId, content_only::Size, document::BlobId, encode, manif
 
 use super::{
     custody::{Kept, Part},
-    places::{Item, KEYS_CHANGED, is_batch_full},
+    places::{BLOBS_AT_ONCE, Item, KEYS_CHANGED, is_batch_full},
     shelve::Passes,
 };
 use crate::{
-    Batch, Check, Result, Space,
+    Batch, Check, Result, Space, Traffic,
     blobs::{Ground, LOOKS},
     state::{State, uploads, uploads::UploadRow},
     tables,
+    tasks::try_concurrently,
 };
 
 const INSPECTION_PAUSE: Duration = Duration::from_secs(300);
@@ -48,7 +49,8 @@ impl Space {
             if !depleted.is_empty() && is_swept && self.with(|state| state.is_recalled(vault.id)) {
                 self.reach.rare("a store was refilled with vaulted blobs");
                 self.spread_ledgers(&vault).await?;
-                let (check, lost) = self.check_vault(&vault, Some(&depleted), true).await?;
+                let is_due = |_, store| depleted.contains(&store);
+                let (check, lost) = self.check_vault(&vault, &is_due, true).await?;
                 if check.unchecked == 0 && check.repaired + lost.len() as u64 >= check.bad_copies {
                     self.edit_held(vault.id, |held| held.depleted = &held.depleted - &depleted)?;
                 }
@@ -162,7 +164,7 @@ impl Space {
             if repair && self.with(|state| state.is_vault_open(vault.id)) {
                 let _ = self.spread_ledgers(vault).await;
             }
-            let (one, missing) = self.check_vault(vault, None, repair).await?;
+            let (one, missing) = self.check_vault(vault, &|_, _| true, repair).await?;
             check.add(one);
             lost.extend(missing);
         }
@@ -175,11 +177,58 @@ impl Space {
         Ok((check, lost))
     }
 
-    /// Checks the blobs that belong on some stores, or on any. Returns those that stay lost.
+    /// Asks a store for its pieces of these vaulted blobs, and mends those that it lacks. Returns the blobs that
+    /// stay lost, or nothing if a recall may be moving some.
+    #[boxed]
+    pub(crate) async fn mend_vaulted_on(
+        &self,
+        store: StoreId,
+        blobs: &[BlobId],
+    ) -> Result<Option<BTreeSet<BlobId>>> {
+        let (items, mut lost) = (self.items(blobs.iter().copied())?, BTreeSet::new());
+        for vault in self.with(State::live_kept_vaults).iter().filter(|_| !items.is_empty()) {
+            if !self.with(|state| state.is_recalled(vault.id)) {
+                return Ok(None);
+            }
+            let looks = items.iter().map(|item| self.lacks_vaulted(store, vault, item));
+            let short = try_concurrently(BLOBS_AT_ONCE, Vec::from_iter(looks)).await?;
+            let short = BTreeSet::from_iter(short.into_iter().flatten());
+            if !short.is_empty() {
+                self.reach.rare("a store lacked a vaulted blob");
+                lost.extend(self.check_vault(vault, &|it, _| short.contains(&it), true).await?.1);
+            }
+        }
+        Ok(Some(lost))
+    }
+
+    /// Returns a blob if it belongs on a store, which serves none of its places, and that is not known already.
+    async fn lacks_vaulted(
+        &self,
+        store: StoreId,
+        vault: &Kept,
+        (row, blob): &Item,
+    ) -> Result<Option<BlobId>> {
+        let is_in_hand = self.held(vault.id, |held| held.depleted.contains(&store))
+            || tables::any(&*self.db, &Part::Short.key((vault.id, *blob)))?
+            || self.is_lost(*blob)?;
+        let mut lacking = None;
+        for epoch in self.with(|state| state.shelves(vault.id, row, *blob)) {
+            let layout = self.vault_layout(vault, epoch, *blob);
+            if !is_in_hand && layout.stores.iter().take(layout.scheme.kept).any(|it| *it == store) {
+                if self.reach.holds(store, layout.name(), Traffic::Move).await? {
+                    return Ok(None);
+                }
+                lacking = Some(*blob);
+            }
+        }
+        Ok(lacking)
+    }
+
+    /// Checks each blob that is wanted on one of the stores where it may lie. Returns those that stay lost.
     async fn check_vault(
         &self,
         vault: &Kept,
-        stores: Option<&BTreeSet<StoreId>>,
+        is_wanted: &(dyn Fn(BlobId, StoreId) -> bool + Sync),
         repair: bool,
     ) -> Result<(Check, BTreeSet<BlobId>)> {
         let (mut check, mut doubted, mut after) = (Check::default(), Vec::new(), None);
@@ -190,8 +239,7 @@ impl Space {
                 let shelves = self.with(|state| state.shelves(vault.id, row, *blob));
                 let mut sites =
                     shelves.into_iter().flat_map(|it| self.vault_sites(vault, it, *blob));
-                row.is_kept(blob.index)
-                    && sites.any(|it| stores.is_none_or(|all| all.contains(&it.0)))
+                row.is_kept(blob.index) && sites.any(|(store, _)| is_wanted(*blob, store))
             };
             let items = Vec::from_iter(all.filter(is_due));
             for (blob, one, is_lost) in self.check_each_vaulted(vault, &items, repair).await? {

@@ -13,6 +13,7 @@
 //! | `surplus` | deleting what an unfinished vaulting has left |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
 //! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
+//! | `latecomers` | noticing a put that has landed at a place which was given up |
 //! | `rescue` | keeping the only copy from that sweep, and from a move |
 //! | `places`, `custody` | a blob's objects on the stores; what a lender's disk holds |
 //! | `report` | what the user is told |
@@ -24,6 +25,7 @@ mod appoint;
 mod borrow;
 mod custody;
 mod empty;
+mod latecomers;
 mod ledger;
 mod lend;
 mod markers;

@@ -3,13 +3,13 @@
 //! Only a lender can sweep it. A lender looks at its counts before each word, so any other device that
 //! finds such a store goes only by the words of later epochs (I8).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
     StoreId, VaultId,
     epoch::{EpochId, StoreState},
     manifest::Fact,
-    vault::{LoanState, Recall},
+    vault::{Loan, LoanState, Recall},
 };
 use cranny_protocol::vault::Vault;
 
@@ -21,7 +21,7 @@ use super::{
 use crate::{
     Error, Result, Space,
     restores::Search,
-    state::{State, vaults::AwaitsWords},
+    state::{State, uploads::UploadRow, vaults::AwaitsWords},
     tasks::Next,
 };
 
@@ -194,39 +194,52 @@ impl Space {
 
     /// Deletes the places of the loans that were taken back, and the answers that named them.
     async fn sweep_loans(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
-        let (mut recalled, mut answers) = (Vacancies::new(), BTreeSet::new());
-        for state in [LoanState::Withdrawn, LoanState::Returned] {
-            for loan in self.loans(vault.id, state, ())? {
-                let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
-                let places = loan.places.into_iter().filter(is_known);
-                recalled.entry(loan.blob).or_default().extend(places);
-                if !self.with(|state| state.authority.roster().is_in(loan.borrower)) {
-                    answers.extend(stores.iter().map(|store| (*store, loan.answer)));
-                }
-            }
-        }
-        let places = self.sweep_places(vault, recalled, stores);
-        tokio::try_join!(biased; self.destroy(vault, answers), places).map(drop)
+        let mut loans = self.recalled_loans(vault)?;
+        self.with(|state| loans.retain(|loan| !state.authority.roster().is_in(loan.borrower)));
+        let answers = loans.iter().flat_map(|loan| stores.iter().map(|it| (*it, loan.answer)));
+        let places = self.sweep_places(vault, self.recalled_places(vault)?, stores);
+        tokio::try_join!(biased; self.destroy(vault, answers.collect()), places).map(drop)
     }
 
-    /// Deletes the places that an emptying has passed, and those of the epochs whose stores were left.
+    fn recalled_loans(&self, vault: &Kept) -> Result<Vec<Loan>> {
+        let mut loans = self.loans(vault.id, LoanState::Withdrawn, ())?;
+        loans.extend(self.loans(vault.id, LoanState::Returned, ())?);
+        Ok(loans)
+    }
+
+    /// The places of the loans that were taken back.
+    pub(super) fn recalled_places(&self, vault: &Kept) -> Result<Vacancies> {
+        let mut recalled = Vacancies::new();
+        for loan in self.recalled_loans(vault)? {
+            let is_known = |it: &_| self.with(|state| state.epochs.strata.contains_key(it));
+            recalled.entry(loan.blob).or_default().extend(loan.places.into_iter().filter(is_known));
+        }
+        Ok(recalled)
+    }
+
+    /// Deletes every one of [`Self::passed_places`].
     async fn sweep_shelves(&self, vault: &Kept, stores: &[StoreId]) -> Result<()> {
-        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
-        let (emptied_to, mut after) = (self.held(vault.id, |held| held.emptied_to), None);
+        let mut after = None;
         while let rows @ [.., last] = &self.next_rows(vault, after)?[..] {
-            let mut doomed = Vacancies::new();
-            for (row, blob) in rows.iter().flat_map(|row| row.blobs().map(move |it| (row, it))) {
-                let is_passed = is_emptied || Some(row.id) <= emptied_to;
-                let mut places = row.vaulting.places(vault.id, blob.index);
-                self.with(|state| {
-                    places.retain(|it| state.epochs.strata.contains_key(it));
-                    places.retain(|it| is_passed || !state.is_shelf_in_use(vault.id, *it));
-                });
-                doomed.extend((!places.is_empty()).then(|| (blob, places.into_iter().collect())));
-            }
-            self.sweep_places(vault, doomed, stores).await?;
+            self.sweep_places(vault, self.passed_places(vault, rows), stores).await?;
             after = Some(last.id);
         }
         Ok(())
+    }
+
+    /// The places of these uploads that an emptying has passed, and those of the epochs whose stores were left.
+    pub(super) fn passed_places(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Vacancies {
+        let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
+        let (emptied_to, mut passed) = (self.held(vault.id, |it| it.emptied_to), Vacancies::new());
+        for (row, blob) in rows.iter().flat_map(|row| row.blobs().map(move |it| (row, it))) {
+            let is_passed = is_emptied || Some(row.id) <= emptied_to;
+            let mut places = row.vaulting.places(vault.id, blob.index);
+            self.with(|state| {
+                places.retain(|it| state.epochs.strata.contains_key(it));
+                places.retain(|it| is_passed || !state.is_shelf_in_use(vault.id, *it));
+            });
+            passed.extend((!places.is_empty()).then(|| (blob, places.into_iter().collect())));
+        }
+        passed
     }
 }

@@ -162,3 +162,24 @@ fn a_copy_that_a_full_store_refused_in_a_recall_is_made_later() {
         assert_eq!(check.bad_copies, 0);
     });
 }
+
+#[test]
+fn a_lenders_put_that_lands_after_the_recall_is_deleted() {
+    play(setup(), async |cluster| {
+        let (lender, [stolen]) = library(cluster, [ReadOnly]).await;
+        stolen.borrow(&[HOARD]).await;
+        let place = *borrowed(cluster, &stolen).await.first().unwrap();
+        cluster.store(0).poke(place, None);
+        cluster.world().sleep(STALENESS).await;
+        let late = on(cluster, Action::Late, (&lender, Verb::Put), named([place]));
+        repair(&lender).await;
+        revoke(&lender, &stolen).await;
+        late.release();
+        cluster.world().sleep(secs(60)).await;
+        assert!(is_stored(cluster, place));
+        cluster.world().sleep(secs(20 * 60)).await;
+        assert!(!is_stored(cluster, place));
+        assert_eq!(lender.stage(&stolen), Some(Stage::Done));
+        reads_all(&lender).await;
+    });
+}
