@@ -140,11 +140,8 @@ impl State {
             chain.records().rev().take_while(|it| !matches!(it.change, Change::Close(_)));
         let rotations = last_close.filter_map(|record| record.change.rotation());
         let mut named = rotations.flat_map(|it| it.revoke.keys().chain(it.roles.keys()));
-        let roles = self.epochs.strata.values().flat_map(|stratum| &stratum.roles);
-        let roles = roles.chain(self.roster.devices.iter().map(|(id, it)| (id, &it.first_role)));
-        let admins = roles.filter_map(|(id, role)| (*role >= Role::Admin).then_some(*id));
-        let removed = BTreeSet::from_iter(admins.filter(|id| !chain.roster().may_sign(*id)));
-        let removes_admin = named.any(|id| removed.contains(id));
+        let removes_admin =
+            named.any(|id| self.ever_was(*id, Role::Admin) && !chain.roster().may_sign(*id));
         removes_admin.then(|| &chain.roster().open_epochs() - &[top.id()].into())
     }
 
