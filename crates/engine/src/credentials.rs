@@ -59,6 +59,8 @@ pub(crate) struct CredentialTests {
     pub unused_due: Mutex<BTreeMap<StoreId, Due>>,
     /// The same for each credential of a store whose first trial on a neighbour was left open.
     neighbours_due: Mutex<BTreeMap<(StoreId, String), Due>>,
+    /// It is held while the state is read, and never taken under the state's lock.
+    untried: Mutex<Option<neighbours::Untried>>,
     /// Credentials that are out of use and were seen to lack a power on a store, and in which epoch.
     pub harmless: Mutex<BTreeSet<(EpochId, StoreId, Power, String)>>,
 }
@@ -332,6 +334,13 @@ impl State {
 }
 
 impl Space {
+    /// The stores that pass a test. A duty that looks at every wake-up copies no others.
+    pub(crate) fn stores_where(&self, test: impl Fn(&State, &StoreSpec) -> bool) -> Vec<StoreSpec> {
+        self.with(|state| {
+            state.standing.stores.values().filter(|it| test(state, it)).cloned().collect()
+        })
+    }
+
     /// The credentials whose cancellation a device's revocation waits for, most pressing first.
     pub fn outstanding_credentials(&self, device: DeviceId) -> Vec<Outstanding> {
         self.with(|state| state.outstanding_credentials(&state.revoked_with(device)))

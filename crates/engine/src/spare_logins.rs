@@ -111,8 +111,8 @@ impl Space {
     }
 
     pub(crate) fn spares_on_active_stores(&self) -> Vec<Spare> {
-        let mut stores = self.stores();
-        stores.retain(|it| it.state == StoreState::Active);
+        let has_logins = !self.reach.env.held_logins().is_empty();
+        let stores = self.stores_where(|_, it| has_logins && it.state == StoreState::Active);
         self.reach.env.spare_logins(&stores)
     }
 
@@ -151,10 +151,11 @@ impl Space {
 
     /// A joiner cannot tell which of its logins the space has too.
     fn shared_logins_in_doubt(&self) -> Vec<Note> {
-        let doubts = self.stores().into_iter().flat_map(|store| {
-            self.with(|state| Vec::from_iter(state.untried_logins(self.me, store.id)))
+        let tags = self.with(|state| {
+            let stores = state.standing.stores.keys();
+            let doubts = stores.flat_map(|store| state.untried_logins(self.me, *store));
+            BTreeSet::from_iter(doubts.map(|(tag, _)| tag))
         });
-        let tags = BTreeSet::from_iter(doubts.map(|(tag, _)| tag));
         if tags.is_empty() {
             return Vec::new();
         }
@@ -170,8 +171,8 @@ impl Space {
     /// Two spaces take up a new login one after the other, and meanwhile it is a spare one in the second.
     /// Its device then shows which it was, and an admin checks that, since a thief could say the same.
     pub(crate) fn note_spares_now_shared(&self) -> Result<()> {
-        let has_spares = |store| self.with(|state| state.spares(self.me, store).next().is_some());
-        if self.stores().iter().any(|store| has_spares(store.id)) {
+        if !self.stores_where(|state, it| state.spares(self.me, it.id).next().is_some()).is_empty()
+        {
             for login in self.shared_logins() {
                 let salt = self.salt_of(&login);
                 let spare = (seal(salt, &login.credential), None);

@@ -1,7 +1,10 @@
 //! One credential often opens several stores of its server. So it is tried on each of the space's that is
 //! there, and not only on the one that it was given for.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_format::{
     StoreId,
@@ -12,16 +15,22 @@ use futures::future::join_all;
 use super::holders::{OPEN_TRIAL_PAUSE, RETRIAL_PATIENCE};
 use crate::{Error, Power, Result, Space, own_logins::Finding, state::State, suits_cards};
 
+/// The logins that still await a first trial on a neighbour. Finding them takes a look at each pair of stores,
+/// so that is done only when the stores have changed, or a finding has been withdrawn.
+pub(super) struct Untried {
+    among: BTreeMap<StoreId, StoreSpec>,
+    for_card: bool,
+    logins: Vec<StoreSpec>,
+}
+
 impl Space {
     /// The space's other stores in use on a store's server.
     fn neighbours(&self, store: &StoreSpec) -> Vec<StoreSpec> {
-        let mut stores = self.stores();
-        stores.retain(|it| {
+        self.stores_where(|_, it| {
             it.id != store.id
                 && it.state == StoreState::Active
                 && self.reach.env.connector.share_logins(it, store)
-        });
-        stores
+        })
     }
 
     fn is_untried_on(&self, store: &StoreSpec, neighbour: &StoreSpec) -> bool {
@@ -35,24 +44,53 @@ impl Space {
         self.neighbours(store).iter().any(|it| self.is_untried_on(store, it))
     }
 
-    /// Gives the credentials that a link or a card could hold their first trial on each neighbour, so that
-    /// a later outage holds neither up. Says when to try again those that are left open.
-    #[boxed]
-    pub(crate) async fn try_new_neighbours(&self, for_card: bool) -> Result<Option<Duration>> {
+    fn awaits_trial(&self, login: &StoreSpec) -> bool {
+        self.has_untried_neighbour(login)
+            && self.has_found(Finding::OpensNeighbour, login) != Ok(true)
+    }
+
+    /// The credentials that a link, and a card if there is one, could hold.
+    fn logins_to_give(&self, for_card: bool) -> Vec<StoreSpec> {
         let mut logins = self.stores();
         logins.retain(|it| match it.state {
             StoreState::Destroyed => false,
             state => for_card || state == StoreState::Active && !it.content_only,
         });
-        if for_card {
-            logins.extend(Vec::from_iter(logins.iter().filter_map(|it| self.own_login(it.id))));
-        }
-        let is_open = |it: &StoreSpec| {
-            self.has_untried_neighbour(it)
-                && self.has_found(Finding::OpensNeighbour, it) != Ok(true)
-        };
+        let own = logins.iter().filter(|_| for_card).filter_map(|it| self.own_login(it.id));
         // What is recorded of a store's shared credential says nothing of an own login.
-        logins.retain(|it| (suits_cards(it) || !self.stores().contains(it)) && is_open(it));
+        let own = Vec::from_iter(own);
+        logins.retain(suits_cards);
+        [logins, own].concat()
+    }
+
+    fn untried_logins(&self, for_card: bool) -> Vec<StoreSpec> {
+        let mut slot = self.credential_tests.untried.lock();
+        let is_current = |it: &Untried| {
+            it.for_card == for_card && self.with(|state| state.standing.stores == it.among)
+        };
+        let mut untried = slot.take().filter(is_current).unwrap_or_else(|| Untried {
+            among: self.with(|state| state.standing.stores.clone()),
+            for_card,
+            logins: self.logins_to_give(for_card),
+        });
+        untried.logins.retain(|it| self.awaits_trial(it));
+        slot.insert(untried).logins.clone()
+    }
+
+    /// Withdraws a finding about neighbours, which can leave a login untried again.
+    fn withdraw_finding(&self, finding: Finding, login: &StoreSpec) -> Result<()> {
+        if self.has_found(finding, login)? {
+            self.forget_finding(finding, login)?;
+            *self.credential_tests.untried.lock() = None;
+        }
+        Ok(())
+    }
+
+    /// Gives the credentials that a link or a card could hold their first trial on each neighbour, so that
+    /// a later outage holds neither up. Says when to try again those that are left open.
+    #[boxed]
+    pub(crate) async fn try_new_neighbours(&self, for_card: bool) -> Result<Option<Duration>> {
+        let logins = self.untried_logins(for_card);
         let (due, epoch) = (&self.credential_tests.neighbours_due, self.top().id());
         let trials = logins.iter().map(async |login| {
             let key = (login.id, login.credential.clone());
@@ -67,13 +105,13 @@ impl Space {
             }
             self.try_briefly(login).await?;
             due.lock().insert(key, (epoch, self.now() + OPEN_TRIAL_PAUSE));
-            if !is_open(login) {
+            if !self.awaits_trial(login) {
                 self.reach.wake_duties();
             }
             Ok(())
         });
         join_all(trials).await.into_iter().collect::<Result<()>>()?;
-        Ok(logins.iter().any(is_open).then_some(OPEN_TRIAL_PAUSE))
+        Ok(logins.iter().any(|it| self.awaits_trial(it)).then_some(OPEN_TRIAL_PAUSE))
     }
 
     /// Whether a store's credential can list or undelete on one of its neighbours. `None` if that rests on
@@ -96,7 +134,7 @@ impl Space {
             let opens = self.allows(&there, Power::List).await?
                 || self.allows(&there, Power::Undelete).await?;
             match opens {
-                true => self.forget_finding(Finding::Harmless, &there)?,
+                true => self.withdraw_finding(Finding::Harmless, &there)?,
                 false => self.record_finding(Finding::Harmless, &there)?,
             }
             Result::Ok(Some(opens))
@@ -113,7 +151,7 @@ impl Space {
     pub(super) async fn opens_a_neighbour(&self, store: &StoreSpec) -> Result<bool> {
         match self.try_neighbours(store).await? {
             Some(true) => self.record_finding(Finding::OpensNeighbour, store)?,
-            Some(false) => self.forget_finding(Finding::OpensNeighbour, store)?,
+            Some(false) => self.withdraw_finding(Finding::OpensNeighbour, store)?,
             None => {}
         }
         self.has_found(Finding::OpensNeighbour, store)

@@ -139,6 +139,9 @@ pub(crate) fn must_move(old: &Stratum, new: &Stratum) -> bool {
 
 /// The part of [`must_move`] that the stores alone decide.
 pub(crate) fn must_leave(old: &Stratum, new: &Stratum) -> bool {
+    if (&old.stores, &old.content_only) == (&new.stores, &new.content_only) {
+        return false;
+    }
     Size::ALL.into_iter().any(|size| {
         let (old, new) = (old.stores_for(size), new.stores_for(size));
         old.iter().any(|store| !new.contains(store)) || old.len() < new.len().min(COPIES.kept)
