@@ -9,6 +9,7 @@ import time
 import rig
 from folders import put, use_program
 from mounts import agree, mounted, need_fuse, restart, shown
+from releases import everyone_on
 from rig import CONTROL, expect, wait_until
 from world import World
 
@@ -16,13 +17,9 @@ from world import World
 @rig.bar
 def check() -> str:
     need_fuse()
-    with World(1) as world:
+    with World(1) as world, everyone_on(rig.program("cranny") if CONTROL else rig.need("cranny-0.3.0")):
         ana = world.found("ana", 0)
         with mounted(world, ana) as (ben, place):
-            if not CONTROL:
-                use_program(ben, rig.need("cranny-0.3.0"))
-            restart(ben, place)
-
             put(ben, "story", b"\0first")
             agree(ben, place, ana)
             draft = os.open(place / "story", os.O_WRONLY | os.O_SYNC)

@@ -17,7 +17,6 @@ from world import World
 def check() -> str:
     with World(1) as world:
         (ana, ben, _), [store] = old_space(world, rig.need("cranny-0.3.0"), "ana", "ben", "stolen"), world.stores
-        install(ana)
         before = set(store.disk())
         saved = save_photos(ben, 1)
         ben.do("evict", ben.folder)
@@ -39,7 +38,7 @@ def check() -> str:
             return 0
 
         store.retry_after = go_back
-        install(ben)
+        install(ana, ben)
         ben.start()
         rig.wait_until(lambda: not due and old not in blobs(store), 60, "setting up: the old name stays")
         for device in (ben, ana):

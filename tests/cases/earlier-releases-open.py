@@ -3,8 +3,8 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from releases import last_release
-from rig import REVOKED, Device, Rig, bar, expect, release
+from releases import FORMAT, last_release
+from rig import REVOKED, Device, Rig, bar, expect, need, release
 
 
 def holds(device: Device, files: dict[str, bytes], when: str) -> None:
@@ -97,7 +97,7 @@ def opens(old: str) -> str:
         )
         straggle("straggler-2.txt")
         admin.do("upgrade", admin.folder)
-        expect(admin.field("format", "status") == 3, "the space is not upgraded")
+        expect(admin.field("format", "status") == FORMAT, "the space is not upgraded")
         straggle("straggler-3.txt")
         link_opens("later-guest")
         newcomer = rig.join(admin, "newcomer")
@@ -117,7 +117,7 @@ def opens(old: str) -> str:
 
 @bar
 def check() -> str:
-    programs = [release(1), release(2), last_release()]
+    programs = [release(1), release(2), last_release(), need("cranny-0.3.0"), release(3)]
     with ThreadPoolExecutor() as pool:
         outcomes = dict(zip(map(os.path.basename, programs), pool.map(opens, programs), strict=True))
     return f"devices, history, link, revocations and kit all work; the old programs' later writes: {outcomes}"

@@ -1,7 +1,7 @@
 """A space that 0.2.0 founded stays in format 2. Its devices run 0.3.0, which records a film's interrupted upload as empty,
 moves past those blobs, and calls a revocation done. Ana (the admin) and Ben then update, and take the changelog's three steps.
 
-Right: no updated device says `done` while the laptop's live keys fetch anything. CONTROL=1 runs `cranny upgrade` too.
+Right: no updated device says `done` while the laptop's live keys fetch anything. CONTROL=1 changes nothing.
 """
 
 import os
@@ -44,8 +44,6 @@ def check() -> str:
 
         everyone_runs(rig.program("cranny"))
         assert thief.crack(laptop.home, "--keys", keys)["gains"], "setting up: the earlier release has left nothing"
-        if rig.CONTROL:
-            ana.do("upgrade", ana.folder)
         ana.do("sync")
         ben.do("sync")
         ana.do("check", ana.folder)

@@ -1,12 +1,11 @@
 """A login that can list was taken for one space, and serves a later space on the same store. No revocation there waits for it.
 
-The space also has a device of the last release, which must go on reading the laptop's changes.
 
 Right: `done` waits until the admin confirms the cancellation, and every device then agrees. CONTROL=1 leaves out the login.
 """
 
 from hosted import nginx, pair
-from rig import CONTROL, Device, Rig, bar, expect, program, release
+from rig import CONTROL, Rig, bar, expect
 from servers import ENV
 
 DAV = """root data; auth_basic store; auth_basic_user_file users; dav_methods PUT DELETE MKCOL; autoindex on;
@@ -28,28 +27,17 @@ def check() -> str:
             laptop.do("store", "login", url)
 
         phone = rig.device("phone")
-        rig.cranny = release(2)
-        office, old = rig.device("office"), rig.device("old")
-        rig.cranny = program("cranny")
-        office.env, phone.env, old.env = login("narrow"), ENV, ENV
-
-        def as_last_release(device: Device, *args: str) -> None:
-            rig.cranny = release(2)
-            device.do(*args)
-            rig.cranny = program("cranny")
-
-        as_last_release(office, "create", str(office.folder), "--store", url, "--staleness", "0s")
-        invites = [office.field("invite", "invite", office.folder) for _ in range(3)]
+        office = rig.device("office")
+        office.env, phone.env = login("narrow"), ENV
+        office.do("create", office.folder, "--store", url, "--staleness", "0s")
+        invites = [office.field("invite", "invite", office.folder) for _ in range(2)]
         laptop.folder = laptop.folder.with_name("second")
         office.start()
         laptop.do("join", invites[0], laptop.folder)
         phone.do("join", invites[1], phone.folder)
-        as_last_release(old, "join", invites[2], str(old.folder))
         office.stop()
         laptop.write("story.txt", b"a story")
         laptop.do("sync")
-        as_last_release(old, "sync")
-        expect(old.tree() == {"story.txt": b"a story"}, f"the last release has {old.tree()}")
 
         def is_done(patience: str) -> bool:
             _, lines = office.attempt("revoke", "laptop", "--since", "now", "--timeout", patience)

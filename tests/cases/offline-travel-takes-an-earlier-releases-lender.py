@@ -3,22 +3,22 @@
 Right: only `--force` goes ahead. CONTROL=1 syncs first.
 """
 
-from folders import found, settle, use_program
-from rig import CONTROL, bar, expect, need, program
+from folders import found, settle
+from releases import everyone_on
+from rig import CONTROL, bar, expect, need
 from world import World
 
 
 @bar
 def check() -> str:
     with World(1) as world:
-        ana, desk = found(world, "ana", world.stores), world.device("desk")
-        use_program(desk, need("cranny-0.3.0"))
-        ana.start()
-        desk.do("join", ana.do("invite", ana.folder, "--admin")[0]["invite"], desk.folder)
-        (world.root / "kit").write_text(world.kit)
-        desk.do("lender", "on", desk.folder, "--kit-file", world.root / "kit")
-        settle(desk)
-        use_program(desk, program("cranny"))
+        with everyone_on(need("cranny-0.3.0")):
+            ana, desk = found(world, "ana", world.stores), world.device("desk")
+            ana.start()
+            desk.do("join", ana.do("invite", ana.folder, "--admin")[0]["invite"], desk.folder)
+            (world.root / "kit").write_text(world.kit)
+            desk.do("lender", "on", desk.folder, "--kit-file", world.root / "kit")
+            settle(desk)
         if CONTROL:
             settle(desk)
         desk.disconnect()

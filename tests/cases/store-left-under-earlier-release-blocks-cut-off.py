@@ -2,11 +2,12 @@
 
 Every device syncs with this program, and then the admin, as docs/stores.md asks before a removed store is switched off.
 
-Right: nothing waits for the store after that. CONTROL=1 has the laptop upgrade before the removal.
+Right: nothing waits for the store after that. CONTROL=1 updates both before the removal.
 """
 
 from folders import settle, stop, use_program
-from rig import CONTROL, bar, expect, program, release
+from releases import install
+from rig import CONTROL, bar, expect, release
 from world import Device, World
 
 
@@ -22,11 +23,11 @@ def check() -> str:
         ana.start()
         laptop.do("join", invite, laptop.folder)
         stop(ana)
-        use_program(ana, program("cranny"))
-        use_program(laptop, program("cranny") if CONTROL else release(2))
+        if CONTROL:
+            install(ana, laptop)
         ana.do("store", "remove", ana.folder, leaves.url, timeout=120)
         settle(laptop, ana)
-        use_program(laptop, program("cranny"))
+        install(ana, laptop)
         settle(laptop, ana)
         leaves.fail("reset")
         state = ana.attempt("revoke", laptop.name, "--since", "now", timeout=45)[1][-1].get("state")

@@ -7,7 +7,7 @@ Right: the second `travel` finishes. Until then it must name `--offline`, and th
 import shutil
 
 from folders import found, join, settle, use_program
-from releases import install
+from releases import everyone_on, install
 from rig import CONTROL, bar, expect, need, wait_until
 from world import Device, World, thread
 
@@ -15,9 +15,10 @@ from world import Device, World, thread
 @bar
 def check() -> str:
     with World(2) as world:
-        ana, thief = found(world, "ana", world.stores), Device(world, "thief")
-        laptop = join(world, ana, "laptop")
-        settle(ana, laptop)
+        with everyone_on(need("cranny-0.3.0")):
+            ana, thief = found(world, "ana", world.stores), Device(world, "thief")
+            laptop = join(world, ana, "laptop")
+            settle(ana, laptop)
         thief.crack(shutil.copytree(laptop.home, world.root / "backup", ignore=shutil.ignore_patterns("socket")), "--keys-only")
         served = [it for it in world.requests if (it.who, it.status) == ("thief", 200)]
         last, deleted = {next(it.name for it in served if it.store == store.index) for store in world.stores}, set[str]()

@@ -1,4 +1,4 @@
-"""A store is removed in format 2, and then its disk is not mounted. A laptop that has a share there leaves with `travel`, once without
+"""A store is removed by release 0.2.0, and then its disk is not mounted. A laptop that has a share there leaves with `travel`, once without
 a `sync` before it and once with one.
 
 Right: `travel` fails, or a backup opens nothing once the disk is back. With the disk back `travel` succeeds. CONTROL=1 leaves the disk mounted.
@@ -17,7 +17,7 @@ def check() -> str:
     with World(2) as world:
         old, thief = world.stores[1], Device(world, "thief")
         ana, *laptops = old_space(world, last_release(), "ana", "unsynced", "synced")
-        install(ana, *laptops)
+        install(*laptops)
         settle(ana, *laptops)
         backups = [shutil.copytree(it.home, world.root / f"{it.name}.backup", ignore=shutil.ignore_patterns("socket")) for it in laptops]
         ana.do("store", "remove", ana.folder, old.url)

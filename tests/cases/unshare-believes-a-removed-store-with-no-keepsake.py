@@ -1,4 +1,4 @@
-"""A store is removed in format 2 while a writer's link lies there. The writer then runs `unshare` while that disk is not mounted.
+"""A store is removed by release 0.2.0 while a writer's link lies there. The writer then runs `unshare` while that disk is not mounted.
 
 Right: `unshare` waits, or the link opens nothing once the disk is back (LK5). CONTROL=1 leaves the disk mounted.
 """
@@ -13,7 +13,7 @@ from world import World
 def check() -> str:
     with World(2) as world:
         ana, laptop = old_space(world, last_release(), "ana", "laptop")
-        install(ana, laptop)
+        install(laptop)
         settle(ana, laptop)
         link = laptop.do("share", laptop.folder / "draft.txt", "--redundant")[0]["link"]
         laptop.do("sync")

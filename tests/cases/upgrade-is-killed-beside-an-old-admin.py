@@ -1,18 +1,18 @@
 """An admin is killed at each step of `upgrade`, and an admin with an older program, which cannot read its vote, then changes the keys.
 
-Right: whether the first comes back or is revoked, the space ends in format 3 with every write, and each that was called saved arrives unaided.
+Right: whether the first comes back or is revoked, the space ends in the newest format with every write, and each that was called saved arrives unaided.
 """
 
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 
 from folders import settle, tree
-from releases import format_on, install, last_release, old_space, saves
+from releases import FORMAT, format_on, install, last_release, old_space, saves
 from rig import bar, expect
 from world import World, thread
 
-# Each object is put on three stores: two steps of letters, four grants, the commit, and then the closing.
-PUTS = 9, 18, 27, 33, 39, 45, 54, 66, 90
+# Each object is put on three stores: a trial of room, two steps of letters, four grants, the commit, and then the closing.
+PUTS = 12, 21, 30, 36, 42, 48, 57, 69, 93
 
 
 def story(world: World, puts: int, returns: bool) -> bool:
@@ -50,7 +50,7 @@ def story(world: World, puts: int, returns: bool) -> bool:
     install(deputy, ben)
     settle(ben, deputy, admin)
     expect(len(tree(admin)) == 4 and tree(admin) == tree(ben) == tree(deputy), f"{when}, the admin has {sorted(tree(admin))}")
-    expect({format_on(device) for device in (ben, deputy, admin)} == {3}, f"{when}, a device is not in format 3")
+    expect({format_on(device) for device in (ben, deputy, admin)} == {FORMAT}, f"{when}, a device is not in the newest format")
     return has_rotated
 
 

@@ -1,4 +1,4 @@
-"""Links in a space of format 2, where Ben still runs release 0.2.0, and through the upgrade.
+"""Links in a space of format 2, whose admin Ben still runs release 0.2.0, and through the upgrade.
 
 Right: no link shows what the new program saves, nor does a new link show what the old one saves. The upgrade pins each link to
 what it last showed, a second `share` updates it, and `unshare` ends one in either format.
@@ -16,11 +16,11 @@ def check() -> str:
         for device in ana, ben:
             use_program(device, rig.need("cranny-0.2.0"))
             device.do("init", device.name, "--member", device.name)
-        ana.do("create", ana.folder, *(f"--store={store.url}" for store in world.stores), "--staleness", "0s", "--history", "0s")
-        invite = ana.do("invite", ana.folder, "--admin")[0]["invite"]
-        ana.start()
-        ben.do("join", invite, ben.folder)
-        stop(ana)
+        ben.do("create", ben.folder, *(f"--store={store.url}" for store in world.stores), "--staleness", "0s", "--history", "0s")
+        invite = ben.do("invite", ben.folder)[0]["invite"]
+        ben.start()
+        ana.do("join", invite, ana.folder)
+        stop(ben)
 
         def share(name: str, text: bytes) -> str:
             put(ana, name, text)
@@ -50,9 +50,8 @@ def check() -> str:
 
         use_program(ben, rig.program("cranny"))
         settle(ben, ana)
-        ana.do("upgrade", ana.folder)
         settle(ana, ben)
-        ana.do("compact", ana.folder)
+        ben.do("compact", ben.folder)
         expect_shown("after the upgrade", b"followed", b"shared")
         (ana.folder / "old").unlink()
         settle(ana, ben)

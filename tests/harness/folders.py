@@ -2,22 +2,16 @@
 
 from collections.abc import Sequence
 
-from rig import Word, after, present, program, wait_until
+from rig import Word, after, present, wait_until
 from world import Device, Store, World
-
-founding_program: str | None = None  # an earlier release, which then makes each space that `found` gives
 
 
 def found(world: World, name: str, stores: Sequence[Store], *options: Word) -> Device:
     """A device with a new space, and no `cranny run`."""
     device = Device(world, name)
-    if founding_program:
-        use_program(device, founding_program)
     device.do("init", name, "--member", f"owner-of-{name}")
     urls = [word for store in stores for word in ("--store", store.url)]
     world.kit = device.do("create", device.folder, *urls, "--staleness", "0s", *options)[0]["recovery_kit"]
-    if founding_program:
-        use_program(device, program("cranny"))
     return device
 
 

@@ -1,13 +1,13 @@
-"""Spaces of format 2, with the programs that made them still at work."""
+"""Spaces of earlier formats, with the programs that made them still at work."""
 
-import runpy
-from pathlib import Path
+from collections.abc import Iterator
+from contextlib import contextmanager
 
-import folders
 from folders import put, stop, use_program
 from rig import need, program
 from world import Device, World
 
+FORMAT = 4
 STOPPED = "needs-a-newer-version"
 
 
@@ -15,10 +15,15 @@ def last_release() -> str:
     return need("cranny-0.2.0")
 
 
-def run_in_format_2(case: str) -> None:
-    """Runs another case in a space that stays in format 2, although all of its devices are updated."""
-    folders.founding_program = last_release()
-    runpy.run_path(str(Path(__file__).parent.parent / "cases" / f"{case}.py"))
+@contextmanager
+def everyone_on(old: str) -> Iterator[None]:
+    """Within it, each device runs the program `old`, unless it was given one of its own."""
+    updated = Device.command
+    Device.command = lambda self, *args: self.spawn([old, "--home", self.home, "--json", *args])
+    try:
+        yield
+    finally:
+        Device.command = updated
 
 
 def old_device(world: World, old: str, name: str) -> Device:

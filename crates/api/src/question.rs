@@ -44,8 +44,6 @@ pub enum Secret {
 /// What needs a yes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Confirmation {
-    /// Raise a space's format for good? That stops each of its other devices that has an older program.
-    Upgrade { folder: LocalPath, others: usize },
     /// Replace the device's damaged file? Each space must then be joined again.
     ReplaceDevice { damage: Text },
     /// Share the files that are in this folder with everyone in the space?

@@ -78,6 +78,8 @@ pub enum Reply {
         folder: LocalPath,
         format: u8,
         is_new: bool,
+        /// It stays in an earlier format until an admin has this version.
+        awaits_admin: bool,
     },
     Limit {
         bytes_per_second: Option<NonZeroU64>,

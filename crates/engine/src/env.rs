@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cranny_env::{Connector, Disk, Runtime};
-use cranny_format::Hash;
+use cranny_format::{Format, Hash};
 
 /// Everything outside the engine, for one space on one device.
 #[derive(Clone)]
@@ -39,6 +39,9 @@ pub struct Env {
     pub bulk_bytes: u64,
     /// From this many blobs a move is shared. Fewer are quicker for one device.
     pub shared_blobs_min: u64,
+    /// The format in which it founds a space, and to which it raises one as an admin. A test lowers it
+    /// to stand in for an earlier release, down to format 2.
+    pub newest_format: Format,
     /// A safeguard to leave out, so that a test can show that a checker notices.
     #[cfg(feature = "sabotage")]
     pub sabotage: Option<Safeguard>,
@@ -65,6 +68,7 @@ impl Env {
             loose_max: 8000,
             bulk_bytes: 16 << 20,
             shared_blobs_min: 200,
+            newest_format: Format::LATEST,
             #[cfg(feature = "sabotage")]
             sabotage: None,
         }

@@ -151,7 +151,8 @@ impl Space {
         fresh: bool,
     ) -> Result<Self> {
         upgrade::convert_database(&db, space)?;
-        let state = State::load(&db, space, keys.id())?;
+        let mut state = State::load(&db, space, keys.id())?;
+        state.authority.newest_format = reach.env.newest_format;
         Seat::take_if_none(&*db, &reach.env, state.local.cloned)?;
         own_logins::adopt(&*db, &reach.env.own_credentials, fresh)?;
         reach.describe(state.reachable_stores());
@@ -331,7 +332,10 @@ impl Space {
         if let Err(error) = &result {
             // Memory is ahead of the disk, and nothing may be shown that a crash would take back.
             match State::load(&self.db, self.space, self.me) {
-                Ok(reloaded) => *state = reloaded,
+                Ok(mut reloaded) => {
+                    reloaded.authority.newest_format = state.authority.newest_format;
+                    *state = reloaded;
+                }
                 Err(_) => drop(self.reach.stop(error.clone())),
             }
             return result;

@@ -134,8 +134,9 @@ pub fn read_code<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, Forma
     if bodies.any(|other| other != body) {
         return Err(FormatError::Code("the text holds several, so keep only the one you mean"));
     }
-    match body.strip_prefix(&[Format::Three as u8]) {
-        Some(record) => decode(record),
+    let formats = Format::Three as u8..=Format::LATEST as u8;
+    match body.split_first().filter(|(version, _)| formats.contains(version)) {
+        Some((_, record)) => decode(record),
         None => decode(after_version(&body)?),
     }
 }

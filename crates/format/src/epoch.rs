@@ -228,7 +228,7 @@ impl Epoch {
     }
 
     /// The hashes of what no later epoch may change or leave out: where each store is, where each
-    /// epoch's objects are, the roots' papers, the vaults' deeds and an upgrade.
+    /// epoch's objects are, the roots' papers, the vaults' deeds and each upgrade.
     pub fn lasting(&self) -> BTreeSet<Hash> {
         let kind = |store: &StoreSpec| if store.content_only { "content store" } else { "store" };
         let stores = self.stores.iter().map(|store| encode(&(kind(store), store.id, &store.url)));
@@ -237,14 +237,17 @@ impl Epoch {
             encode(&("epoch", fixed))
         });
         let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
-        let upgrade = (self.format >= Format::Three).then(Self::of_format_3);
+        let upgrades = [Format::Three, Format::Four].into_iter().filter(|it| *it <= self.format);
         let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
-        described.chain(upgrade).chain(self.roots.iter().map(Enrolment::hash)).collect()
+        described
+            .chain(upgrades.map(Self::mark_of))
+            .chain(self.roots.iter().map(Enrolment::hash))
+            .collect()
     }
 
-    /// The one of [`Self::lasting`] that says that a space is in format 3 or later.
-    pub fn of_format_3() -> Hash {
-        Hash::of(&encode(&("format", Format::Three)))
+    /// The one of [`Self::lasting`] that says that a space is in this format or a later one. Formats 1 and 2 have none.
+    pub fn mark_of(format: Format) -> Hash {
+        Hash::of(&encode(&("format", format)))
     }
 
     /// Whether it describes nothing twice, and uses the active stores as they are described.

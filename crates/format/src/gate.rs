@@ -28,13 +28,15 @@ pub enum Format {
     One = 1,
     /// Has no [remarks](crate::remark).
     Two,
-    /// That of every new space.
+    /// The last that an admin had to ask for.
     Three,
+    /// That of every new space. An admin raises an older one to it unasked.
+    Four,
 }
 
 impl Format {
     /// The newest that this program knows.
-    pub const LATEST: Self = Self::Three;
+    pub const LATEST: Self = Self::Four;
 }
 
 impl fmt::Display for Format {
@@ -120,6 +122,11 @@ pub enum ByFormat<W = Warden> {
         /// As in [`Epoch::warden`].
         warden: Option<W>,
     },
+    /// Format 4.
+    Four {
+        /// As in [`Epoch::warden`].
+        warden: Option<W>,
+    },
 }
 
 impl From<StoredEpoch> for Epoch {
@@ -128,6 +135,7 @@ impl From<StoredEpoch> for Epoch {
             ByFormat::Two => (Format::Two, None),
             ByFormat::TwoWithWarden(warden) => (Format::Two, Some(warden)),
             ByFormat::Three { warden } => (Format::Three, warden),
+            ByFormat::Four { warden } => (Format::Four, warden),
         };
         Self {
             stratum: stored.stratum,
@@ -161,6 +169,7 @@ impl Serialize for Epoch {
             format,
         } = self;
         let by_format = match (format, warden.as_ref()) {
+            (Format::Four, warden) => ByFormat::Four { warden },
             (Format::Three, warden) => ByFormat::Three { warden },
             (Format::One | Format::Two, Some(warden)) => ByFormat::TwoWithWarden(warden),
             (Format::One | Format::Two, None) => ByFormat::Two,
@@ -187,7 +196,9 @@ mod tests {
 
     #[test]
     fn a_grant_stops_just_the_programs_that_do_not_know_its_format() {
-        for (format, stops_format_2) in [(Format::Two, false), (Format::Three, true)] {
+        for (format, stops_format_2) in
+            [(Format::Two, false), (Format::Three, true), (Format::Four, true)]
+        {
             let bytes = encode(&grant(format));
             assert_eq!(decode(&bytes), Ok(grant(format)));
             assert_eq!(decode::<StoredGrant>(&bytes).unwrap().offer.is_stop(), stops_format_2);

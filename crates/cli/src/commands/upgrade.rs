@@ -4,9 +4,9 @@ use cranny_api::{Request, upkeep::Upgrade};
 
 /// Raise a space that an earlier version made to the newest stored format
 ///
-/// This installs no program. First install this version on the space's devices: an earlier one
-/// stops syncing and cannot revoke, and keeps its changes until it is replaced. Only an admin can
-/// upgrade, and it cannot be undone. No content moves, and links and the recovery kit keep working.
+/// An admin's first `sync` or `run` with this version does the same unasked. A device with an earlier
+/// version then stops syncing and cannot revoke, and keeps its changes until it is updated. No content
+/// moves, and links and the recovery kit keep working. This installs no program.
 #[derive(clap::Args)]
 pub struct Args {
     /// The space

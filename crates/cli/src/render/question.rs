@@ -68,12 +68,6 @@ fn secret(which: Secret) -> &'static str {
 
 pub fn confirmation(what: Confirmation) -> String {
     match what {
-        Confirmation::Upgrade { folder, others } => format!(
-            "{folder} has {}. Any with a Cranny older than {} will stop syncing, and cannot revoke, \
-             until it gets this version. Upgrade the space for good?",
-            words::count(others, "other device"),
-            env!("CARGO_PKG_VERSION")
-        ),
         Confirmation::ReplaceDevice { damage } => format!(
             "{} Replace it? Your files stay, and you join each space again.",
             words::sentence(&damage.to_string())

@@ -12,11 +12,14 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Reply::SavedAgain(path) => out.explain(format!("Saved again from this device: {path}")),
         Reply::Checked(found) => checked(found, out),
         Reply::Compacted(done) => compacted(done, out),
-        Reply::Format { folder, format, is_new } => {
+        Reply::Format { folder, format, is_new, awaits_admin } => {
             let text = match is_new {
                 true => format!(
                     "{folder} is now in format {format}. A device with an earlier version keeps its \
                      changes until you install this one there."
+                ),
+                false if awaits_admin => format!(
+                    "{folder} is in format {format} until an admin's device syncs with this version."
                 ),
                 false => format!("{folder} is in format {format} already."),
             };

@@ -28,18 +28,7 @@ impl Space {
     /// Creates a space with this device as its admin. The kit is not kept anywhere.
     #[boxed]
     pub async fn create(env: Env, profile: Profile, new: NewSpace) -> Result<(Self, Kit)> {
-        Self::create_in(Format::LATEST, env, profile, new).await
-    }
-
-    /// The same in format 2 or later, so that a simulator can try an upgrade.
-    #[doc(hidden)]
-    #[boxed]
-    pub async fn create_in(
-        format: Format,
-        env: Env,
-        profile: Profile,
-        new: NewSpace,
-    ) -> Result<(Self, Kit)> {
+        let format = env.newest_format;
         assert!(format > Format::One, "a founding begins a chain");
         let ids: Vec<_> = new.stores.iter().map(|store| store.id).collect();
         if ids.is_empty() || ids.iter().collect::<BTreeSet<_>>().len() < ids.len() {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DeviceId,
+    DeviceId, Format,
     enrolment::Role,
     epoch::{EpochId, Report},
     manifest::Vector,
@@ -82,7 +82,7 @@ impl State {
         let at = earshot.reach(device, known, &former, |_| false).epoch;
         let mut since = roster.epochs().skip_while(|it| *it != at);
         let homes = |epoch| self.epochs.strata.get(&epoch).map(|it| &it.homes);
-        let asks = self.authority.is_of_format_3(at)
+        let asks = self.authority.began_in(at, Format::Three)
             && since.all(|epoch| homes(epoch) == homes(at))
             && known.iter().all(|epoch| roster.epochs().any(|it| it == *epoch));
         let mut asked = earshot.asked_by(device, known);

@@ -8,7 +8,7 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Hash, Signed, SpaceId,
+    DeviceId, Format, Hash, Signed, SpaceId,
     chain::{History, Record},
     encode,
     epoch::{Epoch, EpochId},
@@ -49,6 +49,8 @@ pub(crate) struct Authority {
     pub heard: BTreeSet<DeviceId>,
     /// Set in a space of format 1, for as long as [`Self::own`] has no record.
     pub former: Option<Former>,
+    /// The format of the epochs that this device begins, as in [`Env`](crate::Env::newest_format).
+    pub newest_format: Format,
 }
 
 /// What is stored beside the chain.
@@ -96,9 +98,10 @@ impl Branch {
 }
 
 impl Authority {
-    /// Whether an epoch of this chain is closed to programs that know only earlier formats.
-    pub fn is_of_format_3(&self, epoch: EpochId) -> bool {
-        let (chain, mark) = (self.own.chain.chain(), Epoch::of_format_3());
+    /// Whether an epoch of this chain began in `format`, from 3 up, or in a later one. It has then always
+    /// been closed to programs that know only earlier formats.
+    pub fn began_in(&self, epoch: EpochId, format: Format) -> bool {
+        let (chain, mark) = (self.own.chain.chain(), Epoch::mark_of(format));
         let later = chain.records().rev().filter_map(|record| record.change.rotation());
         let newest_first = later.chain([&chain.founding().rotation]);
         newest_first.skip_while(|it| it.epoch != epoch).any(|it| it.lasting.contains(&mark))
@@ -116,6 +119,7 @@ impl Authority {
             sought,
             heard,
             former: None,
+            newest_format: Format::LATEST,
         }
     }
 

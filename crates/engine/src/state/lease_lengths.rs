@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, enrolment::Role, epoch::EpochId};
+use cranny_format::{DeviceId, Format, enrolment::Role, epoch::EpochId};
 
 use super::{
     State,
@@ -53,7 +53,7 @@ pub(super) fn reading_lease(
     roster: &Roster,
 ) -> Duration {
     let usual = lease_by_size(roster);
-    if usual == PUT_LEASE_MIN || !authority.is_of_format_3(epoch) {
+    if usual == PUT_LEASE_MIN || !authority.began_in(epoch, Format::Three) {
         return usual;
     }
     let past = epochs.ancestors(epoch).into_iter().chain([epoch]);

@@ -1,8 +1,15 @@
-//! Which format a space is in, and an admin's wish to raise it.
+//! Which format a space is in, and how an admin raises it.
+
+use std::time::Duration;
 
 use cranny_format::{Format, epoch::Epoch};
 
-use crate::{Error, Result, Space, state::State, tables::Table};
+use crate::{Error, Result, Space, state::State, tasks::Next};
+
+/// Room for a rotation and its closing: so much, and so much more for each device.
+const ROOM_BYTES: (usize, usize) = (32 << 10, 2 << 10);
+/// How long a running admin waits before it looks for that room again.
+const ROOM_PAUSE: Duration = Duration::from_secs(60);
 
 impl State {
     /// The format of the epoch to write in.
@@ -14,29 +21,35 @@ impl State {
     pub fn require_format(&self, needed: Format, feature: &str) -> Result<()> {
         (self.format() >= needed).then_some(()).ok_or_else(|| {
             Error::Invalid(format!(
-                "{feature} needs an upgraded space; install this version on its devices, and run `cranny upgrade` on an admin's"
+                "{feature} needs an upgraded space; install this version on an admin's device, and run `cranny upgrade` there"
             ))
         })
     }
 
-    /// Whether the space is in the latest format, and all that older programs have saved is read.
+    /// Whether the space is in format 3 or later, and all that older programs have saved is read.
     pub fn is_upgrade_closed(&self) -> bool {
         let format = |id| self.epochs.records.get(id).map(|epoch| epoch.format);
-        self.standing.open.iter().all(|id| format(id) == Some(Format::LATEST))
+        self.standing.open.iter().all(|id| format(id) >= Some(Format::Three))
     }
 
-    /// Whether this admin's user has asked for an upgrade that the chain lacks.
-    pub fn wants_upgrade(&self) -> bool {
+    /// Whether this admin should begin an epoch just to raise the format. A cut-off goes first, since its
+    /// statement would wait for that, and the rotation that follows it raises the format anyway.
+    fn is_upgrade_due(&self) -> bool {
         let newest = self.authority.own.epoch.as_ref().unwrap_or(&self.standing.top);
-        newest.format < Format::LATEST
-            && self.upgrade_asked_at.is_some_and(|records| self.is_admin_since(records))
+        newest.format < self.authority.newest_format
+            && self.is_acting_admin()
+            && !self.awaits_upgrade()
+            && !self.has_unstated_leaver()
     }
 
-    /// The format of an epoch that this admin begins after the `earlier` ones. The programs of format 1
-    /// are stopped in any case, so its spaces need not be stopped a second time.
+    /// Whether that is due, and the stores had room for it.
+    pub fn wants_upgrade(&self) -> bool {
+        self.upgrade_asked_at.is_some() && self.is_upgrade_due()
+    }
+
+    /// The format of an epoch that this admin begins after the `earlier` ones.
     pub fn next_format(&self, earlier: &[&Epoch]) -> Format {
-        let raises = self.awaits_upgrade() || self.wants_upgrade();
-        earlier.iter().map(|it| it.format).max().filter(|_| !raises).unwrap_or(Format::LATEST)
+        earlier.iter().map(|it| it.format).fold(self.authority.newest_format, Format::max)
     }
 }
 
@@ -46,24 +59,47 @@ impl Space {
         self.with(State::format)
     }
 
-    /// Whether it is in the latest format, and this device has read all that older programs have saved.
+    /// Whether it is in format 3 or later, and this device has read all that older programs have saved.
     pub fn is_upgrade_closed(&self) -> bool {
         self.with(State::is_upgrade_closed)
     }
 
-    /// Raises the space to the latest format, with the rotation that [`Self::run`] or [`Self::tend`] then
-    /// makes. Older programs queue their writes from then on. Nothing takes this back.
+    /// Stands in for a restart with the latest [`newest_format`](crate::Env::newest_format), in a test.
+    #[doc(hidden)]
     pub fn upgrade(&self) -> Result<()> {
         self.update(|state, update| {
-            if !state.is_acting_admin() {
-                return Err(Error::Forbidden(
-                    "only an admin can upgrade a space; run `cranny upgrade` on an admin's device",
-                ));
-            }
-            let records = state.authority.own.chain.len();
-            update.tx.put(Table::Upgrade.key(()), &records);
-            (state.upgrade_asked_at, update.standing_changed) = (Some(records), true);
+            (state.authority.newest_format, update.standing_changed) = (Format::LATEST, true);
             Ok(())
         })
+    }
+
+    /// Has this admin raise the format with its next decision, if that is due and the stores have room.
+    /// Nothing else needs the rotation, so it is given up if the last decision `met_full_stores`.
+    #[boxed]
+    pub(crate) async fn plan_upgrade(&self, met_full_stores: bool) {
+        if met_full_stores {
+            self.state.lock().upgrade_asked_at = None;
+        } else if self.is_caught_up()
+            && self.with(|state| state.is_upgrade_due() && !state.wants_upgrade())
+        {
+            let bytes = ROOM_BYTES.0 + ROOM_BYTES.1 * self.with(|state| state.active().count());
+            if self.reach.try_put_of(&self.top().stratum.homes, bytes).await.is_ok() {
+                let mut state = self.state.lock();
+                state.upgrade_asked_at = Some(state.authority.own.chain.len());
+                drop(state);
+                self.reach.wake_duties();
+            }
+        }
+    }
+
+    /// [`Self::plan_upgrade`], for as long as this device runs.
+    #[boxed]
+    pub(crate) async fn upgrade_while_running(&self, met_full_stores: bool) -> Next {
+        if !self.is_resident() || !self.is_caught_up() || !self.with(State::is_upgrade_due) {
+            return Next::Idle;
+        }
+        self.plan_upgrade(met_full_stores).await;
+        self.clock().sleep(ROOM_PAUSE).await;
+        Next::Again
     }
 }

@@ -1,6 +1,6 @@
 //! Upgrading a space.
 //!
-//! From format 2 that is an ordinary rotation, which an admin's user asks for. Its grants stop older
+//! From format 2 or 3 that is an ordinary rotation, which an admin makes unasked. Its grants stop older
 //! programs, and its drain finds all that they have saved.
 //!
 //! In format 1 each epoch was its issuer's word and nothing ordered them, so more is needed:

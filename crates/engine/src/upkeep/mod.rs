@@ -79,6 +79,7 @@ pub(crate) enum Duty {
     LookBack,
     Bundle,
     Vouch,
+    Upgrade,
 }
 
 /// Who wants the duties to run, and how they are faring.
@@ -106,10 +107,14 @@ impl Duties {
     pub fn troubles(&self) -> BTreeMap<Duty, Error> {
         self.troubles.lock().clone()
     }
+
+    fn has_no_room_to_govern(&self) -> bool {
+        self.troubles.lock().get(&Duty::Govern).is_some_and(Error::is_full)
+    }
 }
 
 impl Duty {
-    const ALL: [Self; 41] = [
+    const ALL: [Self; 42] = [
         Self::News,
         Self::Outbox,
         Self::Admit,
@@ -151,6 +156,7 @@ impl Duty {
         Self::LookBack,
         Self::Bundle,
         Self::Vouch,
+        Self::Upgrade,
     ];
 
     /// Where it stands when requests are scarce.
@@ -191,6 +197,7 @@ impl Duty {
             | Self::LookBack
             | Self::Bundle
             | Self::Omissions
+            | Self::Upgrade
             | Self::Compact
             | Self::FinishCompaction => Urgency::Upkeep,
         }
@@ -265,6 +272,9 @@ impl Duty {
             Self::Shelve => Box::pin(space.shelve_on_schedule()),
             Self::Bundle => Box::pin(space.bundle_while_running()),
             Self::Vouch => Box::pin(space.vouch_while_running()),
+            Self::Upgrade => Box::pin(async {
+                Ok(space.upgrade_while_running(space.duties.has_no_room_to_govern()).await)
+            }),
             Self::LookBack => Box::pin(space.look_back()),
             Self::Sweeps => Box::pin(space.look_at_sweeps()),
             Self::Repacks => Box::pin(space.withdraw_repacks()),
@@ -328,6 +338,7 @@ impl Space {
         Box::pin(self.hear_of_forgotten_epochs()).await?;
         self.look_for_pleas().await.or_else(Error::unless_transient)?;
         // Joiners wait for new keys, so an admin sees to those first.
+        self.plan_upgrade(self.duties.has_no_room_to_govern()).await;
         self.change_keys().await?;
         // A joiner that must wait holds up nothing else.
         let admitted = self.admit_joiners().await;

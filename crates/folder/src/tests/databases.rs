@@ -112,7 +112,7 @@ fn each_side_of_a_conflict_keeps_its_own_log() {
 #[test]
 fn a_bond_takes_the_place_of_the_files_times_only_until_the_upgrade() {
     simulate(1, async |world| {
-        let a = &Desk::create_in(Format::Two, &world).await;
+        let a = &mut Desk::create_in(Format::Two, &world).await;
         let b = &a.invite(Role::Writer, Selection::all()).await;
         let times = |desk: &Desk, name: &str| {
             let time = |ending| fs::metadata(desk.at(&format!("{name}{ending}")))?.modified();
@@ -126,7 +126,7 @@ fn a_bond_takes_the_place_of_the_files_times_only_until_the_upgrade() {
         commit(a, "old.db", "a", End::LeavesLog);
         commit(b, "old.db", "b", End::LeavesLog);
         a.sync().await;
-        a.space().upgrade().unwrap();
+        a.restart().await;
         a.space().tend().await.unwrap();
         commit(a, "new.db", "2", End::LeavesLog);
         sync_all(&[a, b]).await;

@@ -90,8 +90,9 @@ impl Desk {
         let new = NewSpace { stores, lease: Duration::from_secs(2), history: PATIENCE * 1000 };
         let machine = world.add_machine();
         let process = machine.boot();
-        let (space, _) =
-            Space::create_in(format, process.env(), profile(&machine), new).await.unwrap();
+        let mut env = process.env();
+        env.newest_format = format;
+        let (space, _) = Space::create(env, profile(&machine), new).await.unwrap();
         Self::attach(world, machine, process, space, Selection::all())
     }
 

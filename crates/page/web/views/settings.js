@@ -68,8 +68,8 @@ export const settings = (folder) => [
           row(
             "up",
             "Upgrade the space",
-            "Do this once every device has this version of Cranny.",
-            run("Upgrade…", "Upgrading", { Upgrade: { folder } }),
+            "An admin’s device with this version of Cranny does this by itself.",
+            run("Upgrade", "Upgrading", { Upgrade: { folder } }),
           ),
         ),
     ),

@@ -126,11 +126,6 @@ export const confirmation = (what) =>
       ),
     Undo: ({ changes, device, folder }) =>
       grave("Take them back", `Take back ${count(changes, "change")} that ${device} made in ${folder}?`),
-    Upgrade: ({ folder, others }) =>
-      grave(
-        "Upgrade for good",
-        `${folder} has ${count(others, "other device")}. Any with an older Cranny will stop syncing, and cannot revoke, until it gets this version.`,
-      ),
     UseCards: (devices) =>
       grave("Revoke for good", "This revokes in every space, and cannot be undone:", bullets(devices)),
   });

@@ -63,7 +63,10 @@ export const upkeep = {
       it.role !== "Admin" && p("Only an admin’s device frees anything."),
       bullets(it.held.map(heldWords)),
     ),
-  Format: ({ folder, format, is_new }) => `${folder} has stored format ${format}${is_new ? " now" : " already"}.`,
+  Format: ({ folder, format, is_new, awaits_admin }) =>
+    awaits_admin
+      ? `${folder} has stored format ${format} until an admin’s device syncs with this version.`
+      : `${folder} has stored format ${format}${is_new ? " now" : " already"}.`,
   Lending: ({ after }) =>
     after ? `This device vaults what is older than ${span(after.secs)}.` : "This device does not lend.",
   Limit: ({ up, down }) => `Files are sent ${paceWords(up)}, and fetched ${paceWords(down)}.`,

@@ -50,7 +50,7 @@ pub struct Setup {
     pub lease: Duration,
     /// The space's history period.
     pub history: Duration,
-    /// The format that the space begins in.
+    /// The format that the space begins in, and stays in until an admin is [updated](Node::update_program).
     pub format: Format,
     /// Whether a disk can tell that it was copied or restored. An image of a whole machine cannot.
     pub notices_copies: bool,
@@ -108,11 +108,11 @@ impl Cluster {
         };
         let ((history, nodes), excuses) = (Default::default(), Excuses::new(setup.threat).into());
         let cluster = Self { world: world.clone(), setup, history, nodes, excuses };
-        let (founder, format) = (cluster.add_node(), cluster.setup.format);
+        let founder = cluster.add_node();
         founder.launch(true, move |node, env| {
             let new = new.clone();
             async move {
-                let (space, kit) = Space::create_in(format, env, node.profile(), new).await?;
+                let (space, kit) = Space::create(env, node.profile(), new).await?;
                 node.history().kit = Some(kit);
                 Ok(space)
             }

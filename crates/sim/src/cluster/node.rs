@@ -50,6 +50,8 @@ pub(crate) struct State {
     pub is_admin: bool,
     /// When a backup was last put in place of its disk.
     restored_at: Duration,
+    /// Whether it knows the latest format, whichever the space began in.
+    is_updated: bool,
     /// When it entered the space.
     pub entered_at: Duration,
     /// When its latest process started.
@@ -121,6 +123,13 @@ impl Node {
     /// Starts a new process, which opens the space as soon as it can and runs its duties.
     pub fn start(&self) {
         self.launch(true, open);
+    }
+
+    /// Starts it anew with a program that raises the space to the latest format.
+    pub fn update_program(&self) {
+        self.state().is_updated = true;
+        self.crash();
+        self.start();
     }
 
     /// Starts a new process that opens the space and does nothing unless it is called.
@@ -249,6 +258,9 @@ impl Node {
         let mut env = process.env();
         if self.0.setup.notices_copies {
             env.whereabouts = Hash::of(&encode(&(self.0.machine.id(), self.state().restored_at)));
+        }
+        if !self.state().is_updated {
+            env.newest_format = self.0.setup.format;
         }
         (self.0.setup.adapt)(&mut env);
         self.state().wallet.clone_from(&env.wallet);
