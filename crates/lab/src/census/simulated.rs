@@ -36,6 +36,9 @@ const PATIENCE: Duration = Duration::from_secs(600);
 /// A device saves one manifest at a time, so it could not load fast over a longer round trip.
 const LOADING_LATENCY: Duration = Duration::from_millis(2);
 
+/// How long after it has failed a put or deletion may land.
+const LATENESS: Duration = Duration::from_secs(2);
+
 /// How long a starved device runs at a time.
 const TIME_SLICE: Duration = Duration::from_millis(300);
 
@@ -77,6 +80,9 @@ pub struct Args {
     /// Gives the round trips a replay's heavy tail, with this 99th percentile.
     #[arg(long, value_parser = parse_duration)]
     p99: Option<Duration>,
+    /// The share of requests that fail, from the warm-up on. Half of such puts and deletions land within 2 s.
+    #[arg(long, value_name = "P", default_value_t = 0.0)]
+    failure_chance: f64,
     /// The most requests that one device can send in a second.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     device_rate: Option<u32>,
@@ -156,6 +162,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         args.p99.is_none_or(|p99| p99 >= args.latency && !args.latency.is_zero()),
         "--p99 must be at least --latency, which must be above 0"
     );
+    ensure!((0.0..=1.0).contains(&args.failure_chance), "--failure-chance must be from 0 to 1");
     ensure!(args.rate.is_finite() && args.rate >= 0.0, "--rate must be 0 or more");
     ensure!(
         args.admins + args.revocations as usize <= args.devices,
@@ -172,6 +179,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let run = Run::start(args, world.clone()).await;
         run.load().await;
         run.args.device_rate.inspect(|rate| world.limit_each_machine(*rate));
+        for store in world.stores() {
+            store.tune(|it| (it.failure_chance, it.lateness) = (run.args.failure_chance, LATENESS));
+        }
         let start = world.now() + run.args.warm_up;
         let mut counts = Vec::new();
         let revocations = tokio::select! {

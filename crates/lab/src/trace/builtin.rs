@@ -125,6 +125,12 @@ pub struct Scale {
     /// The median and 99th percentile of the stores' latency.
     #[arg(long, num_args = 2, value_names = ["MEDIAN", "P99"])]
     pub latency_ms: Option<Vec<f64>>,
+    /// The share of puts on which the stores hang up, and which they carry out later.
+    #[arg(long, value_name = "P")]
+    pub late_put_chance: Option<f64>,
+    /// The share of requests that the stores answer with 503.
+    #[arg(long, value_name = "P")]
+    pub throttle_chance: Option<f64>,
 }
 
 const SMALL: Shape = Shape {
@@ -215,6 +221,9 @@ impl Name {
         for rate in [shape.rate, scale.reads] {
             ensure!((0.0..=RATE_MAX).contains(&rate), "a rate must be from 0 to {RATE_MAX}");
         }
+        for chance in [scale.late_put_chance, scale.throttle_chance].into_iter().flatten() {
+            ensure!((0.0..=1.0).contains(&chance), "a chance must be from 0 to 1");
+        }
         ensure!(scale.lenders <= shape.admins, "this trace has {} admins", shape.admins);
         let mut builder = Builder::new(shape, seed);
         builder.setup.absent = scale.absent;
@@ -223,6 +232,8 @@ impl Name {
         add_faults(&mut builder);
         lenders::add_reads(&mut builder, scale.reads);
         let setup = &mut builder.setup;
+        setup.late_put_chance = scale.late_put_chance.unwrap_or(setup.late_put_chance);
+        setup.throttle_chance = scale.throttle_chance.unwrap_or(setup.throttle_chance);
         let added = setup.devices..setup.devices.saturating_add(scale.bystanders);
         (setup.devices, setup.bystanders) = (added.end, scale.bystanders);
         setup.follow.extend(added.map(|device| (device, Vec::new())));
