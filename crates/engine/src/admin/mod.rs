@@ -60,6 +60,7 @@ pub(crate) struct Admin {
     confirmed: tokio::sync::Mutex<Option<EpochId>>,
     /// When the last copy of some grant most recently landed.
     pub grant_landed_at: Mutex<Duration>,
+    grants_out: Mutex<publish::GrantsOut>,
     /// Whether it has made a lost grant anew, and no manifest has followed that.
     has_regranted: Mutex<bool>,
     /// Whether it has read what earlier runs decided.

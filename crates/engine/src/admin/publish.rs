@@ -2,7 +2,12 @@
 //!
 //! Nobody uses an epoch before its commit, so a crash halfway splits nothing.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 use cranny_format::{
     DeviceId, Name, Signed, StoreId,
@@ -14,6 +19,7 @@ use cranny_format::{
     names::EpochKey,
     pickup::write_quorum,
 };
+use futures::FutureExt;
 
 use crate::{
     Error, Result, Space, Traffic,
@@ -30,13 +36,17 @@ pub(super) const GRANTS_AT_ONCE: usize = 256;
 const OVERTAKEN: Error = Error::Waiting("another admin has changed the keys meanwhile");
 
 /// Where a grant is put.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Under {
     /// Where its device looks.
     FirstName,
     /// Where that looks next, if it finds a [hold](super::hold).
     SecondName,
 }
+
+/// The grants of an unfinished rotation that a quorum has, so that another try puts only the rest. Each has
+/// the moment at which it was sent, and its last copies.
+pub(super) type GrantsOut = BTreeMap<(EpochId, DeviceId, u32, Under), (Duration, Vec<Rest>)>;
 
 impl State {
     /// The latest epoch that this admin has committed and that is still open, with its chain.
@@ -62,6 +72,7 @@ impl Space {
         let number = own.roster().rotations()[&self.me];
         *self.admin.is_rotating.lock() = true;
         let _rotating = Rotating(self);
+        self.admin.grants_out.lock().retain(|(id, ..), _| *id == epoch.id());
         let grants = self.put_grants(&epoch, number..=number, false);
         let grants = self.at_work(Chore::Rotation(number), grants);
         let rests = self.put_commit_after(grants, &own, false).await?;
@@ -92,6 +103,8 @@ impl Space {
         let granted = self.with(|state| state.authority.notes.granted);
         if granted >= number && !again {
             return Ok(());
+        } else if again {
+            self.admin.grants_out.lock().clear();
         }
         let is_whole = match self.with(State::knows_everyone) {
             true => Ok(true),
@@ -208,7 +221,7 @@ impl Space {
             let complete = async {
                 let Some((number, rests)) = last_copies else { return };
                 let land = async |rest: Rest| {
-                    let has_landed = rest.landed().await;
+                    let has_landed = rest.is_everywhere().await;
                     if has_landed {
                         *space.admin.grant_landed_at.lock() = space.now();
                     }
@@ -233,6 +246,7 @@ impl Space {
     }
 
     fn note_granted(&self, number: u32) -> Result<()> {
+        self.admin.grants_out.lock().retain(|(_, _, other, _), _| *other > number);
         self.update(|state, update| {
             state.authority.note(update, |notes| notes.granted = number.max(notes.granted));
             Ok(())
@@ -264,8 +278,23 @@ impl Space {
             self.names_for_grant(to, number).iter().map(move |under| (to, number, *under))
         }));
         let puts = grants.into_iter().map(|(to, number, under)| async move {
+            let (key, sent) = ((epoch.id(), to, number, under), self.now());
+            let is_enough = |(sent, rests): &(Duration, Vec<Rest>)| {
+                let has_landed = |rest: &Rest| rest.is_everywhere().now_or_never() == Some(true);
+                (!everywhere || rests.iter().all(has_landed))
+                    && !places.iter().any(|homes| self.reach.was_any_out_since(homes, *sent))
+            };
+            let out = self.admin.grants_out.lock().get(&key).cloned();
+            if let Some((_, rests)) = out.filter(is_enough) {
+                return Ok(rests);
+            }
             let grant = Grant { to, number, offer: offer.clone(), format: epoch.format };
-            self.put_grant(grant, under, places, everywhere).await
+            let rests = self.put_grant(grant, under, places, everywhere).await?;
+            // One that had no key to be wrapped to may get it yet.
+            if !rests.is_empty() {
+                self.admin.grants_out.lock().insert(key, (sent, rests.clone()));
+            }
+            Ok(rests)
         });
         Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
     }

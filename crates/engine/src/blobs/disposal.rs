@@ -36,8 +36,6 @@ use crate::{
 
 const BLOBS_AT_ONCE: usize = 128;
 const REQUESTS_AT_ONCE: usize = 256;
-/// One request that fails, among a bundle's tens of thousands, must not start them all over.
-const TRIES: usize = 4;
 
 pub(crate) const UNSERVED: Error = Error::Waiting("a store does not serve what it is given");
 
@@ -156,12 +154,6 @@ impl Space {
                 Some(leeway) => Some(leeway.admit(&self.reach, 1, 0).await),
                 None => None,
             };
-            for _ in 1..if are_members { TRIES } else { 1 } {
-                match self.reach.delete_piece(proof, piece, is_final).await {
-                    Err(Error::Unavailable { .. }) => {}
-                    outcome => return outcome,
-                }
-            }
             self.reach.delete_piece(proof, piece, is_final).await
         };
         proven.sort_by_key(|(_, name)| (name.epoch, *name));

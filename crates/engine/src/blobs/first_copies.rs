@@ -35,7 +35,7 @@ impl Space {
         let (homes, bytes) = (&top.stratum.homes, Bytes::from_static(&[0]));
         let mut token = (top.id(), name, Vec::from_iter(homes.iter().copied().chain(drive)));
         let put = async {
-            self.reach.put_quorum(&Cover::READ_LEASE, homes, name, bytes.clone()).await?;
+            self.reach.put_quorum(&Cover::READ_LEASE.once(), homes, name, bytes.clone()).await?;
             if let Some(drive) = drive {
                 self.reach.put(&Cover::READ_LEASE, drive, name, bytes, Traffic::Move).await?;
             }

@@ -265,15 +265,7 @@ impl Space {
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
         let (store, limit) = (layout.stores[rank], limit.min(layout.piece_bytes_max()));
-        let was_sound = self.reach.trouble(store).is_none();
-        let get = || self.reach.get(store, layout.name(), limit, traffic);
-        let sealed = match get().await {
-            // To show that a blob is gone takes every store's answer in every epoch, and a single
-            // dropped request would start that over.
-            Err(Error::Unavailable { .. }) if was_sound => get().await?,
-            answer => answer?,
-        };
-        let Some(sealed) = sealed else {
+        let Some(sealed) = self.reach.get(store, layout.name(), limit, traffic).await? else {
             self.freight.spoiled.note(layout, rank, false);
             return Ok(None);
         };

@@ -144,10 +144,8 @@ impl Space {
         let cover = self.leases.cover(lease).provided(move || space.check_permit(&again));
         let name = Layout::new(&self.stratum(permit.epoch()), permit.blob).name();
         // A put that failed may have landed all the same.
-        let put = self.reach.put_piece(&Pass { name, cover }, store, piece, traffic).await;
-        if put.is_err() {
-            self.note_failed_put(lease, name, vec![store]);
-        }
+        let note = || self.note_failed_put(lease, name, vec![store]);
+        let put = self.reach.put_piece(&Pass { name, cover }, store, piece, traffic, &note).await;
         self.sweep_if_late(lease, name, vec![store]).await.and(put)
     }
 }

@@ -16,7 +16,7 @@ use cranny_format::{
 };
 
 use crate::{
-    Error, Result, Space, Traffic, Urgency, cards,
+    Error, Result, Space, StoreErrorKind, Traffic, Urgency, cards,
     leased::litter::{Litter, When},
     places::note_left_share,
     reach::{Cover, Need, Reach},
@@ -30,6 +30,8 @@ use crate::{
 const ROUND_TRIPS_PER_LEASE: u32 = 4;
 /// The most round trips that are timed for it.
 const LINK_TRIALS: usize = 3;
+/// How often a move is begun before a put that fails by chance ends it.
+const MOVE_TRIES: usize = 3;
 /// Devices spread their moves over this much time for each device in the space.
 const SPREAD_AFTER_LOSS: Duration = Duration::from_millis(50);
 const SPREAD_AT_LEISURE: Duration = Duration::from_secs(5);
@@ -278,10 +280,7 @@ impl Space {
         Ok(false)
     }
 
-    /// Announces and waymarks a new pickup on every home before it puts any share, so that a backup with a
-    /// share has both. It then waits S, looks for a notice and for the old pickup, and only then writes
-    /// the new one to disk. The revoker puts its notice, deletes, waits S and looks again, so one of them
-    /// sees the other.
+    /// Moves the pickup. A share or a bid is never put again, so one that is dropped takes a new ticket.
     #[boxed]
     pub(super) async fn move_pickup(
         &self,
@@ -289,7 +288,32 @@ impl Space {
         confidants: BTreeSet<DeviceId>,
         keeps_backups: bool,
     ) -> Result<()> {
-        self.reach.heed_notice(&old).await?;
+        let (began, top) = (self.now(), self.top());
+        for _ in 1..MOVE_TRIES {
+            match self.try_to_move_pickup(&old, &confidants, keeps_backups).await {
+                Err(Error::Unavailable { cause, .. })
+                    if cause.kind == StoreErrorKind::Unreachable
+                        && !self.reach.was_any_out_since(&top.stratum.homes, began)
+                        // The caller has seen that no older epoch is open.
+                        && self.top().id() == top.id() => {}
+                outcome => return outcome,
+            }
+        }
+        self.try_to_move_pickup(&old, &confidants, keeps_backups).await
+    }
+
+    /// Announces and waymarks a new pickup on every home before it puts any share, so that a backup with a
+    /// share has both. It then waits S, looks for a notice and for the old pickup, and only then writes
+    /// the new one to disk. The revoker puts its notice, deletes, waits S and looks again, so one of them
+    /// sees the other.
+    #[boxed]
+    async fn try_to_move_pickup(
+        &self,
+        old: &Anchor,
+        confidants: &BTreeSet<DeviceId>,
+        keeps_backups: bool,
+    ) -> Result<()> {
+        self.reach.heed_notice(old).await?;
         let top = self.hold_clean_epoch().await?.epoch;
         // An outage can last, and each try would put and delete the other shares.
         for home in top.stratum.homes.iter().filter(|home| self.reach.trouble(**home).is_some()) {
@@ -315,24 +339,24 @@ impl Space {
         let turn = self.take_turn_to_move(&old.ticket, &anchor.ticket);
         let ((), turn) = tokio::try_join!(biased; self.show_own_log_everywhere(), turn)?;
         self.leave_waymarks((&old.ticket, turn), (&anchor.ticket, &ticket), &top).await?;
-        self.reach.heed_notice(&old).await?;
+        self.reach.heed_notice(old).await?;
         put_shares(&self.reach, &anchor, self.keys.root()).await.map_err(|(error, _)| error)?;
         self.lay_trails(&old.ticket).await?;
         self.leave_tracks(&old.ticket, &anchor.ticket).await?;
         // A revoker may have deleted these names before they were put, and a lease may be older than that.
         self.clock().sleep_until(self.now() + self.staleness()).await;
-        self.reach.heed_notice(&old).await?;
+        self.reach.heed_notice(old).await?;
         self.reach.fetch_pickup().await?;
         self.with(State::check_writable)?;
         // The old shares may go only at a later move, when the key to this forward is long gone.
         if keeps_backups {
-            self.reach.put_forward(&old, &anchor).await?;
+            self.reach.put_forward(old, &anchor).await?;
         }
         self.prepare_testimonies()?;
         self.reach.set_anchor(anchor)?;
         self.reach.rare("a pickup was moved");
         self.update(|state, update| {
-            state.edit_local(update, |local| local.pickup_postdates = confidants);
+            state.edit_local(update, |local| local.pickup_postdates.clone_from(confidants));
             // A store that is no longer a home loses its share whenever it next answers.
             let shares = old.ticket.homes.iter().enumerate();
             for (index, home) in shares.filter(|(_, home)| !top.stratum.homes.contains(home)) {

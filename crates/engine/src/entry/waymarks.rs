@@ -66,11 +66,9 @@ impl Space {
             let found = self.reach.find(homes, place.name, Need::All, Traffic::Control, open);
             found.await.map(|it| it.values)
         };
-        let show = async |place: Place| {
+        let show = async |place: Place, cover: Cover| {
             let sealed = place.seal(&own, &mut self.rng());
-            self.reach
-                .put_until(&Cover::READ_LEASE, homes, place.name, sealed, homes.len())
-                .await?;
+            self.reach.put_until(&cover, homes, place.name, sealed, homes.len()).await?;
             self.clock().sleep_until(self.now() + self.staleness()).await;
             Ok::<_, Error>(())
         };
@@ -79,9 +77,10 @@ impl Space {
             while !read(self.keys.taken_turn(from, turn)).await?.is_empty() {
                 turn += 1;
             }
-            show(self.keys.bid(from, turn)).await?;
+            // A second try of a bid could be overwritten by a rival's, and the first then land over that.
+            show(self.keys.bid(from, turn), Cover::READ_LEASE.once()).await?;
             if read(self.keys.taken_turn(from, turn)).await?.is_empty() {
-                show(self.keys.taken_turn(from, turn)).await?;
+                show(self.keys.taken_turn(from, turn), Cover::READ_LEASE).await?;
                 if read(self.keys.bid(from, turn)).await? == [own] {
                     return Ok(turn);
                 }

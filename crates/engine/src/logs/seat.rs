@@ -232,7 +232,7 @@ impl Space {
         self.db.write(Batch::from([(Table::Seat.key(true).0, Some(encode(&mark)))]), true)?;
         let (place, homes) = (self.keys.seat(), &self.top().stratum.homes);
         let sealed = place.seal(&mark, &mut self.rng());
-        self.reach.put_quorum(&Cover::READ_LEASE, homes, place.name, sealed).await?;
+        self.reach.put_quorum(&Cover::READ_LEASE.once(), homes, place.name, sealed).await?;
         *seating.marked_at.lock() = Some(self.now());
         Ok(())
     }

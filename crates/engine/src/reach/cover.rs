@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cranny_format::{Name, StoreId};
 use futures::{FutureExt, StreamExt, future::BoxFuture};
 
-use super::Reach;
+use super::{Reach, health::Verb};
 use crate::{Error, Lease, Result, Traffic};
 
 type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
@@ -16,8 +16,16 @@ type Renewal = dyn Fn() -> BoxFuture<'static, Result<Duration>> + Send + Sync;
 pub(crate) struct Cover {
     until: Duration,
     renew: Option<Arc<Renewal>>,
-    is_repeatable: bool,
+    repeats: Repeats,
     _token: Option<Arc<()>>,
+}
+
+/// When a put may be sent again.
+#[derive(Clone, Copy, PartialEq)]
+enum Repeats {
+    Never,
+    AfterFailure,
+    AlsoWhileSlow,
 }
 
 impl Cover {
@@ -26,7 +34,7 @@ impl Cover {
 
     /// Something that is known only until a moment.
     pub const fn until(until: Duration) -> Self {
-        Self { until, renew: None, is_repeatable: false, _token: None }
+        Self { until, renew: None, repeats: Repeats::AfterFailure, _token: None }
     }
 
     /// Something that is known until a moment, after which `renew` gives a later one or fails.
@@ -50,7 +58,17 @@ impl Cover {
 
     /// Lets a slow put be sent again. A copy may land after another is acknowledged: see [`Self::keeping`].
     pub fn repeatable(self) -> Self {
-        Self { is_repeatable: true, ..self }
+        Self { repeats: Repeats::AlsoWhileSlow, ..self }
+    }
+
+    /// Has no put sent again, even if it fails. That is for an object which is read back to learn what has
+    /// happened since its put. A try that lands late would put it there again, and hide that.
+    pub fn once(self) -> Self {
+        Self { repeats: Repeats::Never, ..self }
+    }
+
+    pub(super) fn is_once(&self) -> bool {
+        self.repeats == Repeats::Never
     }
 
     /// Keeps a token alive until every put under this cover has ended, even one in the background.
@@ -88,8 +106,31 @@ impl Reach {
         }
     }
 
-    /// Puts to one store. Nothing is sent while the read lease or `cover` has run out, and the put
-    /// is given up if either cannot be renewed.
+    /// [`Self::put`], which is repeated if it fails by chance. Each try needs the read lease and `cover`
+    /// anew. Each that fails may still land, and calls `note_failure`.
+    #[boxed]
+    pub async fn put_patiently(
+        &self,
+        cover: &Cover,
+        (store, name): (StoreId, Name),
+        bytes: Bytes,
+        traffic: Traffic,
+        note_failure: &(dyn Fn() + Sync),
+    ) -> Result<()> {
+        let put = || async {
+            self.put(cover, store, name, bytes.clone(), traffic)
+                .await
+                .inspect_err(|_| note_failure())
+        };
+        if cover.is_once() {
+            put().await
+        } else {
+            self.persist((store, Verb::Put, traffic), put).await
+        }
+    }
+
+    /// Puts to one store, and gives up if that fails. Nothing is sent while the read lease or `cover` has
+    /// run out, and the put is given up if either cannot be renewed.
     #[boxed]
     pub async fn put(
         &self,
@@ -100,7 +141,7 @@ impl Reach {
         traffic: Traffic,
     ) -> Result<()> {
         self.may_write(store).await?;
-        if !cover.is_repeatable {
+        if cover.repeats != Repeats::AlsoWhileSlow {
             return self.put_once(cover, store, name, bytes, traffic).await;
         }
         let copy = || {

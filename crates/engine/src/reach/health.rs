@@ -19,6 +19,17 @@ const OUTAGE_NEWS_TIME: Duration = Duration::from_secs(60);
 /// So many failed or unanswered requests in a row are no chance.
 const MISSES_MIN: u32 = 2;
 
+/// Nor are so many failures in a row of one verb, which end a request's repeats.
+const FAILURES_IN_A_ROW_MAX: u32 = 4;
+
+/// What a request asks for. A store may serve one and fail another.
+#[derive(Clone, Copy)]
+pub(super) enum Verb {
+    Get,
+    Put,
+    Delete,
+}
+
 /// One store's record. All moments are by the device's clock.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Health {
@@ -36,6 +47,10 @@ pub(super) struct Health {
     unreachable_at: Option<Duration>,
     /// How many requests it has missed since its latest answer.
     misses: u32,
+    /// How many requests of each verb have failed since one succeeded.
+    failures: [u32; 3],
+    /// When a request last failed as unreachable, and was not repeated.
+    pub given_up_at: Option<Duration>,
     /// When it last went out, or came back.
     pub turned_at: Option<Duration>,
     /// How many deletions have failed with no answer, or were given up.
@@ -56,6 +71,16 @@ impl Health {
         if self.misses == MISSES_MIN {
             self.turned_at = Some(now);
         }
+    }
+
+    pub fn note_outcome(&mut self, verb: Verb, has_failed: bool) {
+        let failures = &mut self.failures[verb as usize];
+        *failures = if has_failed { failures.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether one more failure could be by chance.
+    pub fn mostly_serves(&self, verb: Verb) -> bool {
+        self.failures[verb as usize] < FAILURES_IN_A_ROW_MAX
     }
 
     pub fn note_unreachable(&mut self, now: Duration) {

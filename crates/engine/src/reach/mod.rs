@@ -26,6 +26,7 @@ use std::{
 use bytes::Bytes;
 use cranny_format::{
     DeviceId, Name, StoreId,
+    content_only::Size,
     epoch::{StoreSpec, StoreState},
     keys::{DeviceKeys, Identity, PairSecret},
     limits::{RECORD_BYTES_MAX, SMALL_RECORD_BYTES_MAX},
@@ -42,7 +43,7 @@ pub(crate) use self::{
     vacated::Needed,
 };
 use self::{
-    health::{Health, Latency},
+    health::{Health, Latency, Verb},
     thrift::Thrift,
 };
 use crate::{
@@ -54,6 +55,8 @@ use crate::{
 /// format allows. So those above this size are read only [`LARGE_READS_AT_ONCE`] at a time.
 const USUAL_RECORD_BYTES: usize = 512 << 10;
 const LARGE_READS_AT_ONCE: usize = 4;
+/// More looks at large blobs on one store could wait for each other on a slow link, until all timed out.
+const LARGE_LOOKS_AT_ONCE: usize = 4;
 /// Stands for an object that is too large to read. Like any junk it opens as nothing, and proves nothing.
 const OVERSIZED: Bytes = Bytes::from_static(b"\x01oversized");
 
@@ -99,7 +102,11 @@ struct Known {
     trouble: Option<StoreError>,
     health: Health,
     thrift: Thrift,
+    large_looks: Arc<Semaphore>,
 }
+
+/// What a get is answered if the object is past its limit.
+struct TooLarge;
 
 /// One read's turn at holding a large control object.
 #[derive(Default)]
@@ -163,8 +170,10 @@ impl Reach {
             let spec = gone.as_ref().unwrap_or(spec);
             if stores.get(&spec.id).is_none_or(|known| known.spec != *spec) {
                 let (client, trouble, health, thrift) = Default::default();
+                let (spec, large_looks) =
+                    (spec.clone(), Semaphore::new(LARGE_LOOKS_AT_ONCE).into());
                 stores
-                    .insert(spec.id, Known { spec: spec.clone(), client, trouble, health, thrift });
+                    .insert(spec.id, Known { spec, client, trouble, health, thrift, large_looks });
             }
         }
     }
@@ -278,6 +287,11 @@ impl Reach {
         self.with_health(store, |health| health.is_shunned(self.now()))
     }
 
+    /// Whether a store has failed or been silent lately, and has not answered since.
+    pub fn seems_out(&self, store: StoreId) -> bool {
+        self.with_health(store, |health| health.is_out(self.now()))
+    }
+
     /// Makes a store the last choice for transfers, for a while.
     pub fn shun(&self, store: StoreId) {
         self.with_health(store, |health| health.note_slow(self.now()));
@@ -332,17 +346,26 @@ impl Reach {
     /// Whether a store serves anything at all under a name.
     #[boxed]
     pub async fn holds(&self, store: StoreId, name: impl Named, traffic: Traffic) -> Result<bool> {
-        let name = name.into().name();
+        let object = name.into();
+        let name = object.name();
         self.give_way(store, traffic).await;
         let look = || {
             self.under_lease(async {
-                match self.send_get(store, name, SMALL_RECORD_BYTES_MAX, traffic).await? {
-                    Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(true),
-                    result => self.record(store, result).map(|bytes| bytes.is_some()),
-                }
+                let answer = self.send_get(store, name, SMALL_RECORD_BYTES_MAX, traffic).await?;
+                Ok(!matches!(answer, Ok(None)))
             })
         };
-        self.promptly(store, look).await
+        if object.blob().is_none_or(|it| Size::of(it.blob.upload) == Size::Small) {
+            return self.promptly(store, look).await;
+        }
+        // Stores serve no ranges, so a look may take as long as the whole blob, and a copy as long again.
+        // Those of a move mostly find nothing.
+        let turns = self.stores.lock().get(&store).map(|known| known.large_looks.clone());
+        let _turn = match turns.filter(|_| traffic == Traffic::Content) {
+            Some(turns) => turns.acquire_owned().await.ok(),
+            None => None,
+        };
+        look().await
     }
 
     /// Fetches a control object from one store. A large one is asked for again once the caller has
@@ -355,13 +378,13 @@ impl Reach {
         room: &Room<'a>,
     ) -> Result<Option<Bytes>> {
         match self.under_lease(self.send_get(store, name, USUAL_RECORD_BYTES, traffic)).await? {
-            Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
+            Err(TooLarge) => {
                 let turn = async || self.large_reads.acquire().await.expect("it is never closed");
                 room.is_wanted.store(true, Relaxed);
                 room.turn.get_or_init(turn).await;
                 self.get(store, name, RECORD_BYTES_MAX, traffic).await
             }
-            result => self.record(store, result),
+            Ok(found) => Ok(found),
         }
     }
 
@@ -374,11 +397,11 @@ impl Reach {
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
         match self.send_get(store, name, limit, traffic).await? {
-            Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => {
+            Err(TooLarge) => {
                 self.report_tampering(store);
                 Ok(Some(OVERSIZED))
             }
-            result => self.record(store, result),
+            Ok(found) => Ok(found),
         }
     }
 
@@ -389,27 +412,35 @@ impl Reach {
         name: Name,
         limit: usize,
         traffic: Traffic,
-    ) -> Result<Result<Option<Bytes>, StoreError>> {
-        let sent = self.now();
-        let result = self.client(store)?.get(name, limit, traffic).await;
-        if result.is_ok() {
-            self.with_health(store, |health| health.note_answer(sent, self.now()));
-        }
-        if result.is_ok() && traffic <= Traffic::Control {
-            // The device may have slept meanwhile.
-            let took = (self.now() - sent).min(self.lease_length());
-            self.latency.lock().add(took);
-        }
-        Ok(result)
+    ) -> Result<Result<Option<Bytes>, TooLarge>> {
+        let get = || async move {
+            let sent = self.now();
+            let result = self.client(store)?.get(name, limit, traffic).await;
+            if result.is_ok() {
+                self.with_health(store, |health| health.note_answer(sent, self.now()));
+            }
+            if result.is_ok() && traffic <= Traffic::Control {
+                // The device may have slept meanwhile.
+                let took = (self.now() - sent).min(self.lease_length());
+                self.latency.lock().add(took);
+            }
+            match result {
+                Err(StoreError { kind: StoreErrorKind::TooLarge, .. }) => Ok(Err(TooLarge)),
+                result => self.record(store, result).map(Ok),
+            }
+        };
+        self.persist((store, Verb::Get, traffic), get).await
     }
 
     /// Deletes from one store.
     #[boxed]
     pub async fn delete(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
-        self.may_write(store).await?;
-        self.hold_lease().await?;
-        self.send_deletion(store, name, traffic).await
+        let delete = || async move {
+            self.may_write(store).await?;
+            self.send_deletion(store, name, traffic).await
+        };
+        self.persist((store, Verb::Delete, traffic), delete).await
     }
 
     async fn send_deletion(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
@@ -420,6 +451,7 @@ impl Reach {
                 self.0.with_health(self.1, |health| health.unanswered_deletions += 1);
             }
         }
+        self.hold_lease().await?;
         let (client, sent) = (self.client(store)?, Sent(self, store));
         let outcome = client.delete(name, traffic).await;
         if !outcome.as_ref().is_err_and(|it| it.kind == StoreErrorKind::Unreachable) {
@@ -447,12 +479,11 @@ impl Reach {
     #[boxed]
     pub async fn erase(&self, store: StoreId, name: Name, traffic: Traffic) -> Result<()> {
         self.give_way(store, traffic).await;
-        self.may_write(store).await?;
-        self.promptly(store, || async {
-            self.hold_lease().await?;
-            self.send_deletion(store, name, traffic).await
-        })
-        .await
+        let erase = || async move {
+            self.may_write(store).await?;
+            self.promptly(store, || self.send_deletion(store, name, traffic)).await
+        };
+        self.persist((store, Verb::Delete, traffic), erase).await
     }
 
     pub fn report_tampering(&self, store: StoreId) {

@@ -7,7 +7,7 @@ use cranny_format::{Name, StoreId, layout::BlobName};
 
 use super::Reach;
 use crate::{
-    Result, Traffic,
+    Overwrite, Result, Traffic,
     blobs::{Pass, Piece, Proof},
 };
 
@@ -58,15 +58,20 @@ impl Object {
 }
 
 impl Reach {
-    /// Puts a piece of a blob.
+    /// Puts a piece of a blob [patiently](Self::put_patiently). Where a failed put can harm a copy that is
+    /// there, it is not repeated: the caller must see it fail, and watch that blob.
     pub async fn put_piece(
         &self,
         pass: &Pass,
         store: StoreId,
         bytes: Bytes,
         traffic: Traffic,
+        note_failure: &(dyn Fn() + Sync),
     ) -> Result<()> {
-        self.put(pass.cover(), store, pass.name().on_the_wire(), bytes, traffic).await
+        let cover = pass.cover().clone();
+        let cover = if self.overwrite(store) == Overwrite::Whole { cover } else { cover.once() };
+        let place = (store, pass.name().on_the_wire());
+        self.put_patiently(&cover, place, bytes, traffic, note_failure).await
     }
 
     /// Deletes a piece of a blob. It [erases](Self::erase) one whose deletion `is_final`.

@@ -1,6 +1,12 @@
 //! Reading and writing control objects on the home stores.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -8,7 +14,7 @@ use cranny_format::{
     epoch::StoreState,
     pickup::{read_quorum, write_quorum},
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 
 use super::{Cover, Need, Reach, Room, survey::Survey};
@@ -34,13 +40,28 @@ pub(crate) struct Found<T> {
     pub doubt: Option<Error>,
 }
 
-/// Says in the end whether every copy of a put landed.
-pub(crate) struct Rest(oneshot::Receiver<bool>);
+/// Says in the end what became of the copies of a put.
+#[derive(Clone)]
+pub(crate) struct Rest(Shared<oneshot::Receiver<Landing>>);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Landing {
+    Short,
+    /// Every store has it, but some try has failed, and may still land.
+    Repeated,
+    Clean,
+}
 
 impl Rest {
+    /// Whether every copy landed at the first try.
     #[boxed]
     pub async fn landed(self) -> bool {
-        self.0.await.unwrap_or(false)
+        self.0.await == Ok(Landing::Clean)
+    }
+
+    /// Whether every store has acknowledged it.
+    pub fn is_everywhere(&self) -> impl Future<Output = bool> + use<> {
+        self.0.clone().map(|landing| landing.is_ok_and(|it| it != Landing::Short))
     }
 }
 
@@ -131,7 +152,8 @@ impl Reach {
     }
 
     /// Puts to each of `stores`, and returns once `needed` have it. The rest go on in the background.
-    /// One that fails is tried again while another keeps the put waiting, since that may be silent.
+    /// Each is put [patiently](Self::put_patiently). A store that is out is tried again while another keeps
+    /// the put waiting, since that may be silent.
     #[boxed]
     pub async fn put_until(
         &self,
@@ -144,16 +166,21 @@ impl Reach {
         self.hold_lease().await?;
         let stores = self.existing(stores);
         let needed = needed.min(stores.len()).max(1);
-        let size = bytes.len();
+        let (size, count, has_failed) =
+            (bytes.len(), stores.len(), Arc::new(AtomicBool::new(false)));
         let put = |store| {
             let (reach, cover, bytes) = (self.clone(), cover.clone(), bytes.clone());
-            async move { (store, reach.put(&cover, store, name, bytes, Traffic::Control).await) }
+            let has_failed = has_failed.clone();
+            async move {
+                let (place, note) = ((store, name), || has_failed.store(true, Relaxed));
+                (store, reach.put_patiently(&cover, place, bytes, Traffic::Control, &note).await)
+            }
         };
         let mut flight = FuturesUnordered::from_iter(stores.into_iter().map(put));
-        let (mut stored, mut failure, mut failed) = (0, None, Vec::new());
+        let (mut stored, mut failed) = (0, Vec::new());
         let mut pauses = RETRY_PAUSES.iter().peekable();
         while stored < needed {
-            let next = match pauses.peek().filter(|_| !failed.is_empty()) {
+            let next = match pauses.peek().filter(|_| !failed.is_empty() && !cover.is_once()) {
                 Some(pause) => self.runtime().timeout(**pause, flight.next()).await,
                 None => Some(flight.next().await),
             };
@@ -164,10 +191,7 @@ impl Reach {
                 }
                 Some(Some((_, Ok(())))) => stored += 1,
                 Some(Some((_, Err(error)))) if stored + flight.len() < needed => return Err(error),
-                Some(Some((store, Err(error)))) => {
-                    failed.push(store);
-                    failure = Some(error);
-                }
+                Some(Some((store, Err(_)))) => failed.push(store),
                 Some(None) => {
                     return Err(Error::Waiting("every store that held the keys is destroyed"));
                 }
@@ -176,9 +200,14 @@ impl Reach {
         let (sender, receiver) = oneshot::channel();
         self.trail(size, async move {
             let results: Vec<_> = flight.collect().await;
-            let _ = sender.send(failure.is_none() && results.iter().all(|(_, put)| put.is_ok()));
+            stored += results.iter().filter(|(_, put)| put.is_ok()).count();
+            let _ = sender.send(match has_failed.load(Relaxed) {
+                _ if stored < count => Landing::Short,
+                true => Landing::Repeated,
+                false => Landing::Clean,
+            });
         });
-        Ok(Rest(receiver))
+        Ok(Rest(receiver.shared()))
     }
 
     /// Puts a control object on those of its `homes` that are `lacking` it, and returns once all have it.
@@ -209,7 +238,7 @@ impl Reach {
         if !rest.is_empty() {
             Box::pin(self.put_until(cover, &rest, name, bytes, rest.len())).await?;
         }
-        Ok(Rest(oneshot::channel().1))
+        Ok(Rest(oneshot::channel().1.shared()))
     }
 
     /// Drives a put that many devices may be making at once, and gives it up if another's `has_served`.

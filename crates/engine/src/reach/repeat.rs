@@ -1,19 +1,72 @@
-//! Sending a small request again while it is slow, so that the slowest of many does not hold a phase.
+//! Sending a request again, so that one of many that is slow or fails does not hold a phase or end it.
 
 use std::time::Duration;
 
 use cranny_format::StoreId;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::{Named, Reach};
-use crate::{Result, Traffic};
+use super::{Named, Reach, health::Verb};
+use crate::{Error, Overwrite, Result, StoreErrorKind, Traffic};
 
+/// The most tries of one request. If one in twenty fails, one in 64 million fails them all.
+const TRIES_MAX: usize = 6;
+/// The time that a store gets to clean up after a failed put, if that can harm the next.
+const CLEAN_UP_TIME: Duration = Duration::from_millis(250);
 /// The most copies of one request.
 const COPIES_MAX: usize = 3;
 /// An answer that takes this much longer than two of the quickest round trips has met a queue.
 const QUEUE_TIME_MIN: Duration = Duration::from_millis(250);
 
 impl Reach {
+    /// Makes a request to a store, and again each time that it seems to have failed by chance. A store that
+    /// is out gets a few more at first, and then none until it serves one.
+    ///
+    /// A try that has failed may still take effect later, so that must do no harm.
+    pub(super) async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        (store, verb, traffic): (StoreId, Verb, Traffic),
+        request: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut tries = 1..TRIES_MAX;
+        loop {
+            // Judged before, so that all of a batch that one broken connection takes along are repeated.
+            let (sent, was_sound) =
+                (self.now(), self.with_health(store, |it| it.mostly_serves(verb)));
+            let outcome = request().await;
+            let kind = match &outcome {
+                Ok(_) => None,
+                Err(Error::Unavailable { cause, .. }) => Some(cause.kind),
+                Err(_) => return outcome,
+            };
+            let (now, is_prompt) = (self.now(), self.now() < sent + self.lease_length());
+            let repeats = self.with_health(store, |health| {
+                health.note_outcome(verb, kind.is_some());
+                let is_chance = match kind {
+                    // A silent store is not waited for twice.
+                    Some(StoreErrorKind::Unreachable) => is_prompt || health.has_overtaken(sent),
+                    // The store's client has waited for as long as any other work can.
+                    Some(StoreErrorKind::Throttled) => traffic >= Traffic::Move,
+                    _ => false,
+                };
+                let repeats = is_chance && was_sound && tries.next().is_some();
+                if !repeats && kind == Some(StoreErrorKind::Unreachable) {
+                    health.given_up_at = Some(now);
+                }
+                repeats
+            });
+            if !repeats {
+                return outcome;
+            } else if matches!(verb, Verb::Put) && self.overwrite(store) != Overwrite::Whole {
+                self.runtime().sleep(CLEAN_UP_TIME).await;
+            }
+        }
+    }
+
+    /// Whether one of these stores has been out since a moment, and so may be back with another disk.
+    pub fn was_any_out_since(&self, stores: &[StoreId], since: Duration) -> bool {
+        stores.iter().any(|store| self.with_health(*store, |it| it.given_up_at >= Some(since)))
+    }
+
     /// Whether a store answers a look at `name` with no queue on the way. A request to it that has
     /// long been waiting is then likely to be lost.
     #[boxed]

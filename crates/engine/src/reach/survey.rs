@@ -54,8 +54,8 @@ pub(crate) struct Survey<T> {
 enum Stage {
     Unasked,
     Awaited,
-    /// It failed, having been sound before. With one store out, a single dropped request to another
-    /// would otherwise fail a scan of many logs.
+    /// It failed, having been sound before. With one store out, a single request that another turns
+    /// away or leaves unanswered would otherwise fail a scan of many logs.
     OwedATry,
     /// It is asked again only while the survey waits for another store anyway.
     Failed,

@@ -11,7 +11,7 @@ use cranny_format::{Hash, StoreId, content_only::Size, encode, epoch::EpochId};
 use futures::{FutureExt, StreamExt};
 
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Result, Safeguard, Space, Traffic,
     blobs::Ground,
     content::offload,
     reach::{Object, leeway::Leeway},
@@ -26,8 +26,6 @@ use crate::{
 
 const REQUESTS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 128;
-/// One request that fails, among tens of thousands, must not start them all over.
-const TRIES: usize = 4;
 const BATCHES_AT_ONCE: usize = 4;
 
 /// Names by the store that they may lie on.
@@ -277,12 +275,7 @@ impl Space {
                 let (space, leeway, mut hits) = (&space, &leeway, Vec::new());
                 let one = |name| async move {
                     let _room = leeway.admit(&space.reach, 1, 0).await;
-                    let mut answer = request(space.clone(), store, name).await;
-                    for _ in 1..TRIES {
-                        if matches!(answer, Err(Error::Unavailable { .. })) {
-                            answer = request(space.clone(), store, name).await;
-                        }
-                    }
+                    let answer = request(space.clone(), store, name).await;
                     answer.map(|is_hit| is_hit.then_some((store, name)))
                 };
                 let answers = futures::stream::iter(names).map(one);

@@ -270,7 +270,7 @@ impl Space {
         self.reach.hold_lease().await?;
         let puts = pieces.into_iter().map(|(rank, bytes)| async move {
             let store = layout.stores[rank];
-            (store, self.reach.put_piece(pass, store, bytes, Traffic::Move).await)
+            (store, self.reach.put_piece(pass, store, bytes, Traffic::Move, &|| ()).await)
         });
         let puts = concurrently(layout.stores.len(), puts).await;
         self.leases.landed_in_time(lease).await?.then_some(puts).ok_or(KEYS_CHANGED)

@@ -1,5 +1,7 @@
 //! Reading while a store is out.
 
+mod dropped_requests;
+
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::{
     enrolment::Role::*,

@@ -169,14 +169,11 @@ fn r18_a_manifest_is_on_a_and_b_when_a_is_wiped_and_b_is_slow() {
 fn r19_timed_out_puts_land_after_newer_ones() {
     play(setup(), async |cluster| {
         let (reader, [writer]) = team(cluster, [Writer]).await;
-        // The first put of each name times out, and the writer's second succeeds.
-        let mut seen = std::collections::BTreeSet::new();
-        let late = on(cluster, Action::Late, (&writer, Verb::Put), move |it| {
-            seen.insert((it.store, it.name))
-        });
+        // Every put times out until the write has failed, and the writer's next try succeeds.
+        let late = on(cluster, Action::Late, (&writer, Verb::Put), |_| true);
         writer.write("plan", "").await.unwrap_err();
-        until(cluster, "it is saved", || reader.entry("plan").is_some()).await;
         late.disarm();
+        until(cluster, "it is saved", || reader.entry("plan").is_some()).await;
         writer.write("plan", "new").await.unwrap();
         late.release();
         cluster.world().sleep(PAST_THE_PROMISE).await;

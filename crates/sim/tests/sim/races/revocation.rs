@@ -262,9 +262,9 @@ fn r10_a_blob_went_further_down_the_order_in_an_outage() {
     let setup = Setup { stores: 5, ..setup() };
     play_needing(Safeguard::DeleteSpares, Promise::Revocation, setup, async |cluster| {
         let (admin, [laptop]) = team(cluster, [Writer]).await;
-        let mut first = true;
+        let mut first = None;
         let outage = on(cluster, Action::Fail(Unreachable), (&admin, Verb::Put), move |request| {
-            is_content(request) && std::mem::take(&mut first)
+            is_content(request) && *first.get_or_insert(request.store) == request.store
         });
         let others = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
         admin.write("plan", "secret").await.unwrap();
