@@ -13,7 +13,7 @@ use cranny_format::{
     layout::Layout,
     manifest::{Fact, Manifest},
 };
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
 use super::receipts::QUEUE_SECONDS_MAX;
 use crate::{
@@ -200,18 +200,31 @@ impl Space {
         concurrently(LOOKS_AT_ONCE, looks).boxed().await.into_iter().flatten().collect()
     }
 
+    /// A store that is slow makes way for the next. Its answer is waited for if that could be enough, since
+    /// the blob would otherwise be fetched whole, over the same slow link.
     async fn shown_of(&self, layout: &Layout) -> Shown {
         let (ranks, needed) = (self.ranks_to_try(layout), layout.scheme.needed);
         let quorum = layout.scheme.quorum.min(ranks.len()).max(needed);
-        let mut shown = 0;
-        for rank in ranks {
-            let look = self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
-            let answer = self.clock().timeout(self.reach.lease_length(), look).await;
-            shown += usize::from(answer == Some(Ok(true)));
-            if shown == quorum {
-                return Shown::Enough;
+        let mut unasked = ranks.into_iter().map(|rank| layout.stores[rank]);
+        let (mut looks, mut awaited, mut shown) = (FuturesUnordered::new(), BTreeSet::new(), 0);
+        while shown < quorum {
+            if let Some(store) = unasked.next() {
+                let look = self.reach.holds(store, layout.name(), Traffic::Content);
+                looks.push(look.map(move |answer| (store, answer)));
+                awaited.insert(store);
+            } else {
+                let may_count =
+                    awaited.iter().filter(|it| shown < needed || !self.reach.seems_out(**it));
+                if shown + may_count.count() < quorum {
+                    return if shown < needed { Shown::TooFewToRead } else { Shown::TooFewToSave };
+                }
+            }
+            let next = self.clock().timeout(self.reach.lease_length(), looks.next()).await;
+            if let Some((store, answer)) = next.flatten() {
+                awaited.remove(&store);
+                shown += usize::from(answer == Ok(true));
             }
         }
-        if shown < needed { Shown::TooFewToRead } else { Shown::TooFewToSave }
+        Shown::Enough
     }
 }
