@@ -1,7 +1,8 @@
 """The only store has cut one blob of a film short, and has no room for another blob. Ana still has the film. No proxy is in the way.
 
-Right: Ben's `get` says that no store has a good copy, Ana's `check --repair` mends the blob in its place, and the film arrives.
-CONTROL=1 leaves the store room.
+Right: Ben's `get` says that the film is lost, or else cut short on its way, which looks the same.
+Ana's `check --repair` mends the blob in its place, and the film arrives.
+CONTROL=1 leaves the store room, for a trial which shows that no store has a good copy.
 """
 
 import os
@@ -30,5 +31,5 @@ def check() -> str:
         ben.attempt("sync", timeout=30)
         ben.attempt("get", ben.folder / "film", timeout=30)
         expect(tree(ben) == {"film": film}, f"`check --repair` exits {repaired}, and the film does not arrive. `get` says: {said}")
-        expect("no store" in said, f"`get` says: {said}")
+        expect(("no store" if CONTROL else "lost, or cut short on its way") in said, f"`get` says: {said}")
         return "the damage is named, and mended"

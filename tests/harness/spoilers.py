@@ -32,6 +32,8 @@ def read_a_full_store_through(*spoilers: Callable[[bytes], bytes]) -> str:
                 status, lines, text = ben.attempt(*command, timeout=20)
                 assert status, f"`{command[0]}` passes behind the proxy"
                 expect("no store" not in f"{lines} {text}".lower(), f"`{command[0]}` calls the film lost: {text[:100]}")
+            warnings = ben.do("status", ben.folder)[0]["warnings"]
+            expect(all("cut short" in it for it in warnings if "lost" in it), f"`status` calls the film lost: {warnings}")
         Connection.reply = reply
         ben.do("get", ben.folder / "film.mov")
         assert tree(ben) == {"film.mov": film}

@@ -167,8 +167,14 @@ impl Space {
         if self.writer.stores_went_back() {
             warnings.push(Warning::StoresWentBack);
         }
-        if let [(first, _), others @ ..] = &self.lost_files().unwrap_or_default()[..] {
-            warnings.push(Warning::LostFiles { first: first.clone(), others: others.len() });
+        let lost = self.lost_files().unwrap_or_default();
+        if let [(first, _), others @ ..] = &lost[..] {
+            let is_in_doubt = lost.iter().any(|(_, version)| self.is_loss_in_doubt(*version));
+            warnings.push(Warning::LostFiles {
+                first: first.clone(),
+                others: others.len(),
+                is_in_doubt,
+            });
         } else if self.has_shortfalls()
             || state.has_depleted_vault()
             || state.has_vault() && state.awaits_vault_sweep()

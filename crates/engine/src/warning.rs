@@ -35,14 +35,17 @@ pub enum Warning {
     StoresWentBack,
     /// No store has some content.
     #[error(
-        "the stores have lost {first}{}; run `cranny check --repair` on a device that has the files",
-        if *others > 0 { format!(" and {others} more") } else { String::new() }
+        "the stores have lost {first}{}{}; run `cranny check --repair` on a device that has the files",
+        if *others > 0 { format!(" and {others} more") } else { String::new() },
+        if *is_in_doubt { ", or downloads were cut short on the way here, which another network would show" } else { "" }
     )]
     LostFiles {
         /// One file that needs it.
         first: DocPath,
         /// How many others do.
         others: usize,
+        /// Whether some may only have been cut short on their way.
+        is_in_doubt: bool,
     },
     /// The store at this URL proved to be another of the space's.
     #[error(
@@ -61,7 +64,7 @@ pub enum Warning {
     PickupLeftBehind,
     /// A joiner waits, since another of this device's spaces may have revoked it.
     #[error(
-        "a device waits to join until this one has read its other spaces, which may have revoked it; sync again when their stores answer, or run `cranny forget` on one that is gone for good"
+        "a device waits to join until this one has read its other spaces, which may have revoked it; sync again when their stores answer, or run `cranny forget --force` on one that is gone for good"
     )]
     JoinerHeld,
     /// This read-only device shows changes by the former writer with this name, which the others refuse.

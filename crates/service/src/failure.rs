@@ -99,7 +99,7 @@ impl From<&EngineError> for Failure {
                 "Check the disk, and that it has room. If this stays, run `cranny forget FOLDER --force`. {JOIN_AGAIN}"
             )),
             EngineError::Missing => {
-                failure.hint("Run `cranny check --repair` where a copy exists.")
+                failure.hint("Run `cranny check --repair` where a copy exists. If a store takes no puts, try another network first: a proxy that cuts downloads short looks the same.")
             }
             EngineError::Closed => Self::unfinished("the space was closed while this ran"),
             _ => failure,

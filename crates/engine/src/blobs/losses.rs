@@ -14,7 +14,7 @@ use crate::{
     Batch, Result, Space, VersionRef,
     leased::shortfalls::Shortfall,
     state::{bundles, catalogue::VersionRow},
-    tables::{self, Table},
+    tables::{self, Key, Table},
 };
 
 /// A row of [`Table::Loss`].
@@ -25,7 +25,22 @@ struct Loss {
     documents: Option<BTreeSet<DocId>>,
 }
 
+/// Its row says that a blob arrived cut short, and that no trial could tell the store's fault from a proxy's.
+fn cut_key(blob: BlobId) -> Key {
+    Table::Precautions.key(("cut short", blob.upload, u64::from(blob.index)))
+}
+
 impl Space {
+    pub(super) fn note_untried_cut(&self, blob: BlobId) -> Result<()> {
+        Ok(self.db.write(Batch::from([(cut_key(blob).0, Some(encode(&())))]), true)?)
+    }
+
+    /// Whether a version that counts as lost may only have been cut short on its way here.
+    pub fn is_loss_in_doubt(&self, version: VersionRef) -> bool {
+        let blobs = self.version_row(version).and_then(|row| self.blobs_of(&row));
+        blobs.into_iter().flatten().any(|blob| matches!(self.db.get(&cut_key(blob).0), Ok(Some(_))))
+    }
+
     /// Remembers that these blobs are lost, and has this device look for a way to put them back.
     pub(crate) fn note_lost(&self, blobs: impl IntoIterator<Item = BlobId>) -> Result<()> {
         let (mut rows, mut new) = (Batch::new(), Vec::new());
@@ -58,7 +73,8 @@ impl Space {
     pub(crate) fn note_found(&self, blob: BlobId) -> Result<()> {
         self.freight.spoiled.forget(blob);
         if self.is_lost(blob)? {
-            let rows = [Table::Loss, Table::UntoldLoss].map(|table| (table.key(blob).0, None));
+            let keys = [Table::Loss.key(blob), Table::UntoldLoss.key(blob), cut_key(blob)];
+            let rows = keys.map(|key| (key.0, None));
             self.db.write(Batch::from(rows), false)?;
             self.reach.announce_change();
         }

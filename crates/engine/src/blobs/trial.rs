@@ -94,10 +94,10 @@ impl Space {
             return Ok(());
         }
         let _room = self.freight.trying.admit_blob(name.blob).await;
-        let mut is_in_doubt = false;
+        let (mut is_in_doubt, mut may_be_cut) = (false, false);
         let answer = match self.tried_answer(&layout, rank).await {
             // Nothing is deleted on this finding, and a repair may wait for it. So where no trial can be put,
-            // the start of a piece counts: it is a full store that cuts objects short.
+            // the start of a piece counts: it is a full store that cuts objects short. Users are told of the doubt.
             Err(Error::Unavailable { cause, .. })
                 if matches!(cause.kind, StoreErrorKind::Full | StoreErrorKind::Refused) =>
             {
@@ -109,6 +109,7 @@ impl Space {
                     it.len() < length && it.first().is_none_or(|it| *it == FORMAT_VERSION)
                 };
                 is_in_doubt = answer.as_ref().is_some_and(|it| !is_cut(it));
+                may_be_cut = answer.as_ref().is_some_and(is_cut);
                 answer
             }
             // What spoils answers on their way would have spoiled the trial's too.
@@ -123,6 +124,9 @@ impl Space {
         }
         if is_in_doubt {
             return Err(self.unavailable(store, UNTRIED));
+        }
+        if may_be_cut {
+            self.note_untried_cut(name.blob)?;
         }
         self.freight.spoiled.settle(name, rank);
         Ok(())

@@ -22,6 +22,8 @@ use crate::{
 /// How often complete files are placed while others are on their way. Each time costs a few flushes.
 const PLACING_INTERVAL: Duration = Duration::from_secs(2);
 
+const CUT_SHORT: &str = "it is lost, or cut short on its way here; try another network, or run `cranny check \
+    --repair` on a device that has it";
 const NOT_FETCHED: cranny_engine::Error = cranny_engine::Error::Waiting("the download was stopped");
 
 /// A change with its download, if it needs one.
@@ -189,6 +191,11 @@ impl Site {
                 }
                 (Err(error), _) if error.is_transient() || error.is_fatal() => {
                     Failed::Job(error.into())
+                }
+                (Err(cranny_engine::Error::Missing), _)
+                    if version(&change).is_some_and(|it| shared.space.is_loss_in_doubt(it)) =>
+                {
+                    Failed::Path(SkipReason::Failed(CUT_SHORT.into()).into())
                 }
                 (Err(cranny_engine::Error::Missing), _) => Failed::Path(SkipReason::Missing.into()),
                 (Err(error), _) => Failed::Path(SkipReason::Failed(error.to_string()).into()),

@@ -37,7 +37,14 @@ pub async fn run(args: Check, cx: &Context) -> Result<()> {
     if args.repair {
         super::signpost::show_if_owed(&session, cx).await?;
     }
-    let failure = if !damaged.is_empty() {
+    let is_in_doubt = |(path, version): &(DocPath, _)| {
+        damaged.contains(path) && session.space.is_loss_in_doubt(*version)
+    };
+    let failure = if found.damaged.iter().any(is_in_doubt) {
+        let documents = words::count(damaged.len(), "document");
+        Failure::error(format!("{documents} could not be read: lost, or cut short on the way here"))
+            .hint("Try another network, or run `cranny check --repair` on a device that holds those files.")
+    } else if !damaged.is_empty() {
         Failure::error(format!(
             "no store has a good copy of {}",
             words::count(damaged.len(), "document")
