@@ -1,4 +1,4 @@
-# `done` misses an erased save that has no tally yet (open)
+# `done` misses an erased save that has no tally yet
 
 **Found by.** The model that built [tallies](../witnesses.md#erased-saves).
 
@@ -20,4 +20,8 @@ Five others failed:
 
 It changes every save, and there was no time to trace those or to run the cases, so it was not kept. Nothing here says that it cannot work. A tally that finds the stores full must not hold up a deletion.
 
-**Tests.** `limit_done_misses_an_erased_save_whose_writer_went_off_before_its_tally`.
+**Fix.** `sync` returns only once the tallies are put, unless the stores are full. A command with no `run` already put them as it closed.
+
+**What stays.** A save that `run` made by itself in the last second before it stopped, or the last minute in a large space.
+
+**Tests.** The case `done-misses-an-erased-save-of-a-writer-killed-after-sync`, which failed before the fix. What stays is pinned by `limit_done_misses_an_erased_save_whose_writer_went_off_before_its_tally`.

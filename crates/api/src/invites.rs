@@ -34,6 +34,11 @@ pub struct CancelInvite {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
+    /// Nobody is let in until this device has read the other space at this folder, which may have revoked them.
+    HeldUp {
+        by: LocalPath,
+        why: Text,
+    },
     Invited {
         code: String,
         id: String,

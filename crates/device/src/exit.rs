@@ -28,7 +28,14 @@ impl Device {
     /// fails, the space stays shut, and another call finishes the job.
     #[boxed]
     pub async fn leave(&self, id: SlotId) -> Result<EarlierPickups> {
-        self.edit_slot(id, |slot| slot.leaving = slot.leaving.max(Leaving::Begun))?;
+        let session = self.open_session(id).filter(Session::has_fresh_news);
+        let is_read = session.is_some_and(|it| it.note_roster(&it.space.devices()).is_ok());
+        self.home().update(|file| {
+            if !is_read && file.slots.get(&id).is_some_and(Slot::is_in_use) {
+                file.lose_sight_of(id);
+            }
+            file.slots.entry(id).and_modify(|slot| slot.leaving = slot.leaving.max(Leaving::Begun));
+        })?;
         // A running space would take the deletions for a fault, and mend them.
         self.close_slot(id).await;
         let slot = self.slot(id)?;
@@ -69,6 +76,7 @@ impl Device {
     #[boxed]
     pub async fn abandon(&self, id: SlotId) -> Result<()> {
         self.note_abandoned_keys(id)?;
+        self.home().update(|file| file.lose_sight_of(id))?;
         self.clear_away(id).await
     }
 
@@ -86,6 +94,7 @@ impl Device {
         self.close_slot(slot.id).await;
         let leftover = self.describe_unverified(slot.folder());
         self.home().update(|file| {
+            file.lose_sight_of(slot.id);
             let slot = file.slots.remove(&slot.id).filter(|it| !it.is_joining());
             file.loose_ends.abandoned.extend(slot.and_then(|it| it.space()).map(trace_of));
             leftover.into_iter().for_each(|it| file.note_leftover(it));

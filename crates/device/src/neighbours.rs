@@ -7,7 +7,7 @@ use cranny_engine::{Elsewhere, OtherSpaces, RevokedEntry, Space};
 use cranny_format::DeviceId;
 use futures::future::join_all;
 
-use crate::{Device, Error, Request, Session, Slot, SlotId, notices::revoked_tags, pairing::peers};
+use crate::{Device, Error, Request, Session, Slot, SlotId, notices::revoked_tags};
 
 /// How long a space is given to open and read its news, beyond its stores' staleness.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -57,9 +57,9 @@ impl Neighbours {
 
 impl Device {
     /// Opens the spaces in use and reads their news, within a bounded time. Returns those that it has
-    /// read, and why not the others.
+    /// read, and the others with the reason.
     #[boxed]
-    pub async fn read_spaces(&self, except: Option<SlotId>) -> (Vec<Session>, Vec<Error>) {
+    pub async fn read_spaces(&self, except: Option<SlotId>) -> (Vec<Session>, Vec<(Slot, Error)>) {
         let mut slots = self.slots().unwrap_or_default();
         slots.retain(|slot| slot.is_in_use() && Some(slot.id) != except);
         let reads = slots.iter().map(|slot| {
@@ -74,14 +74,13 @@ impl Device {
             })
         });
         let (mut read, mut unread) = (Vec::new(), Vec::new());
-        for outcome in join_all(reads).await {
+        for (outcome, slot) in join_all(reads).await.into_iter().zip(slots) {
             match outcome {
                 Some(Ok(session)) => read.push(session),
                 Some(Err(Error::Engine(cranny_engine::Error::Revoked))) => {}
-                Some(Err(error)) => unread.push(error),
-                None => {
-                    unread.push(cranny_engine::Error::Waiting("its news is not read yet").into())
-                }
+                Some(Err(error)) => unread.push((slot, error)),
+                None => unread
+                    .push((slot, cranny_engine::Error::Waiting("its news is not read yet").into())),
             }
         }
         (read, unread)
@@ -137,10 +136,12 @@ impl OtherSpaces for Neighbours {
                 .revoked_by_others
                 .extend(entries_put_out(space).into_iter().filter(is_others));
         }
-        let carriers = read.into_iter().chain(device.open_session(self.slot));
-        let tied = carriers.flat_map(|carrier| peers(&carrier).unwrap_or_default());
-        elsewhere.only_vouches_for = (!unread.is_empty()).then(|| tied.collect());
-        elsewhere.is_overdue = unread.iter().any(Error::is_transient);
+        if unread.is_empty() {
+            let all = Vec::from_iter(read.into_iter().chain([device.open_session(self.slot)?]));
+            elsewhere.paired = Some(device.paired(&all).ok()?);
+        }
+        elsewhere.is_overdue = unread.iter().any(|(_, error)| error.is_transient());
+        elsewhere.has_unread = !unread.is_empty();
         is_clear()?.then_some(elsewhere)
     }
 }

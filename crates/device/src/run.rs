@@ -18,6 +18,9 @@ const STUCK_WAIT: Duration = Duration::from_secs(30);
 /// How often an open space gets its upkeep.
 const TIDY_EVERY: Duration = Duration::from_secs(10);
 
+/// How soon a space stops using a credential that has been replaced, if it was this device's login too.
+const SHED_EVERY: Duration = Duration::from_secs(5);
+
 /// How often to look for paired devices' offers. Each look costs a request to every home store.
 const COLLECT_EVERY: Duration = Duration::from_secs(300);
 
@@ -45,6 +48,7 @@ impl Device {
         let mut running = BTreeSet::new();
         let mut tasks = FuturesUnordered::new();
         let _ties = self.spawn(self.clone().keep_ties());
+        let _logins = self.spawn(self.clone().keep_shedding_logins());
         let _vigils = self.spawn(self.clone().keep_vigils(observe.clone()));
         loop {
             let mut changed = pin!(self.changed().notified());
@@ -165,6 +169,13 @@ impl Device {
             if self.tend_ties(collect).await.is_ok() && collect {
                 collect_at = runtime.now() + COLLECT_EVERY;
             }
+        }
+    }
+
+    async fn keep_shedding_logins(self) {
+        loop {
+            self.options().runtime.sleep(SHED_EVERY).await;
+            let _ = self.shed_shared_logins().await;
         }
     }
 

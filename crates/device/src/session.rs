@@ -24,6 +24,8 @@ const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
+    /// How many spaces the device had lost sight of when this one's [`Self::Ties`] were made.
+    SpacesLost = 0xED,
     /// The entry that this device had asked for before this one, and whose keys it destroyed unused.
     Withdrawn = 0xEE,
     /// As [`Self::Predecessors`], for all its owner's entries that came before this one and never met it.
@@ -185,6 +187,7 @@ impl Session {
         self.space.replenish().await?;
         self.save_lost_files().await?;
         self.space.publish_view().await?;
+        self.space.put_tally().await?;
         // Filling the vault needs every store, which the sync does not. A recall shows as a pending revocation.
         match self.space.tend_vault().await {
             Err(cranny_engine::Error::Unavailable { .. }) => {}
@@ -280,6 +283,7 @@ impl Session {
         let _ = self.forget_finished_requests();
         let _ = self.note_errands();
         let _ = self.note_charges();
+        let _ = self.shed_equal_logins();
         self.space.close().await;
         self.disk.close();
         let _ = self.folder.discard_displaced().await;

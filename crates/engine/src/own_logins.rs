@@ -16,9 +16,15 @@ use futures::future::join_all;
 
 use crate::{
     Batch, Db, Error, Power, Result, Space, Traffic,
-    credentials::holders::{RETRIAL_PATIENCE, RETRIAL_PERIOD},
+    credentials::{
+        dormant,
+        holders::{RETRIAL_PATIENCE, RETRIAL_PERIOD},
+    },
     places::ELSEWHERE,
-    state::store_notes::{Note, Word},
+    state::{
+        State,
+        store_notes::{Note, Word},
+    },
     tables::{self, Key, Table},
 };
 
@@ -151,6 +157,24 @@ impl Space {
     pub(crate) fn own_login(&self, store: StoreId) -> Option<StoreSpec> {
         let shared = self.reach.spec(store)?;
         Some(shared.with_own(&self.reach.env.own_credentials)).filter(|own| *own != shared)
+    }
+
+    /// Whether the device had any login when the space opened.
+    pub fn has_own_logins(&self) -> bool {
+        !self.reach.env.own_credentials.is_empty()
+    }
+
+    /// The stores on which it uses one in place of another shared credential.
+    pub fn urls_of_own_logins(&self) -> Vec<String> {
+        self.stores().iter().filter_map(|it| Some(self.own_login(it.id)?.url)).collect()
+    }
+
+    /// Whether a login was once a store's shared credential, and another has taken its place.
+    pub fn has_replaced(&self, store: &StoreSpec, login: &str) -> bool {
+        let ids = [store.id, dormant(store.id)];
+        let recorded = self.with(State::recorded_credentials);
+        !["", login].contains(&&*store.credential)
+            && recorded.iter().any(|old| ids.contains(&old.store) && old.secret == login)
     }
 
     fn accepted_login(&self, store: StoreId) -> Option<StoreSpec> {

@@ -4,7 +4,10 @@ use cranny_api::{Activity, Progress, Text};
 use cranny_device::Session;
 use cranny_engine::Space;
 use cranny_folder::{FolderStatus, SkipReason, Skipped};
-use cranny_format::{DocPath, enrolment::Role};
+use cranny_format::{
+    DeviceTag, DocPath,
+    enrolment::{Profile, Role},
+};
 
 use crate::{
     context::Context,
@@ -40,7 +43,7 @@ pub fn progress(session: &Session) -> Progress {
         Some(moving) => Activity::Moving(describe::moving(moving)),
         None if !session.space.is_caught_up() => Activity::CatchingUp,
         None if is_scanning => Activity::LookingForChanges,
-        None => awaited_admin(&session.space).unwrap_or(Activity::Housekeeping),
+        None => awaited_admin(&session.space, None).unwrap_or(Activity::Housekeeping),
     };
     Progress::Space(Text::of(session.root().file_name().unwrap_or_default().display()), activity)
 }
@@ -56,12 +59,21 @@ pub fn transfer(session: &Session) -> Option<Activity> {
 /// The devices that wait for an admin to let them in.
 pub fn joiners(space: &Space) -> Vec<Text> {
     let joiners = space.joiners().unwrap_or_default().into_iter();
-    joiners.map(|it| Text(format!("{}/{}", it.member, it.device))).collect()
+    joiners.map(|it| full_name(&it)).collect()
 }
 
-/// What a device that is no admin waits for, while it cannot let a joiner in by itself.
-pub fn awaited_admin(space: &Space) -> Option<Activity> {
-    joiners(space).pop().filter(|_| space.status().role < Role::Admin).map(Activity::AwaitingAdmin)
+fn full_name(profile: &Profile) -> Text {
+    Text(format!("{}/{}", profile.member, profile.device))
+}
+
+/// What a device that is no admin waits for, while it cannot let in a joiner that it has invited, or `only` this one.
+pub fn awaited_admin(space: &Space, only: Option<DeviceTag>) -> Option<Activity> {
+    let joiner = space.waiting().ok()?.into_iter().find(|it| {
+        !it.revoked
+            && it.sponsor == Some(space.device())
+            && only.is_none_or(|tag| tag == it.profile.tag)
+    })?;
+    (space.status().role < Role::Admin).then(|| Activity::AwaitingAdmin(full_name(&joiner.profile)))
 }
 
 /// Fails if a path that `is_asked_for` could sync, and waits or has failed. What never syncs, such as

@@ -42,6 +42,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
                 );
             }
         }
+        Reply::HeldUp { by, why } => out.warn(format!(
+            "The new device MUST WAIT until this one can read its other space {by}, which may have revoked \
+             it: {why}. Mend that, or run `cranny forget --force` on it if it is gone for good."
+        )),
         Reply::Unused { invites, are_only_own } => {
             if invites.is_empty() {
                 out.explain("No invite is unused.");

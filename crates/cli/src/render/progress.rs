@@ -31,7 +31,8 @@ pub fn in_words(progress: Progress) -> String {
         Progress::TryingKit => "Trying the kit".into(),
         Progress::TryingKitsStores => "Trying its stores".into(),
         Progress::AwaitingInviter => {
-            "Waiting for the inviter's device to sync (and an admin's, if it is not one)".into()
+            "Waiting for the inviter's device to sync. If it has, `cranny status` there says why"
+                .into()
         }
         Progress::MovingData(moving) => format!("Moving data: {moving}"),
         Progress::LookingForDevice => "Looking for that device".into(),

@@ -63,6 +63,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
                 format!("{folder} is {how}, and this device is an admin."),
             );
             out.explain("Any old device that is not revoked is still in it: see `cranny devices`, and revoke those that are lost.");
+            out.warn(
+                "If a device was stolen, its thief may have erased the last saves of any device, and nothing here \
+                 would show that. Keep the old devices' folders until you have compared them with this one.",
+            );
         }
         Reply::CarryingOnRevocation => out.explain(
             "A revocation was waiting, and this carries it on. You need not wait for that: \

@@ -7,7 +7,7 @@ use cranny_engine::{Error, Result, Runtime, Store, StoreError, Traffic};
 use cranny_format::{envelope::Place, epoch::StoreSpec, pickup::write_quorum};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
-use crate::{Device, runtime::system_rng};
+use crate::{Device, SlotId, runtime::system_rng};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Room for invites to a thousand spaces.
@@ -20,9 +20,10 @@ const GRACE: Duration = Duration::from_secs(1);
 pub(super) struct Mailbox(Vec<(String, Arc<dyn Store>)>, Arc<dyn Runtime>);
 
 impl Mailbox {
-    pub(super) fn new(device: &Device, stores: &[StoreSpec]) -> Self {
-        let (connector, own) =
-            (&device.options().connector, device.own_credentials().unwrap_or_default());
+    /// It uses the logins that the space of `slot` does, or else all that the device has.
+    pub(super) fn new(device: &Device, stores: &[StoreSpec], slot: Option<SlotId>) -> Self {
+        let own = slot.map_or_else(|| device.own_credentials(), |it| device.own_credentials_in(it));
+        let (connector, own) = (&device.options().connector, own.unwrap_or_default());
         Self(
             stores
                 .iter()

@@ -24,7 +24,7 @@ use super::{
     mailbox::Mailbox,
     tie::{Side, Tie, set_gift},
 };
-use crate::{Device, Error, Result, Session, Slot};
+use crate::{Device, Error, Result, Session, Slot, SlotId};
 
 /// Six words hold 66 bits, too many to match by trying keys while someone waits at a prompt.
 const WORDS: usize = 6;
@@ -111,7 +111,7 @@ impl Meeting {
             let keys = DeviceKeys::new(Secret::random(&mut device.rng()));
             let code =
                 PairCode { secret: Secret::random(&mut device.rng()), signer: keys.id(), store };
-            let (mailbox, offers) = (code.mailbox(device), OnceCell::new());
+            let (mailbox, offers) = (code.mailbox(device, Some(session.slot)), OnceCell::new());
             let meeting = Self { device: device.clone(), mailbox, code, keys, offers };
             Box::pin(async { meeting.caller().await.map(|_| meeting) })
         });
@@ -162,6 +162,10 @@ impl Meeting {
             .cloned()
             .partition(|session| caller.spaces.contains(&session.space.id()));
         let carrier = shared.iter().chain(&lacking).next().ok_or(cranny_engine::Error::Closed)?;
+        // That would end the new invites too, if it came after them.
+        let turn = self.device.ties_turn().lock().await;
+        self.device.drop_lapsed_ties(sessions).await?;
+        drop(turn);
         let offers = self.offers.get_or_try_init(async || {
             let mut offers = Offers::new();
             for session in &lacking {
@@ -187,9 +191,10 @@ impl Meeting {
         let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
         let wrapped =
             wrap(&caller.key, place.name, &signed, &mut self.device.rng()).map_err(garbled)?;
-        self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
+        // A caller that asks to enter before the tie is kept would be refused.
         let tie = Tie::new(reply.tie, Side::Old, tag, landing, reply.offers);
         self.device.add_tie(carrier, tie, Some(role)).await?;
+        self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
         Ok(lacking)
     }
 
@@ -217,7 +222,7 @@ impl Greeting {
         let spaces =
             slots.iter().filter(|slot| !slot.is_joining()).filter_map(Slot::space).collect();
         let me = Caller { profile: device.profile()?, key: keys.wrap_key(), spaces };
-        let mailbox = code.mailbox(device);
+        let mailbox = code.mailbox(device, None);
         mailbox.put(&code.hello(), &me).await?;
         Ok(Self { device: device.clone(), code, keys, me, mailbox })
     }
@@ -279,8 +284,8 @@ impl PairCode {
         Place::derive(&self.secret, "pairing reply", &())
     }
 
-    fn mailbox(&self, device: &Device) -> Mailbox {
-        Mailbox::new(device, std::slice::from_ref(&self.store))
+    fn mailbox(&self, device: &Device, slot: Option<SlotId>) -> Mailbox {
+        Mailbox::new(device, std::slice::from_ref(&self.store), slot)
     }
 }
 

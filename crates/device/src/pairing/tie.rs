@@ -86,14 +86,11 @@ impl Device {
     pub async fn tend_ties(&self, collect: bool) -> Result<Vec<(String, Error)>> {
         let _turn = self.ties_turn().lock().await;
         let (sessions, mut failed) = (self.open_sessions(), Vec::new());
+        self.drop_lapsed_ties(&sessions).await?;
         for carrier in &sessions {
             for tie in ties(carrier)? {
-                let mailbox = Mailbox::new(self, &self.homes(carrier)?);
-                // Its owner may be pairing it again.
-                let is_out = |it: &Session| {
-                    it.has_revoked(tie.peer) && it.space.awaits(tie.peer) != Ok(true)
-                };
-                if sessions.iter().any(is_out) {
+                let mailbox = self.mailbox_of(carrier)?;
+                if self.is_revoked(tie.peer, &sessions)? {
                     self.end_tie(carrier, &tie, &mailbox).await?;
                     continue;
                 }
@@ -120,6 +117,7 @@ impl Device {
         for session in self.open_sessions() {
             replace(&session, tie.peer, None)?;
         }
+        self.drop_lapsed_ties(std::slice::from_ref(carrier)).await?;
         set_gift(carrier, tie.peer, role)?;
         replace(carrier, tie.peer, Some(&tie))
     }
@@ -129,19 +127,47 @@ impl Device {
         Ok(slot.anchor().ok_or(cranny_engine::Error::Revoked)?.homes.clone())
     }
 
+    fn mailbox_of(&self, carrier: &Session) -> Result<Mailbox> {
+        Ok(Mailbox::new(self, &self.homes(carrier)?, Some(carrier.slot)))
+    }
+
+    /// Drops the ties from before this device last lost a space. Their letters stay, since those tell a
+    /// peer that revokes this device which spaces it has.
+    ///
+    /// The caller holds the ties' turn.
+    #[boxed]
+    pub(super) async fn drop_lapsed_ties(&self, carriers: &[Session]) -> Result<()> {
+        for carrier in carriers {
+            let Some(lost) = carrier.unheeded_losses()? else { continue };
+            for peer in peers(carrier)? {
+                for session in self.open_sessions() {
+                    session.space.withdraw_invites(peer).await?;
+                }
+                replace(carrier, peer, None)?;
+            }
+            carrier.set_note(Note::SpacesLost, &lost, true)?;
+        }
+        Ok(())
+    }
+
     async fn post_offers(&self, carrier: &Session, mut tie: Tie, mailbox: &Mailbox) -> Result<Tie> {
         let now = self.options().runtime.wall().as_secs();
         let mut offers = tie.offers.clone();
         offers.retain(|_, offer| offer.invite.expires > now);
-        // A space that has not caught up might not know yet that the peer is revoked.
-        let role = gift(carrier, &tie)?.filter(|_| carrier.space.is_caught_up());
-        for session in self.open_sessions().iter().filter(|session| session.space.is_caught_up()) {
+        let (role, sessions) = (gift(carrier, &tie)?, self.open_sessions());
+        // An offer names a space and holds its credentials, and any space may have revoked the peer.
+        let may_offer = || -> Result<bool> {
+            Ok(self.has_all_news(&sessions)? && self.paired(&sessions)?.contains(&tie.peer))
+        };
+        for session in sessions.iter().filter(|session| session.space.is_caught_up()) {
             let id = session.space.id();
             let is_in = session.space.devices().iter().any(|device| device.profile.tag == tie.peer);
             let is_current = |it: &Offer| are_same(&it.invite.homes, &session.space.home_stores());
             if is_in {
                 offers.remove(&id);
-            } else if let Some(role) = role.filter(|_| !offers.get(&id).is_some_and(is_current)) {
+            } else if let Some(role) = role.filter(|_| !offers.get(&id).is_some_and(is_current))
+                && may_offer()?
+            {
                 offers.insert(id, Offer::new(session, tie.peer, role, OFFER_VALID_FOR)?);
             }
         }
@@ -258,14 +284,26 @@ impl Device {
     }
 
     /// Turns down the offers of a space that are waiting, as far as the other spaces can be reached.
-    /// The offering device refuses any that this misses.
+    /// The offering device refuses any that this misses. It also ends the ties to those whom the space has
+    /// revoked, since that will be forgotten with it.
     #[boxed]
     pub(crate) async fn decline_offers(&self, slot: SlotId, space: SpaceId) -> Result<()> {
-        let (carriers, _) = self.read_spaces(Some(slot)).await;
+        let (carriers, unread) = self.read_spaces(Some(slot)).await;
         let _turn = self.ties_turn().lock().await;
+        self.home().update(|file| {
+            // A tie to one of them may lie in a space that is out of reach.
+            if !unread.is_empty() && file.memos.get(&slot).is_some_and(|it| !it.revoked.is_empty())
+            {
+                file.lose_sight_of(slot);
+            }
+        })?;
         for carrier in &carriers {
             for mut tie in ties(carrier)? {
-                let mailbox = Mailbox::new(self, &self.homes(carrier)?);
+                if self.is_revoked(tie.peer, &[])? {
+                    replace(carrier, tie.peer, None)?;
+                    continue;
+                }
+                let mailbox = self.mailbox_of(carrier)?;
                 let offers = tie.read_offers(carrier, &mailbox).await.unwrap_or_default();
                 tie.taken.extend(offers.get(&space).map(|offer| fingerprint(&offer.invite)));
                 replace(carrier, tie.peer, Some(&tie))?;
@@ -317,7 +355,7 @@ fn gifts(carrier: &Session) -> Result<BTreeMap<DeviceTag, Role>> {
 }
 
 /// The paired devices whose ties a space carries.
-pub(crate) fn peers(session: &Session) -> Result<Vec<DeviceTag>> {
+pub(super) fn peers(session: &Session) -> Result<Vec<DeviceTag>> {
     Ok(ties(session)?.iter().map(|tie| tie.peer).collect())
 }
 

@@ -11,8 +11,8 @@ use cranny_format::{Name, epoch::StoreSpec};
 use futures::future::join_all;
 
 use crate::{
-    Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic, own_logins::Finding,
-    suits_cards,
+    Connector, Error, Outside, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
+    own_logins::Finding, suits_cards,
 };
 
 /// How long a trial of this device's credentials stands.
@@ -229,24 +229,8 @@ impl Space {
     /// Whether the store refuses this credential a get, or a put where it serves gets to anyone.
     #[boxed]
     pub(crate) async fn is_turned_away(&self, old: &StoreSpec) -> Result<bool> {
-        let (name, connector) = (Name::random(&mut self.rng()), &self.reach.env.connector);
-        let client = connector.connect_afresh(old);
-        let trial = async {
-            let got = client.get(name, 0, Traffic::Control).await;
-            if got.is_err() {
-                return Ok(is_refusal(&got));
-            }
-            let nobody =
-                connector.connect_afresh(&StoreSpec { credential: String::new(), ..old.clone() });
-            if nobody.get(name, 0, Traffic::Control).await.is_err() {
-                return Ok(false);
-            }
-            let put = client.put(name, Bytes::from_static(b"\x01trial"), Traffic::Control).await;
-            if !is_refusal(&put) {
-                let _ = client.delete(name, Traffic::Control).await;
-            }
-            Ok(is_refusal(&put))
-        };
+        let (name, connector) = (Name::random(&mut self.rng()), &*self.reach.env.connector);
+        let trial = async { Ok(is_refusal(&try_credential(connector, old, name).await)) };
         self.reach.under_lease(trial).await
     }
 
@@ -263,6 +247,35 @@ impl Space {
             answer => answer.map_err(|cause| Error::Unavailable { url: spec.url.clone(), cause }),
         }
     }
+}
+
+impl Outside {
+    /// Whether a store takes a credential, unless it fails to say. This needs no open space.
+    #[boxed]
+    pub async fn lets_in(&self, spec: &StoreSpec) -> Option<bool> {
+        let name = Name::random(&mut self.runtime.rng());
+        let answer = try_credential(&*self.connector, spec, name).await;
+        (answer.is_ok() || is_refusal(&answer)).then_some(answer.is_ok())
+    }
+}
+
+/// Sends a get, and then a put if the store serves gets to anyone.
+async fn try_credential(
+    connector: &dyn Connector,
+    spec: &StoreSpec,
+    name: Name,
+) -> Result<(), StoreError> {
+    let client = connector.connect_afresh(spec);
+    client.get(name, 0, Traffic::Control).await?;
+    let nobody = connector.connect_afresh(&StoreSpec { credential: String::new(), ..spec.clone() });
+    if nobody.get(name, 0, Traffic::Control).await.is_err() {
+        return Ok(());
+    }
+    let put = client.put(name, Bytes::from_static(b"\x01trial"), Traffic::Control).await;
+    if !is_refusal(&put) {
+        let _ = client.delete(name, Traffic::Control).await;
+    }
+    put.map(drop)
 }
 
 fn is_refusal<T>(answer: &Result<T, StoreError>) -> bool {

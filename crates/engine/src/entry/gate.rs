@@ -64,10 +64,19 @@ pub struct Elsewhere {
     /// Those of them that another device revoked, which may have meant every space. That ends any
     /// invite. This device's user says which spaces they mean, by [`crate::Space::shut_out`].
     pub revoked_by_others: BTreeSet<RevokedEntry>,
-    /// If some space could not be read, the paired devices whose ties lie in one that could.
-    pub only_vouches_for: Option<BTreeSet<DeviceTag>>,
-    /// Whether a space that may have revoked anyone is out of reach, or too far behind, for now.
+    /// The devices that are still paired with this one, if that is known. Invites made for others have ended.
+    pub paired: Option<BTreeSet<DeviceTag>>,
+    /// Whether some space could not be read. It may have revoked a paired device, which waits for that.
+    pub has_unread: bool,
+    /// Whether such a space is only out of reach, or too far behind, for now. Every joiner waits for that.
     pub is_overdue: bool,
+}
+
+impl Elsewhere {
+    /// Whether a joiner waits for an unread space. It `is_expected` if the invite was made for that very device.
+    pub(super) fn holds_up(&self, is_expected: bool) -> bool {
+        if is_expected { self.has_unread } else { self.is_overdue }
+    }
 }
 
 /// What was known when an invite was made, and whom it has been closed to since.
@@ -139,7 +148,10 @@ impl Gate {
             it.tag == tag && !self.revoked_elsewhere.iter().any(|known| known.may_be(it))
         };
         let is_out_elsewhere = elsewhere.is_some_and(|it| match caller.is_expected {
-            true => it.revoked.iter().any(is_news),
+            true => {
+                it.revoked.iter().any(is_news)
+                    || it.paired.as_ref().is_some_and(|paired| !paired.contains(&tag))
+            }
             false => it.revoked_by_others.iter().any(is_news),
         });
         let is_entitled = state.role(state.me) == Role::Admin
@@ -148,10 +160,7 @@ impl Gate {
         if is_out_elsewhere || !is_entitled {
             return Passage::Refused;
         }
-        let is_sure = elsewhere.is_some_and(|it| match caller.is_expected {
-            true => it.only_vouches_for.as_ref().is_none_or(|it| it.contains(&tag)),
-            false => !it.is_overdue,
-        });
+        let is_sure = elsewhere.is_some_and(|it| !it.holds_up(caller.is_expected));
         // The admins tell by a joiner's epoch that it came after its device's revocation.
         let (excluded, unwelcome) = (&state.standing.top.stratum.excluded, state.unwelcome());
         let is_leaving =

@@ -457,9 +457,11 @@ impl Space {
         };
         self.catch_up_once().await?;
         let ((), elsewhere) = tokio::try_join!(biased; self.hear_objections(&all), elsewhere)?;
-        let (asking, is_overdue) = (all.len(), elsewhere.as_ref().is_some_and(|it| it.is_overdue));
+        let waits =
+            |it: &Elsewhere| all.iter().any(|(offered, _)| it.holds_up(offered.only.is_some()));
+        let is_held = elsewhere.as_ref().is_some_and(waits);
         let passed = self.sort_out(all, elsewhere.as_ref(), Passage::Open).await?;
-        *self.sponsor.awaits_elsewhere.lock() = is_overdue && passed.len() < asking;
+        *self.sponsor.awaits_elsewhere.lock() = is_held;
         Ok(passed)
     }
 

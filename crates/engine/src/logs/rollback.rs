@@ -299,10 +299,7 @@ impl Space {
     /// Once a device has left, nobody else may be able to.
     #[boxed]
     pub async fn secure_own_log(&self) -> Result<()> {
-        // A store that is full must keep nobody's keys on a disk.
-        self.put_tally()
-            .await
-            .or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })?;
+        self.put_tally().await?;
         self.outlast_twins().await?;
         let top = self.leases.hold_epoch().await?.epoch.id();
         let mut is_mended = false;

@@ -1,7 +1,7 @@
 //! Telling each admin, and the recovery kit, how far this device has saved.
 //!
 //! The erased end of a log looks like a log that has not grown. A tally lies under a name that only its
-//! writer and one admin know, so it shows what a closing lacks. No save waits for it.
+//! writer and one admin know, so it shows what a closing lacks. No save waits for it, but a `sync` does.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -140,10 +140,12 @@ impl Space {
     }
 
     /// Returns once each admin and the kit have this device's tally. That usually takes no request.
+    ///
+    /// It passes over stores that are full, which must hold up no deletion and keep nobody's keys on a disk.
     #[boxed]
-    pub(crate) async fn put_tally(&self) -> Result<()> {
+    pub async fn put_tally(&self) -> Result<()> {
         let (admins, kit) = tokio::join!(biased; self.put_admins_tally(), self.put_kits_tally());
-        admins.and(kit)
+        admins.and(kit).or_else(|error| if error.is_full() { Ok(()) } else { Err(error) })
     }
 
     async fn put_tally_for(&self, reader: Identity, tally: &Tally) -> Result<()> {

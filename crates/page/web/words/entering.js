@@ -58,7 +58,7 @@ export const spaces = {
     "The space has other admins. If its stores went back to a backup, they may have forgotten that one was revoked.",
   Recovered: ({ folder, is_whole }) =>
     (is_whole ? p : warning)(
-      `${folder} is ${is_whole ? "restored" : "not fully restored yet"}, and this device is an admin. Any old device that is not revoked is still in it: revoke those that are lost.`,
+      `${folder} is ${is_whole ? "restored" : "not fully restored yet"}, and this device is an admin. Any old device that is not revoked is still in it: revoke those that are lost. If one was stolen, its thief may have erased the last saves of any device, and nothing here would show that. Keep the old devices’ folders until you have compared them with this one.`,
     ),
   Signpost: ({ code, is_owed }) =>
     codeToKeep(
@@ -79,6 +79,10 @@ export const invites = {
         `The revocation of ${by} no longer waits for the invite ${id}. Its thief can still answer that, so tell its holder not to use it.`,
       ),
     })[effect],
+  HeldUp: ({ by, why }) =>
+    warning(
+      `The new device must wait until this one can read its other space ${by}, which may have revoked it: ${why}. Mend that, or leave that space if it is gone for good.`,
+    ),
   Invited: (it) =>
     stack(
       p(`This lets in one device (${roleName(it.role)}) within ${span(it.valid_for.secs)}. Send it privately.`),

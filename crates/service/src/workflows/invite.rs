@@ -1,6 +1,6 @@
 use anyhow::Result;
 use cranny_api::{
-    Progress,
+    Progress, Text,
     invites::{CancelInvite, Effect, Invite, ListInvites, Reply, Unused},
 };
 use cranny_device::{ID_DIGITS_MIN, Session, Target};
@@ -21,7 +21,9 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
     }
     let session = cx.whole_session(&args.folder).await?;
     // An invite ends with any revocation of its user that this device does not know of by now.
-    cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;
+    let read = cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;
+    let mut unread = read.unwrap_or_default().1;
+    unread.retain(|(slot, error)| slot.id != session.slot && error.is_transient());
     let own_role = session.space.status().role;
     let member = args.member.map(|name| find_member(&name, &session, cx)).transpose()?;
     let usual = member.map_or(Role::Writer, |(_, role)| role.min(Role::Writer));
@@ -43,6 +45,9 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
         is_running: cx.is_running(),
         needs_an_admin: own_role < Role::Admin,
     });
+    for (slot, error) in unread {
+        cx.reply(Reply::HeldUp { by: slot.folder().into(), why: Text::of(error) });
+    }
     Ok(())
 }
 

@@ -41,7 +41,7 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
         }
         failure.hint(
             "The request stands. Run `cranny sync` on the inviter's device, which says if it needs \
-             an admin's too. Then run `cranny sync` here, before the invite expires.",
+             an admin's too, or waits for another of its spaces. Then run `cranny sync` here, before the invite expires.",
         )
     })??;
     if chosen.is_some_and(|chosen| chosen != session.folder.selection()) {

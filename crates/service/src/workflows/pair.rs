@@ -1,4 +1,4 @@
-use std::{path::PathBuf, time::Duration};
+use std::{path::PathBuf, sync::OnceLock, time::Duration};
 
 use anyhow::Result;
 use cranny_api::{
@@ -6,11 +6,11 @@ use cranny_api::{
     pairing::{Offer, Pair, Reply},
 };
 use cranny_device::{
-    Session,
+    Session, SlotId,
     pairing::{Caller, Greeting, Landing, Meeting, PairCode, Paired},
 };
 use cranny_folder::Selection;
-use cranny_format::enrolment::Role;
+use cranny_format::{DeviceTag, enrolment::Role};
 use futures::future::{join_all, select_all, try_join_all};
 use tokio::time::sleep;
 
@@ -28,18 +28,20 @@ pub async fn run(args: Pair, cx: &Context) -> Result<()> {
     let selection = if args.names_only { Selection::names_only() } else { Selection::all() };
     let landing = Landing::new(cx.path(&dir), selection);
     let role_or = |default| args.role.map_or(default, describe::asked_role);
+    let earlier = cx.slots(None)?.iter().map(|slot| slot.id).collect();
+    let waits = &Waits { earlier, caller: OnceLock::new() };
     let paired = async {
         // The new device is the likelier to travel. What it founds needs an admin that stays behind.
         match args.code {
-            None => host(landing, role_or(Role::Writer), cx).await,
+            None => host(landing, role_or(Role::Writer), waits, cx).await,
             Some(code) => {
-                let paired = call(cx.read_code(code, "pair").await?, landing, cx).await?;
+                let paired = call(cx.read_code(code, "pair").await?, landing, waits, cx).await?;
                 give_back(&paired, role_or(Role::Admin), cx).await
             }
         }
     };
     let too_late = || {
-        let hint = match hold_up(cx) {
+        let hint = match waits.hold_up(cx) {
             Some((space, wait)) => {
                 format!("{space}: {wait}. Once an admin's is online, start again on both devices.")
             }
@@ -53,7 +55,7 @@ pub async fn run(args: Pair, cx: &Context) -> Result<()> {
     }
 }
 
-async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
+async fn host(landing: Landing, role: Role, waits: &Waits, cx: &Context) -> Result<()> {
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.is_in_use());
     let sessions = try_join_all(slots.iter().map(|slot| cx.session(slot.folder()))).await?;
@@ -70,6 +72,7 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
         caught_up
     )?;
     let name = Text::of(&caller.profile.device);
+    waits.caller.get_or_init(|| caller.profile.tag);
     cx.reply(Reply::Words { words: meeting.code().words(&caller), is_confirmed_here: true });
     let offers = sessions.iter().map(|session| Offer {
         folder: session.root().into(),
@@ -90,7 +93,7 @@ async fn host(landing: Landing, role: Role, cx: &Context) -> Result<()> {
         }
     };
     if !offered.is_empty() {
-        let letting_in = || held_up_or(Progress::LettingIn(name.clone()), cx);
+        let letting_in = || waits.progress_or(Progress::LettingIn(name.clone()), cx);
         cx.showing(letting_in, admit(&caller, &offered)).await?;
         // What is left is sealed, and its invites are spent.
         let _ = meeting.clean_up().await;
@@ -141,11 +144,11 @@ async fn admit(caller: &Caller, offered: &[Session]) -> Result<()> {
     }
 }
 
-async fn call(code: PairCode, landing: Landing, cx: &Context) -> Result<Paired> {
+async fn call(code: PairCode, landing: Landing, waits: &Waits, cx: &Context) -> Result<Paired> {
     cx.check_proxy()?;
     let greeting = cx.retry(|| Greeting::send(cx.device(), code.clone())).await?;
     cx.reply(Reply::Words { words: greeting.words(), is_confirmed_here: false });
-    let waiting = || held_up_or(Progress::AwaitingOtherDevice, cx);
+    let waiting = || waits.progress_or(Progress::AwaitingOtherDevice, cx);
     let paired = poll(cx, waiting, || greeting.enter(&landing)).await?;
     try_join_all(paired.entered.iter().map(|session| cx.catch_up(session))).await?;
     for session in &paired.entered {
@@ -175,19 +178,30 @@ async fn give_back(paired: &Paired, role: Role, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-/// The first space that has yet to let the new device in, and why, as far as this device can tell.
-fn hold_up(cx: &Context) -> Option<(Text, Activity)> {
-    cx.slots(None).ok()?.iter().find_map(|slot| {
-        let wait = match slot.is_joining() {
-            true => Activity::Joining,
-            false => awaited_admin(&cx.device().open_session(slot.id)?.space)?,
-        };
-        Some((Text::of(slot.folder().file_name()?.display()), wait))
-    })
+/// Tells what this pairing waits for from other joins that are under way.
+struct Waits {
+    /// The spaces that this device had, or had asked for, before.
+    earlier: Vec<SlotId>,
+    /// The device that this one is letting in.
+    caller: OnceLock<DeviceTag>,
 }
 
-fn held_up_or(otherwise: Progress, cx: &Context) -> Progress {
-    hold_up(cx).map_or(otherwise, |(space, wait)| Progress::Space(space, wait))
+impl Waits {
+    /// The first space that has yet to let the new device in, and why, as far as this device can tell.
+    fn hold_up(&self, cx: &Context) -> Option<(Text, Activity)> {
+        cx.slots(None).ok()?.iter().find_map(|slot| {
+            let wait = match self.caller.get() {
+                Some(tag) => awaited_admin(&cx.device().open_session(slot.id)?.space, Some(*tag))?,
+                None if slot.is_joining() && !self.earlier.contains(&slot.id) => Activity::Joining,
+                None => return None,
+            };
+            Some((Text::of(slot.folder().file_name()?.display()), wait))
+        })
+    }
+
+    fn progress_or(&self, otherwise: Progress, cx: &Context) -> Progress {
+        self.hold_up(cx).map_or(otherwise, |(space, wait)| Progress::Space(space, wait))
+    }
 }
 
 /// Looks until there is something to see.

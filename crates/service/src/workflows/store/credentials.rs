@@ -1,8 +1,10 @@
 //! Replacing and cancelling stores' credentials.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use cranny_api::{
-    Confirmation, Text,
+    Confirmation, Cure, Text,
     steps::{self, Cancellation, Step, StrongCredential},
     stores::{AccessCancelled, Login, ReplaceCredential, Reply},
 };
@@ -11,6 +13,7 @@ use cranny_engine::{Outstanding, Remedy, StoreErrorKind};
 use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::probe::{cancellation_step, replacement};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store};
 use crate::{
@@ -21,14 +24,71 @@ use crate::{
 };
 
 /// How long a change of credential waits to record what rests on the old one.
-const NOTING_PATIENCE: std::time::Duration = std::time::Duration::from_secs(5);
+const NOTING_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a store is given to say whether it still takes the credential in use.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
 pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
+    let replaced = match refusing_home(&args, cx).await? {
+        Some(home) => share_past_refusal(&args, &home, cx).await?,
+        None => share(&args, cx).await?,
+    };
+    open_spaces(cx).await?;
+    if let Some((session, old)) = replaced {
+        let next = cancellation(&old.credential, &old, &session, cx);
+        cx.reply(Reply::CredentialReplaced { url: Text::of(&old.url), next });
+    }
+    Ok(cx.device().shed_shared_logins().await?)
+}
+
+/// The home store that is to get a new credential, if it refuses the one that this device uses there.
+async fn refusing_home(args: &ReplaceCredential, cx: &Context) -> Result<Option<StoreSpec>> {
+    let id = cranny_store::id_of(&args.url).map_err(|error| Failure::new(Kind::Usage, error))?;
+    let (device, slot) = (cx.device(), cx.device().slot_of(&cx.path(&args.folder))?);
+    let home = slot.anchor().and_then(|anchor| anchor.homes.iter().find(|it| it.id == id));
+    let Some(home) = home.filter(|_| !args.per_device) else { return Ok(None) };
+    cx.check_proxy()?;
+    let (outside, used) =
+        (device.options().outside(), home.with_own(&device.own_credentials_in(slot.id)?));
+    let answer = cx.within(timeout(REFUSAL_PATIENCE, outside.lets_in(&used))).await;
+    Ok(matches!(answer, Some(Ok(Some(false)))).then(|| home.clone()))
+}
+
+/// [`share`], with the new credential as this device's way to the store meanwhile.
+async fn share_past_refusal(
+    args: &ReplaceCredential,
+    home: &StoreSpec,
+    cx: &Context,
+) -> Result<Option<(Session, StoreSpec)>> {
+    let (device, new) = (cx.device(), required_credential(&args.url, cx)?.credential);
+    let slot = device.slot_of(&cx.path(&args.folder))?.id;
+    let has_login = device.own_credentials_in(slot)?.contains_key(&home.url);
+    let shared = device.borrow_credential(&home.url, &new, share(args, cx)).await;
+    let replaced = shared.map_err(|error| match Failure::from(error) {
+        failure if failure.cure == Some(Cure::JoinAgain) && failure.kind != Kind::Revoked => {
+            super::place::shows_nothing(&home.url)
+        }
+        failure if failure.cure == Some(Cure::Login(home.url.clone())) => {
+            failure.hint("It refuses the new credential too. Check the one in the environment.")
+        }
+        failure if failure.kind == Kind::Unfinished => failure
+            .and_hint("Then run this again, since the store refuses the old credential.".into()),
+        failure => failure,
+    })?;
+    if has_login {
+        device.set_own_credential(&home.url, None).await?;
+    }
+    Ok(replaced)
+}
+
+/// Changes the shared credential. Returns the store as it was, unless there was nothing to change.
+async fn share(args: &ReplaceCredential, cx: &Context) -> Result<Option<(Session, StoreSpec)>> {
     let (session, old) = locate(&args.folder, &args.url, cx).await?;
     let typed = cranny_store::spec_without_credential(&args.url)?;
     super::membership::refuse_changed_options(&old, &typed)?;
     let mut new = if args.per_device {
-        if !cx.device().own_credentials()?.contains_key(&old.url) {
+        if !cx.device().own_credentials_in(session.slot)?.contains_key(&old.url) {
             let failure = Failure::error("this device has no credential of its own for that store");
             return Err(failure.hint("Run `cranny store login URL` on each device first.").into());
         }
@@ -52,21 +112,17 @@ pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
         })?;
         carry_out(&session, cx).await?;
         cx.reply(Reply::CredentialUnchanged(Text::of(&old.url)));
-        return Ok(());
+        return Ok(None);
     }
     if new.credential != old.credential {
         crate::workflows::web::name_those_to_share_again(&session, &old, cx);
         card::own::name_those_to_print_again(&old, cx).await?;
         // The old credential may be refused already, and the new one must not wait for it.
-        cx.within(tokio::time::timeout(NOTING_PATIENCE, session.space.note_handouts_on(old.id)))
-            .await;
+        cx.within(timeout(NOTING_PATIENCE, session.space.note_handouts_on(old.id))).await;
     }
     session.space.note_strong_logins(old.id)?;
     restate(&session, Some(&old), new, cx).await?;
-    open_spaces(cx).await?;
-    let next = cancellation(&old.credential, &old, &session, cx);
-    cx.reply(Reply::CredentialReplaced { url: Text::of(&old.url), next });
-    Ok(())
+    Ok(Some((session, old)))
 }
 
 /// How to cancel a credential for one of a space's stores, and what else that would stop.
@@ -256,21 +312,13 @@ pub async fn check_logins(session: &Session, cx: &Context) -> Result<()> {
     }
 }
 
-/// Forgets each credential of this device's own that its spaces share. Keeping it would make the
+/// Gives up each credential of this device's own that its spaces share. Keeping it would make the
 /// device miss the next change.
 pub async fn shed_shared(cx: &Context) -> Result<()> {
-    let own = cx.device().own_credentials()?;
-    if own.is_empty() {
-        return Ok(());
+    if !cx.device().own_credentials()?.is_empty() {
+        open_spaces(cx).await?;
     }
-    let stores = Vec::from_iter(open_spaces(cx).await?.iter().flat_map(|it| it.space.stores()));
-    for (url, credential) in own {
-        let same = Vec::from_iter(stores.iter().filter(|store| store.url == url));
-        if !same.is_empty() && same.iter().all(|store| store.credential == credential) {
-            cx.device().set_own_credential(&url, None).await?;
-        }
-    }
-    Ok(())
+    Ok(cx.device().shed_shared_logins().await?)
 }
 
 pub async fn cancelled(args: AccessCancelled, cx: &Context) -> Result<()> {

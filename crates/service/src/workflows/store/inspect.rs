@@ -91,7 +91,7 @@ async fn check_space(
         cx.catch_up(&session).await?;
     }
     cx.look_around(&session).await?;
-    let own = cx.device().own_credentials()?;
+    let own = cx.device().own_credentials_in(session.slot)?;
     let stores = active_stores(&session.space);
     let is_for_all = stores.iter().all(|store| !named.contains(&store.url));
     let trials = stores.iter().map(|store| {
@@ -134,11 +134,10 @@ async fn check_space(
 }
 
 pub async fn list(args: ListStores, cx: &Context) -> Result<()> {
-    let own = cx.device().own_credentials()?;
     for slot in cx.slots(args.folder.as_deref())?.iter().filter(|slot| slot.anchor().is_some()) {
         let session = cx.glance(slot, Duration::ZERO).await?;
         cx.look_around(&session).await?;
-        let space = session.space;
+        let (space, own) = (session.space, cx.device().own_credentials_in(slot.id)?);
         let in_use = space.status().stores;
         let stores = space.stores().into_iter().map(|store| {
             let status = in_use.iter().find(|status| status.url == store.url);

@@ -49,7 +49,7 @@ pub async fn add(args: AddStore, cx: &Context) -> Result<()> {
             let mut new = known.clone();
             new.can_undelete |= spec.can_undelete;
             if args.staleness.is_some_and(|it| it != known.staleness) {
-                let own = known.with_own(&cx.device().own_credentials()?);
+                let own = known.with_own(&cx.device().own_credentials_in(session.slot)?);
                 new.staleness = try_store(own, args.staleness, Age::InUse, cx).await?.staleness;
             }
             take_back(&session, &known, |it| StoreSpec { state: known.state, ..it })?;

@@ -42,8 +42,8 @@ pub async fn stores_in_use(cx: &Context) -> Result<Vec<StoreSpec>> {
 pub fn neighbours(store: &StoreSpec, cx: &Context) -> Vec<(PathBuf, StoreSpec)> {
     // A home that cannot be read fails the command in another way.
     let (device, mut found) = (cx.device(), Vec::new());
-    let own = device.own_credentials().unwrap_or_default();
     for slot in device.slots().unwrap_or_default() {
+        let own = device.own_credentials_in(slot.id).unwrap_or_default();
         let stores = match device.open_session(slot.id) {
             Some(session) => session.space.stores(),
             None => slot.anchor().map(|anchor| anchor.homes.clone()).unwrap_or_default(),
@@ -66,16 +66,20 @@ pub async fn require_same(session: &Session, spec: &StoreSpec, cx: &Context) -> 
     if cx.retry(|| session.space.is_same_place(spec)).await? {
         return Ok(());
     }
-    let url = words::safe(&spec.url);
     let can_vouch = cx.retry(|| session.space.can_vouch_for(spec.id)).await?;
     if !can_vouch && cx.is_told_yes(Confirmation::StoreWiped(Text::of(&spec.url))).await? {
         return Ok(session.space.take_for_wiped(spec)?);
     }
-    let failure = Failure::error(format!("with that credential, {url} shows nothing of the space"));
-    Err(failure.hint(
+    Err(shows_nothing(&spec.url).into())
+}
+
+/// The refusal of a credential that leads to another place.
+pub fn shows_nothing(url: &str) -> Failure {
+    let url = words::safe(url);
+    Failure::error(format!("with that credential, {url} shows nothing of the space")).hint(
         "Nothing was changed. A server may give each user a folder of their own: use a credential \
          for the same folder, or move the space with `cranny store add` and `cranny store remove`.",
-    ).into())
+    )
 }
 
 /// Fails if a store that is to be added is one of the space's under another name, or a copy of one.
