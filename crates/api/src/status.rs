@@ -52,7 +52,11 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub folder: LocalPath,
+    /// As of this look. It lasts only if `is_running`.
     pub state: State,
+    /// Whether `cranny run` is going.
+    #[serde(default)]
+    pub is_running: bool,
     /// Changes that are on this device alone. `None` if they could not be counted.
     pub queued: Option<u64>,
     pub trouble: Option<Failure>,

@@ -135,7 +135,8 @@ mod tests {
         let told = (0..20).filter(|minute| {
             let state = if [4, 12].contains(minute) { State::InSync } else { State::Queued };
             let folder = Path::new("/space").into();
-            let report = Report { folder, state, queued: None, trouble: None, open: None };
+            let report =
+                Report { folder, state, is_running: true, queued: None, trouble: None, open: None };
             alerts
                 .news(&[report], start + Duration::from_secs(60 * minute))
                 .contains(&Alert::Unsaved)

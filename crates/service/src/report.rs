@@ -7,12 +7,13 @@ use cranny_api::{
     links::{Link, Showing},
     status::{Conflict, Details, Report, Revocation, State, Store},
 };
-use cranny_device::{Home, Session, Slot};
+use cranny_device::{Session, Slot};
 use cranny_engine::{LinkInfo, LinkStage, Space};
 use cranny_folder::{ConflictKind, FolderStatus, PAUSED};
 use cranny_format::{DeviceId, Format};
 
 use crate::{
+    context::Context,
     describe,
     failure::{Failure, Kind},
     notices, passes, witnesses,
@@ -20,6 +21,7 @@ use crate::{
 
 /// A space that is open and working.
 pub fn of_open(
+    cx: &Context,
     session: &Session,
     files: FolderStatus,
     held: Option<Vec<(DeviceId, u64)>>,
@@ -37,6 +39,7 @@ pub fn of_open(
     Report {
         folder: session.root().into(),
         state,
+        is_running: cx.is_running(),
         queued: Some(files.queued).filter(|_| files.paused.is_none()),
         trouble: files.paused.as_ref().map(|why| cranny_api::Failure {
             cure: (why == PAUSED).then_some(Cure::Resume),
@@ -56,7 +59,7 @@ pub fn unchecked(report: Report) -> Report {
 
 /// A space that could not open, or could not finish its work.
 pub async fn of_troubled(
-    home: &Home,
+    cx: &Context,
     slot: &Slot,
     session: Option<&Session>,
     failure: &Failure,
@@ -71,14 +74,21 @@ pub async fn of_troubled(
     if let Some(session) = session.filter(|_| state != State::Revoked)
         && let Ok(files) = session.folder.scan().await
     {
-        let open = of_open(session, files, None);
+        let open = of_open(cx, session, files, None);
         let busy = matches!(open.state, State::Queued | State::Stopped);
         return Report { state: if busy { open.state } else { state }, trouble, ..open };
     }
     let queued = cranny_folder::count_unsaved(slot.folder()).ok().flatten();
     // A mount's changes cannot be counted without its keys.
-    let queued = queued.filter(|_| !home.mount_places(slot.id).has_unsaved());
-    Report { folder: slot.folder().into(), state, queued, trouble, open: None }
+    let queued = queued.filter(|_| !cx.device().home().mount_places(slot.id).has_unsaved());
+    Report {
+        folder: slot.folder().into(),
+        state,
+        is_running: cx.is_running(),
+        queued,
+        trouble,
+        open: None,
+    }
 }
 
 fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Details {
@@ -115,6 +125,11 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
         trouble: it.trouble.clone().map(Text),
         usage: None,
     });
+    // What stops the space also fails the saves of the folder and of the mount.
+    let (space_warnings, mut folder_warnings) =
+        (describe::texts(&status.warnings), describe::texts(&files.warnings));
+    let mut said = BTreeSet::from_iter(space_warnings.iter().map(|text| text.0.clone()));
+    folder_warnings.retain(|text| said.insert(text.0.clone()));
     Details {
         role: describe::role(status.role),
         format: space.format() as u8,
@@ -138,8 +153,8 @@ fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u
             .map(|it| (Text::of(&it.path), describe::reason(&it.reason)))
             .collect(),
         conflicts: conflicts.collect(),
-        space_warnings: describe::texts(&status.warnings),
-        folder_warnings: describe::texts(&files.warnings),
+        space_warnings,
+        folder_warnings,
         notices,
         devices: roster.iter().filter(|device| !device.revoked).count(),
         joining: passes::joiners(space),

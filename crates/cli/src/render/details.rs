@@ -173,8 +173,12 @@ pub fn problems(it: &Details) -> Vec<String> {
             words::size(it.unread_bytes)
         ));
     }
-    let others = it.folder_warnings.iter().filter(|text| !it.space_warnings.contains(text));
-    lines.extend(it.space_warnings.iter().chain(others).map(|it| words::sentence(&it.to_string())));
+    lines.extend(
+        it.space_warnings
+            .iter()
+            .chain(&it.folder_warnings)
+            .map(|it| words::sentence(&it.to_string())),
+    );
     lines.extend(few(it.revocations.iter().filter(|it| it.stage < Stage::Done).map(|it| {
         let why = it.waiting_for.as_ref().map(|why| format!(", waiting for {why}"));
         format!("Revoking {}: {}{}.", it.device, it.stage, why.unwrap_or_default())

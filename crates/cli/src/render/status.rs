@@ -35,6 +35,7 @@ fn json(report: &Report) -> Value {
     let mut line = details::json(report.open.as_ref());
     line["folder"] = json!(report.folder.to_string_lossy());
     line["state"] = json!(report.state);
+    line["running"] = json!(report.is_running);
     line["queued"] = json!(report.queued);
     line["trouble"] = json!(report.trouble.as_ref().map(|failure| &failure.message));
     if report.queued.is_none() {
@@ -70,7 +71,8 @@ fn verdict(report: &Report) -> String {
     };
     match report.state {
         State::InSync => format!("{saved}."),
-        State::Fetching => format!("{saved}, and others' is on its way."),
+        State::Fetching if report.is_running => format!("{saved}, and others' is on its way."),
+        State::Fetching => format!("{saved}, and others' waits for `cranny sync`."),
         State::Unchecked => {
             "NOT CHECKED. It is large: `cranny status --look` looks for unsaved changes.".to_owned()
         }

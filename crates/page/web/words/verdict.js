@@ -15,7 +15,12 @@ export const verdict = (report) => {
   /** @type {Record<status.State, Verdict>} */
   const all = {
     "in-sync": { name, text: `${saved}.`, tone: "good", icon: "check" },
-    fetching: { name, text: `${saved}, and others’ is on its way.`, tone: "good", icon: "down" },
+    fetching: {
+      name,
+      text: `${saved}, and others’ ${report.is_running ? "is on its way" : "waits until Cranny syncs"}.`,
+      tone: "good",
+      icon: "down",
+    },
     unchecked: {
       name: "Not checked",
       text: "This space is large, so Cranny looks through all of it only when you ask.",

@@ -105,20 +105,17 @@ async fn look(
                 true => files,
                 false => FolderStatus { files: last_seen, fetching: 0, ..files },
             };
-            return Ok(report::unchecked(report::of_open(&session, files, Some(held))));
+            return Ok(report::unchecked(report::of_open(cx, &session, files, Some(held))));
         }
         let looked = cx.showing(|| Progress::LookingForChanges, session.folder.scan());
         let files = FolderStatus { scanning: false, ..looked.await? };
-        Ok(report::of_open(&session, files, Some(held)))
+        Ok(report::of_open(cx, &session, files, Some(held)))
     };
     match looked.await {
         Ok(report) => (report, None),
         Err(failure) => {
             let session = cx.device().open_session(slot.id);
-            (
-                report::of_troubled(cx.device().home(), slot, session.as_ref(), &failure).await,
-                Some(failure),
-            )
+            (report::of_troubled(cx, slot, session.as_ref(), &failure).await, Some(failure))
         }
     }
 }

@@ -66,6 +66,8 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
             cx.reply(Reply::Notices(session.root().into(), notices));
         }
     }
+    // This may close a space.
+    cx.device().shed_shared_logins().await?;
     Ok(Failure::unless_all(outcomes)?)
 }
 
@@ -86,11 +88,9 @@ async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
     let report = match (cx.device().open_session(slot.id), &synced) {
         (_, Ok((session, files))) => {
             // The pass has looked at everything. Any later look is the daemon's.
-            report::of_open(session, FolderStatus { scanning: false, ..files.clone() }, None)
+            report::of_open(cx, session, FolderStatus { scanning: false, ..files.clone() }, None)
         }
-        (session, Err(failure)) => {
-            report::of_troubled(cx.device().home(), slot, session.as_ref(), failure).await
-        }
+        (session, Err(failure)) => report::of_troubled(cx, slot, session.as_ref(), failure).await,
     };
     cx.reply(Reply::Synced(report));
     synced.and_then(|(session, files)| check_in_step(&session, &files))
