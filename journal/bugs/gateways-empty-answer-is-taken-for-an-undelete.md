@@ -9,6 +9,6 @@ The first guess, that a put had been acknowledged and lost, was wrong: only 204 
 
 **Fix.** A plain store undeletes with 204. An empty 200 is now a failure, so the trial is made again.
 
-**Left open,** by reading: the trial of listing still takes an empty 200 for a yes, since an empty listing looks the same.
+The trial of listing had [the same fault](gateways-empty-answer-is-taken-for-a-listing.md).
 
 **Test.** [The case of this name](../../tests/cases/gateways-empty-answer-is-taken-for-an-undelete.py).

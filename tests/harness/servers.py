@@ -9,6 +9,7 @@ import threading
 from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import SplitResult, urlsplit
 
 import rig
@@ -46,10 +47,10 @@ def free_port() -> int:
 
 
 @contextlib.contextmanager
-def serving(*argv: Word) -> Iterator[str]:
-    """Runs a server whose address is the argument "ADDR"; yields its URL."""
+def serving(*argv: Word, port: int = 0) -> Iterator[str]:
+    """Runs a server that listens on `port`, or else at the argument "ADDR"; yields its URL."""
     need(str(argv[0]))
-    port = free_port()
+    port = port or free_port()
     words = [f"127.0.0.1:{port}" if a == "ADDR" else str(a) for a in argv]
     server = subprocess.Popen(words, env=ENV, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
@@ -82,6 +83,36 @@ def minio(root: Path) -> Iterator[tuple[str, dict[str, str]]]:
         env.pop("AWS_CA_BUNDLE", None)
         wait_until(lambda: subprocess.run(["rclone", "mkdir", "s3:bar"], env=env, capture_output=True).returncode == 0, 30, "minio")
         yield url, env
+
+
+GARAGE_KEY = "GK" + "a" * 24, "b" * 64
+GARAGE_DOMAIN = "garage.invalid"  # it takes a bucket's name from a host name under this one
+
+
+class Garage(NamedTuple):
+    endpoint: str
+    env: dict[str, str]  # with its key, which can list, as all of Garage's can
+    run: Callable[[str], str]  # one of its commands
+
+
+@contextlib.contextmanager
+def garage(root: Path) -> Iterator[Garage]:
+    """Yields a Garage with the bucket `bar` made."""
+    (home := root / "garage").mkdir()
+    port, peers, (key, secret) = free_port(), f"127.0.0.1:{free_port()}", GARAGE_KEY
+    (settings := home / "garage.toml").write_text(f"""metadata_dir = '{home}/meta'\ndata_dir = '{home}/data'\ndb_engine = 'sqlite'
+        replication_factor = 1\nrpc_secret = '{secret}'\nrpc_bind_addr = '{peers}'\nrpc_public_addr = '{peers}'
+        [s3_api]\ns3_region = 'us-east-1'\napi_bind_addr = '127.0.0.1:{port}'\nroot_domain = '{GARAGE_DOMAIN}'""")
+
+    def run(words: str) -> str:
+        return subprocess.run(["garage", "-c", settings, *words.split()], env=ENV, capture_output=True, text=True, check=True).stdout
+
+    with serving("garage", "-c", settings, "server", port=port) as endpoint:
+        run(f"layout assign --zone here --capacity 1G {run('node id --quiet').partition('@')[0]}")
+        for step in "layout apply --version 1", "bucket create bar", f"key import --yes {key} {secret}":
+            run(step)
+        run(f"bucket allow --read --write bar --key {key}")
+        yield Garage(endpoint, ENV | {"AWS_ACCESS_KEY_ID": key, "AWS_SECRET_ACCESS_KEY": secret}, run)
 
 
 def s3_url(endpoint: str) -> str:
@@ -122,7 +153,7 @@ def webdav(folder: Path) -> contextlib.AbstractContextManager[str]:
 
 @contextlib.contextmanager
 def front(server: str, rule: Callable[[str, SplitResult, Headers], Answer | None]) -> Iterator[str]:
-    """Yields a URL that passes requests to `server`, unless `rule(method, url, headers)` returns a (status, body)."""
+    """Yields a URL that passes requests to `server`, unless `rule(method, url, headers)` returns a (status, body). It also serves as an HTTP proxy."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"

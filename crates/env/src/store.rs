@@ -27,6 +27,11 @@ pub trait Connector: Send + Sync {
     fn directory_of(&self, _: &StoreSpec) -> Option<std::path::PathBuf> {
         None
     }
+
+    /// The URLs of the stores that have named a day on which they will delete an object.
+    fn expiring(&self) -> Vec<String> {
+        Vec::new()
+    }
 }
 
 /// A store that offers put, get and delete, and nothing more.
@@ -171,8 +176,10 @@ pub enum StoreErrorKind {
     Throttled,
     /// The store is out of space or over quota.
     Full,
-    /// The store refused the credential.
+    /// The store refused the credential. That is also what shows one to be cancelled.
     Refused,
+    /// The store turned the request away for another reason, which the message gives.
+    Rejected,
     /// The object is past the caller's limit.
     TooLarge,
 }

@@ -6,6 +6,8 @@ use cranny_format::{Hash, StoreId};
 use percent_encoding::percent_decode_str;
 use url::{ParseError, Url};
 
+use crate::keys::Keys;
+
 /// The staleness assumed of a store that nothing is known about.
 pub(crate) const STALENESS_DEFAULT: Duration = Duration::from_secs(5);
 
@@ -37,6 +39,8 @@ pub(crate) enum Location {
         endpoint: Url,
         region: String,
         bucket: String,
+        /// Whether requests name the bucket in the host name, and not in the path.
+        is_in_host: bool,
         prefix: String,
     },
     WebDav(Url),
@@ -70,7 +74,8 @@ pub fn changed_option(known: &str, typed: &str) -> Option<&'static str> {
     let (known, typed) = (Address::parse(known).ok()?, Address::parse(typed).ok()?);
     let rate = typed.rate.is_some() && typed.rate != known.rate;
     let settle = typed.settle.is_some() && typed.settle != known.settle;
-    rate.then_some("rate").or(settle.then_some("settle"))
+    let style = typed.location.is_in_host() && !known.location.is_in_host();
+    rate.then_some("rate").or(settle.then_some("settle")).or(style.then_some("style"))
 }
 
 /// A typed URL without its user and password, and those as a credential if it had any.
@@ -89,7 +94,14 @@ pub(crate) fn split_secret(text: &str) -> Result<(String, Option<String>), Addre
     }
     let parts = [Some(url.username()), url.password()];
     let parts = parts.into_iter().flatten().filter(|part| !part.is_empty());
-    let credential = has_secret(&url).then(|| parts.map(decode).collect::<Vec<_>>().join(":"));
+    let credential = match (url.scheme(), &Vec::from_iter(parts.map(decode))[..]) {
+        (_, []) => None,
+        ("s3", [key, secret]) => {
+            Some(Keys { key: key.clone(), secret: secret.clone(), session: None }.to_string())
+        }
+        ("s3", _) => return Err(invalid("a key in an S3 URL reads s3://KEY:SECRET@BUCKET")),
+        (_, parts) => Some(parts.join(":")),
+    };
     // Where an `@` has to be typed as %40, both spellings must still name one store.
     let mut plain = url.clone();
     plain.set_path(&url.path().replace("%40", "@"));
@@ -135,7 +147,7 @@ impl Address {
             return Err(invalid("a store's URL is shown to others, so it may not hold a password"));
         }
         let (mut rate, mut settle, mut endpoint, mut region) = (None, None, None, None);
-        let mut can_undelete = false;
+        let (mut can_undelete, mut is_in_host) = (false, false);
         for (key, value) in url.query_pairs() {
             let bad = || AddressError(format!("{value:?} is not a valid value for {key:?}"));
             match (&*key, url.scheme()) {
@@ -152,7 +164,8 @@ impl Address {
                     )
                 }
                 ("region", "s3") if is_word(&value) => region = Some(value.into_owned()),
-                ("region", "s3") | ("undelete", _) => return Err(bad()),
+                ("style", "s3") if value == "host" => is_in_host = true,
+                ("region" | "style", "s3") | ("undelete", _) => return Err(bad()),
                 _ => return Err(AddressError(format!("this store has no option {key:?}"))),
             }
         }
@@ -162,7 +175,7 @@ impl Address {
             "webdav+http" | "webdav+https" => {
                 Location::WebDav(web_base(&url.as_str()["webdav+".len()..])?)
             }
-            "s3" => s3_location(&url, endpoint, region)?,
+            "s3" => s3_location(&url, endpoint, region, is_in_host)?,
             #[cfg(target_family = "wasm")]
             "file" => return Err(invalid("a browser cannot reach a directory")),
             #[cfg(not(target_family = "wasm"))]
@@ -193,6 +206,10 @@ impl Location {
         }
     }
 
+    pub fn is_in_host(&self) -> bool {
+        matches!(self, Self::S3 { is_in_host: true, .. })
+    }
+
     /// The same text for every way of writing one store's URL.
     fn identity(&self) -> String {
         match self {
@@ -208,14 +225,21 @@ fn s3_location(
     url: &Url,
     endpoint: Option<Url>,
     region: Option<String>,
+    is_in_host: bool,
 ) -> Result<Location, AddressError> {
     let bucket = url.host_str().filter(|bucket| is_word(bucket));
     let bucket = bucket.ok_or_else(|| invalid("an S3 URL names a bucket: s3://BUCKET/PREFIX"))?;
     let region = region.unwrap_or_else(|| "us-east-1".to_owned());
     let aws = || web_base(&format!("https://s3.{region}.amazonaws.com"));
     let parts = url.path().split('/').filter(|part| !part.is_empty());
+    let endpoint = endpoint.map_or_else(aws, Ok)?;
+    if is_in_host && endpoint.domain().is_none() {
+        return Err(invalid("style=host needs an endpoint with a name, and not an IP address"));
+    }
     Ok(Location::S3 {
-        endpoint: endpoint.map_or_else(aws, Ok)?,
+        // Amazon prefers the bucket in the host name, where a dot would break the certificate.
+        is_in_host: is_in_host || is_amazon_s3(&endpoint) && !bucket.contains('.'),
+        endpoint,
         bucket: bucket.to_owned(),
         prefix: parts.map(|part| decode(part) + "/").collect(),
         region,
@@ -301,6 +325,10 @@ mod tests {
         let id = |url| id_of(url).unwrap();
         assert_eq!(id("http://Store.test:80/a"), id("http://store.test/a/?rate=5"));
         assert_eq!(id("file:///a/b/"), id("file:///a//b"));
+        assert_eq!(
+            id("s3://a?endpoint=http://b.test"),
+            id("s3://a?endpoint=http://b.test&style=host")
+        );
         assert_ne!(id("http://store.test/a"), id("http://store.test/b"));
     }
 
@@ -310,6 +338,15 @@ mod tests {
             assert!(split_secret(url).unwrap_err().0.contains("%2F"), "{url}");
         }
         assert_eq!(split_secret("s3://key:hu%2Fsh@b/p").unwrap().1.unwrap(), "key:hu/sh");
+    }
+
+    #[test]
+    fn a_colon_in_a_typed_key_makes_no_session() {
+        for (login, key, secret) in [("a%3Ab:c", "a:b", "c"), ("a:b:c", "a", "b:c")] {
+            let credential = split_secret(&format!("s3://{login}@b")).unwrap().1.unwrap();
+            let keys = Keys { key: key.into(), secret: secret.into(), session: None };
+            assert!(Keys::parse(&credential) == Some(keys), "{login}");
+        }
     }
 
     #[test]
@@ -348,6 +385,8 @@ mod tests {
             "s3:///prefix",
             "s3://b?endpoint=file:///a",
             "s3://b?region=a/b",
+            "s3://b?style=path",
+            "s3://b?endpoint=http://127.0.0.1&style=host",
             "http://store.test?rate=0",
             "http://store.test?typo=1",
             "http://store.test/\u{1b}[2J",

@@ -3,7 +3,7 @@
 use std::{
     collections::{HashMap, hash_map::Entry},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -16,10 +16,11 @@ use parking_lot::Mutex;
 use crate::{
     address::{Address, Location},
     allowance::Allowance,
-    backend,
+    backend::{self, Signs},
     client::Client,
     descriptors::Budget,
     http::Dialer,
+    keys::user_of,
     trouble::unreachable,
     usage::{self, Usage},
 };
@@ -38,6 +39,8 @@ pub struct Connector {
     clients: Mutex<HashMap<Key, Arc<Client>>>,
     /// Stores on one account share its limits.
     accounts: Mutex<HashMap<(String, String), Arc<Allowance>>>,
+    /// By URL.
+    signs: Mutex<HashMap<String, Arc<Signs>>>,
     /// What the requests to all stores may use at once.
     descriptors: Budget,
     /// From 1970.
@@ -110,6 +113,16 @@ impl Connector {
         Usage::of(of_it.map(|(_, client)| &client.tally), self.made_at, usage::wall())
     }
 
+    /// What the store at this URL has shown of itself.
+    pub(crate) fn signs(&self, url: &str) -> Arc<Signs> {
+        self.signs.lock().entry(url.to_owned()).or_default().clone()
+    }
+
+    /// Forgets that the store at this URL has said that it will delete objects, until it says so again.
+    pub fn forget_expiry(&self, url: &str) {
+        self.signs(url).expires_objects.store(false, Relaxed);
+    }
+
     /// Whether any store has answered in the last `span`.
     pub fn has_heard_within(&self, span: Duration) -> bool {
         let clients = self.clients.lock();
@@ -123,6 +136,7 @@ impl Connector {
             may_hedge: true,
             clients: Mutex::default(),
             accounts: Mutex::default(),
+            signs: Mutex::default(),
             descriptors: Budget::default(),
             made_at: usage::wall(),
         }
@@ -142,15 +156,13 @@ impl Connector {
         let address = Address::parse(&spec.url).map_err(|error| unreachable(error.to_string()))?;
         let is_directory = matches!(address.location, Location::File(_));
         let (location, label) = (&address.location, self.label.as_deref());
-        let backend = backend::open(location, spec, label, &self.dialer)?;
+        let backend = backend::open(location, spec, label, &self.dialer, self.signs(&spec.url))?;
         // A directory has no account. Elsewhere it is the user or the key's id, or else the token.
-        let user = if is_directory {
-            &spec.url[..]
-        } else {
-            spec.credential.split(':').next().unwrap_or_default()
+        let user = match is_directory {
+            true => spec.url.clone(),
+            false => user_of(&spec.credential).unwrap_or_else(|| spec.credential.clone()),
         };
-        let allowance =
-            self.accounts.lock().entry((location.server(), user.to_owned())).or_default().clone();
+        let allowance = self.accounts.lock().entry((location.server(), user)).or_default().clone();
         let mut client = Client::new(backend, &address, allowance, &self.descriptors);
         client.may_hedge = self.may_hedge;
         Ok(Arc::new(client))
@@ -179,6 +191,12 @@ impl cranny_env::Connector for Connector {
 
     fn directory_of(&self, spec: &StoreSpec) -> Option<PathBuf> {
         crate::directory_of(&spec.url)
+    }
+
+    fn expiring(&self) -> Vec<String> {
+        let signs = self.signs.lock();
+        let expiring = signs.iter().filter(|(_, it)| it.expires_objects.load(Relaxed));
+        expiring.map(|(url, _)| url.clone()).collect()
     }
 }
 

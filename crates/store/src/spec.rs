@@ -4,7 +4,10 @@ use std::env;
 
 use cranny_format::epoch::{StoreSpec, StoreState};
 
-use crate::address::{Address, AddressError, Location, STALENESS_DEFAULT, invalid, split_secret};
+use crate::{
+    address::{Address, AddressError, Location, STALENESS_DEFAULT, invalid, split_secret},
+    keys::Keys,
+};
 
 /// Describes the store at `url`, taking its credential from the URL or else the environment.
 pub fn spec_from_env(url: &str) -> Result<StoreSpec, AddressError> {
@@ -55,20 +58,19 @@ fn credential_from_vars(
 ) -> Result<String, AddressError> {
     // Pasting leaves spaces around a key, and a file from Windows leaves a carriage return.
     let read = |name| Some(var(name)?.trim().to_owned()).filter(|value| !value.is_empty());
-    let join = |parts: &[Option<String>]| {
-        parts.iter().flatten().map(String::as_str).collect::<Vec<_>>().join(":")
-    };
     Ok(match Address::parse(url)?.location {
         Location::Plain(_) => read("CRANNY_STORE_TOKEN").unwrap_or_default(),
         Location::S3 { .. } => {
-            let keys =
-                ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"].map(read);
-            if keys[..2].contains(&None) {
+            let Some((key, secret)) = read("AWS_ACCESS_KEY_ID").zip(read("AWS_SECRET_ACCESS_KEY"))
+            else {
                 return Err(invalid("S3 needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY set"));
-            }
-            join(&keys)
+            };
+            Keys { key, secret, session: read("AWS_SESSION_TOKEN") }.to_string()
         }
         Location::WebDav(_) => match read("CRANNY_WEBDAV_USER") {
+            Some(user) if user.contains(':') => {
+                return Err(invalid("a WebDAV login cannot have a colon in its user's name"));
+            }
             Some(user) => {
                 let password = var("CRANNY_WEBDAV_PASSWORD").unwrap_or_default();
                 format!("{user}:{}", password.trim_end_matches(['\r', '\n']))

@@ -1,4 +1,4 @@
-//! nginx, SeaweedFS and rclone as stores.
+//! nginx, SeaweedFS, Garage and rclone as stores.
 
 use std::{
     fs,
@@ -13,12 +13,15 @@ use serde_json::json;
 
 use crate::{
     Access,
-    minio::{BUCKET, ROOT_KEY, ROOT_SECRET, SIGNED_FOR, agent, bucket},
+    minio::{BUCKET, REGION, ROOT_KEY, ROOT_SECRET, SIGNED_FOR, agent, bucket},
     process::{Process, free_address},
 };
 
 const USER: &str = "cranny";
 const PASSWORD: &str = "cranny-secret";
+
+/// Garage takes a bucket's name from a host name under this one. Only a test's proxy resolves it.
+pub const GARAGE_DOMAIN: &str = "garage.invalid";
 
 /// A running server that keeps everything in one directory. It stops when dropped.
 pub struct Server {
@@ -146,6 +149,34 @@ impl Server {
         Ok(server)
     }
 
+    /// Garage, with a key that can list, as all of its keys can.
+    pub fn garage(dir: &Path) -> Result<Self> {
+        let (address, peers) = (free_address()?, free_address()?);
+        let (key, secret) = (format!("GK{}", "a".repeat(24)), "b".repeat(64));
+        fs::create_dir_all(dir)?;
+        let config = format!(
+            "metadata_dir = 'meta'\ndata_dir = 'data'\ndb_engine = 'sqlite'\nreplication_factor = 1
+             rpc_secret = '{secret}'\nrpc_bind_addr = '{peers}'\nrpc_public_addr = '{peers}'
+             [s3_api]
+             s3_region = '{REGION}'\napi_bind_addr = '{address}'\nroot_domain = '{GARAGE_DOMAIN}'"
+        );
+        fs::write(dir.join("garage.toml"), config)?;
+        let access = s3_access(address, &key, &secret);
+        let mut server = Self::start(garage(dir, "server"), address, access)?;
+        let node = server.process.wait_for(|| ask_garage(dir, "node id --quiet"))?;
+        let node = node.split('@').next().unwrap_or_default();
+        for step in [
+            format!("layout assign --zone here --capacity 1G {node}"),
+            "layout apply --version 1".to_owned(),
+            format!("bucket create {BUCKET}"),
+            format!("key import --yes {key} {secret}"),
+            format!("bucket allow --read --write {BUCKET} --key {key}"),
+        ] {
+            server.process.wait_for(|| ask_garage(dir, &step))?;
+        }
+        Ok(server)
+    }
+
     fn start(command: Command, address: SocketAddr, access: Access) -> Result<Self> {
         let mut process = Process::start(command)?;
         process.wait_for(|| TcpStream::connect(address))?;
@@ -162,6 +193,19 @@ impl Server {
         self.process.restart()?;
         self.process.wait_for(|| TcpStream::connect(self.address)).map(drop)
     }
+}
+
+/// Runs a command of the Garage that keeps everything in `dir`, and gives what it prints.
+pub fn ask_garage(dir: &Path, words: &str) -> Result<String> {
+    let output = garage(dir, words).output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+fn garage(dir: &Path, words: &str) -> Command {
+    let mut garage = Command::new("garage");
+    garage.current_dir(dir).args(["--config", "garage.toml"]).args(words.split(' '));
+    garage
 }
 
 fn rclone_serve(protocol: &str, dir: &Path, address: SocketAddr) -> Result<Command> {

@@ -88,7 +88,7 @@ fn term_id(sweeps_at: Duration, mut random: Hash) -> Hash {
 
 /// Whether the stores are up, and would turn any relay away.
 fn is_refusal(error: &Error) -> bool {
-    let kinds = [StoreErrorKind::Full, StoreErrorKind::Refused];
+    let kinds = [StoreErrorKind::Full, StoreErrorKind::Refused, StoreErrorKind::Rejected];
     matches!(error, Error::Unavailable { cause, .. } if kinds.contains(&cause.kind))
         || !error.is_transient()
 }

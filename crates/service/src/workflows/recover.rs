@@ -270,7 +270,10 @@ async fn enter(
 fn unreachable_store(error: &cranny_device::Error) -> Option<(String, StoreErrorKind)> {
     match error {
         cranny_device::Error::Engine(Error::Unavailable { url, cause })
-            if matches!(cause.kind, StoreErrorKind::Unreachable | StoreErrorKind::Refused) =>
+            if matches!(
+                cause.kind,
+                StoreErrorKind::Unreachable | StoreErrorKind::Refused | StoreErrorKind::Rejected
+            ) =>
         {
             Some((url.clone(), cause.kind))
         }

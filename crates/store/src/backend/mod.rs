@@ -1,6 +1,7 @@
 //! One attempt at one request, in each store's protocol.
 
 pub(crate) mod accent;
+pub(crate) mod checksum;
 #[cfg(not(target_family = "wasm"))]
 mod file;
 #[cfg(not(target_family = "wasm"))]
@@ -9,6 +10,7 @@ mod plain;
 #[cfg(not(target_family = "wasm"))]
 mod rclone;
 mod s3;
+mod signs;
 mod web;
 mod webdav;
 
@@ -24,6 +26,10 @@ use futures::future::BoxFuture;
 #[cfg(not(target_family = "wasm"))]
 pub(crate) use mount::staleness_of;
 pub(crate) use plain::{FRESH_HEADER, LABEL_HEADER, is_presigned};
+#[cfg(not(target_family = "wasm"))]
+pub use rclone::is_withheld_from_rclone;
+pub(crate) use s3::wants_bucket_in_host;
+pub(crate) use signs::Signs;
 
 use crate::{
     address::Location,
@@ -120,7 +126,7 @@ pub(crate) trait Presigning: Sync {
 }
 
 /// Tries one thing beyond the three verbs, and says whether it was granted. A failure says nothing
-/// either way, so only a clear refusal may give `false`.
+/// either way, so only the store's own refusal may give `false`, and only what was asked for `true`.
 pub(crate) type Trial<'a> =
     Box<dyn Fn() -> BoxFuture<'a, Result<bool, Failure>> + Send + Sync + 'a>;
 
@@ -150,6 +156,8 @@ pub enum Flaw {
     WritesInPlace,
     /// Two puts of one name at once can leave two objects.
     KeepsNamesakes,
+    /// It says that it will delete objects by itself.
+    ExpiresObjects,
 }
 
 impl Flaw {
@@ -213,6 +221,7 @@ pub(crate) fn open(
     spec: &StoreSpec,
     label: Option<&str>,
     dialer: &Arc<Dialer>,
+    signs: Arc<Signs>,
 ) -> Result<Box<dyn Backend>, StoreError> {
     let credential = &spec.credential;
     Ok(match location {
@@ -222,8 +231,9 @@ pub(crate) fn open(
             label,
         )),
         Location::WebDav(base) => Box::new(webdav::WebDav::new(base, credential, dialer)?),
-        Location::S3 { endpoint, region, bucket, prefix } => {
-            Box::new(s3::S3::new(endpoint, region, bucket, prefix, credential, dialer)?)
+        Location::S3 { endpoint, region, bucket, is_in_host, prefix } => {
+            let bucket = (bucket.as_str(), *is_in_host);
+            Box::new(s3::S3::new(endpoint, region, bucket, prefix, credential, dialer, signs)?)
         }
         #[cfg(not(target_family = "wasm"))]
         Location::File(root) => Box::new(file::Files::new(root, spec.staleness)),

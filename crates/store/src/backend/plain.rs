@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{StoreError, Traffic};
+use cranny_env::{StoreError, StoreErrorKind, Traffic};
 use cranny_format::snapshot::WEEK;
 use hyper::{
     Method,
@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use super::{
     Answer, Backend, Failure, Power, Presigning, Trial, Verb, Web,
     accent::{Accent, is_bare_absence},
+    checksum::{self, DIGEST_HEADER, SPOILED},
     random_key, trial,
     web::{self, Endpoint},
 };
@@ -66,6 +67,9 @@ impl Plain {
         if let Some(label) = &self.labels[traffic as usize] {
             request.headers_mut().insert(LABEL_HEADER, label.clone());
         }
+        let digest = checksum::of_put(verb, checksum::digest).await;
+        let digest = digest.and_then(|digest| HeaderValue::try_from(digest).ok());
+        request.headers_mut().extend(digest.map(|digest| (DIGEST_HEADER, digest)));
         self.endpoint.client.send(request, verb.terms()).await.inspect(|it| self.accent.note(it))
     }
 
@@ -102,27 +106,38 @@ impl Plain {
 
     async fn undeletes(&self, power: Power) -> Result<bool, Failure> {
         let key = random_key();
-        let path = format!("{}{key}?undelete", self.endpoint.path);
-        let ask = async || {
+        let ask = async |query: &str| {
+            let path = format!("{}{key}?{query}", self.endpoint.path);
             let mut request = self.endpoint.request(Method::POST, &path, Bytes::new())?;
             if power == Power::UndeleteOpenly {
                 request.headers_mut().remove(AUTHORIZATION);
             }
-            let reply = self.endpoint.client.send(request, Terms::GLANCE).await?;
-            // A store that undeletes says 204. A gateway with no route says this to everything.
-            let is_gateway = reply.status.as_u16() == 200 && reply.body.is_empty();
-            if is_gateway { Err(web::failure(&reply)) } else { Ok(reply) }
+            self.endpoint.client.send(request, Terms::GLANCE).await
         };
-        let reply = ask().await?;
+        // A store that undeletes says 204. A gateway with no route says 200 to everything.
+        let is_granted = async |reply: Reply| match reply.status.as_u16() {
+            204 => Ok(true),
+            _ => web::require_refusal(&self.endpoint, &reply).await.map(|()| false),
+        };
+        let reply = ask("undelete").await?;
         if reply.status.as_u16() != 404 {
-            return web::is_granted(&reply);
+            return is_granted(reply).await;
         }
         // It knows the request, and has nothing of that name, or says this to all that it does not know.
-        self.send(&key, &Verb::probe(), Traffic::Control).await?;
+        let stored = self.send(&key, &Verb::probe(), Traffic::Control).await;
         self.send(&key, &Verb::Delete, Traffic::Control).await?;
-        let reply = ask().await?;
+        if let Err(failure) = stored {
+            // A cut-off needs no put, so it must not wait for this one, whatever fails it.
+            let other = ask("unknown").await?;
+            return match other.status.as_u16() {
+                404 => is_granted(other).await,
+                _ if failure.error.kind == StoreErrorKind::Full => Ok(true),
+                _ => Err(failure),
+            };
+        }
+        let reply = ask("undelete").await?;
         self.send(&key, &Verb::Delete, Traffic::Control).await?;
-        web::is_granted(&reply)
+        is_granted(reply).await
     }
 }
 
@@ -211,6 +226,7 @@ impl Presigning for Plain {
             (Verb::Get { .. }, 404) if reply.body.is_empty() => Ok(Answer::DONE),
             (Verb::Get { .. }, 403) if reply.body.is_empty() => Ok(Answer::FORBIDDEN),
             (Verb::Put(..) | Verb::Delete, 204) => Ok(Answer::DONE),
+            (Verb::Put(..), _) if reply.status == SPOILED => Err(checksum::spoiled()),
             _ => Err(web::failure(&reply)),
         }
     }

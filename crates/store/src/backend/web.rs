@@ -14,9 +14,9 @@ use hyper::{
 };
 use url::Url;
 
-use super::{Answer, Doubt, Failure, Flaw, Power, Retry, Verb};
+use super::{Answer, Doubt, Failure, Flaw, Power, Retry, Verb, Web, random_key};
 use crate::{
-    http::{self, Client, Dialer, Reply, Request, Terms},
+    http::{self, Client, Dialer, Reply, Request, Terms, is_page},
     trouble::{no_large_objects, unreachable},
 };
 
@@ -50,11 +50,6 @@ impl Endpoint {
         self.authorization.is_some()
     }
 
-    /// The request that does `verb` to an object at this endpoint.
-    pub fn request_for(&self, key: &str, verb: &Verb) -> Result<Request, StoreError> {
-        self.request(verb.method(), &[&self.path, key].concat(), verb.body())
-    }
-
     /// A request to any path on the server.
     pub fn request(&self, method: Method, path: &str, body: Bytes) -> Result<Request, StoreError> {
         let mut request = http::request(method, path, body)?;
@@ -83,11 +78,14 @@ impl Endpoint {
             request.headers_mut().remove(header::AUTHORIZATION);
         }
         let reply = self.client.send(request, Terms::GLANCE).await?;
-        // A stranger is often sent to a login page, and no credential could be cancelled over that.
-        if power == Power::ListOpenly && reply.status.as_u16() != 207 {
-            return Ok(is_granted(&reply)? && names_an_object(&reply.body));
+        match reply.status.as_u16() {
+            207 => Ok(true),
+            200 if names_an_object(&reply.body) => Ok(true),
+            _ if power == Power::ListOpenly && turns_stranger_away(&reply) => Ok(false),
+            // That may be an empty listing, or a gateway with no route.
+            200 => Err(unreachable("it answers a listing, but with no names").into()),
+            _ => require_refusal(self, &reply).await.map(|()| false),
         }
-        is_granted(&reply)
     }
 
     /// Whether a WebDAV folder above this one, when it is listed to any depth, may show the objects.
@@ -107,10 +105,21 @@ impl Endpoint {
                 // The login ends here, and servers punish failed ones.
                 401 => break,
                 429 | 503 => return Err(failure(&reply)),
+                _ if is_from_proxy(&reply) => return Err(failure(&reply)),
                 _ => {}
             }
         }
         Ok(false)
+    }
+}
+
+impl Web for Endpoint {
+    fn client(&self) -> &Client {
+        &self.client
+    }
+
+    fn request_for(&self, key: &str, verb: &Verb) -> Result<Request, StoreError> {
+        self.request(verb.method(), &[&self.path, key].concat(), verb.body())
     }
 }
 
@@ -180,7 +189,7 @@ impl Verb {
 pub(super) fn object(reply: Reply) -> Result<Answer, Failure> {
     let text = reply.body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&reply.body);
     let starts_as_one = matches!(text.trim_ascii_start().first(), Some(b'<' | b'{'));
-    if starts_as_one && (http::is_page(&reply.headers) || is_notice(&reply)) {
+    if starts_as_one && (is_page(&reply.headers) || is_notice(&reply)) {
         return Err(imposter(&reply));
     }
     // A gateway with no route answers so. So does a store that has lost an object's bytes.
@@ -194,14 +203,55 @@ pub(super) fn is_notice(reply: &Reply) -> bool {
     kind.is_some_and(|kind| kind.contains("json") || kind.contains("xml"))
 }
 
-/// Whether the store granted an unusual request. Only a plain refusal shows that it would not: being
-/// too busy is a failure, and any other answer counts as a yes.
-pub(super) fn is_granted(reply: &Reply) -> Result<bool, Failure> {
-    match reply.status.as_u16() {
-        400 | 401 | 403 | 404 | 405 | 501 => Ok(false),
-        407 | 408 | 423 | 429 | 500.. => Err(failure(reply)),
-        _ => Ok(true),
+/// Whether a status refuses what was asked. Being too busy is no refusal.
+pub(super) fn is_refusal(reply: &Reply) -> bool {
+    matches!(reply.status.as_u16(), 400 | 401 | 403 | 404 | 405 | 501) && !is_from_proxy(reply)
+}
+
+/// Whether a request with no credential was shown a login page, or sent to one. No credential could
+/// be cancelled over that.
+pub(super) fn turns_stranger_away(reply: &Reply) -> bool {
+    reply.status.is_redirection() || reply.status.as_u16() == 200 && !reply.body.is_empty()
+}
+
+/// Succeeds if the store itself has refused an unusual request. What a proxy refuses here, the store
+/// may grant on any other network. So the refusal must come from the server that answers a get.
+#[boxed]
+pub(super) async fn require_refusal(store: &dyn Web, reply: &Reply) -> Result<(), Failure> {
+    if !is_refusal(reply) {
+        return Err(failure(reply));
     }
+    let names =
+        |reply: &Reply| Vec::from_iter(reply.headers.get_all(header::SERVER).iter().cloned());
+    // A proxy asks for a login with 407, and one that has no name explains itself with a page.
+    if reply.status.as_u16() == 401 || names(reply).is_empty() && !is_page(&reply.headers) {
+        return Ok(());
+    }
+    let get = store.request_for(&random_key(), &Verb::Get { limit: 0 })?;
+    let usual = store.client().send(get, Terms::GLANCE).await?;
+    let is_absent =
+        usual.status.as_u16() == 404 || usual.status.as_u16() == 403 && !is_page(&usual.headers);
+    if !is_absent || is_from_proxy(&usual) {
+        return Err(failure(&usual));
+    }
+    let is_same = match &names(reply)[..] {
+        [] => names(&usual).is_empty() && is_page(&usual.headers),
+        some => some.iter().all(|name| names(&usual).contains(name)),
+    };
+    is_same.then_some(()).ok_or_else(|| {
+        Failure::last(unreachable(format!(
+            "the refusal (HTTP {}) is from another `Server` than its other answers, as a proxy's \
+             would be. Try another network, or have the store's own front use one name for both",
+            reply.status.as_u16()
+        )))
+    })
+}
+
+/// Whether a proxy says that it has made this answer itself.
+fn is_from_proxy(reply: &Reply) -> bool {
+    let mut statuses = reply.headers.get_all("proxy-status").into_iter();
+    reply.headers.contains_key("x-squid-error")
+        || statuses.any(|it| it.to_str().is_ok_and(|it| it.contains("error=")))
 }
 
 /// What a reply means when the protocol gives it no meaning of its own.
@@ -209,6 +259,16 @@ pub(super) fn failure(reply: &Reply) -> Failure {
     let status = reply.status.as_u16();
     let say = |kind, words: &str| Failure::of(kind, format!("{words} (HTTP {status})"));
     match status {
+        400..=406 | 501 if is_from_proxy(reply) => {
+            say(StoreErrorKind::Unreachable, "a proxy on this network does not let the request out")
+        }
+        401 if let Some(scheme) = other_login(reply) => Failure {
+            is_bad_login: true,
+            ..say(
+                StoreErrorKind::Rejected,
+                &format!("it takes only {scheme} logins. Turn on Basic logins there, over TLS"),
+            )
+        },
         401 | 403 => Failure {
             is_bad_login: status == 401,
             ..say(StoreErrorKind::Refused, "it refused the credential")
@@ -225,6 +285,16 @@ pub(super) fn failure(reply: &Reply) -> Failure {
         200..=399 | 404 | 511 => imposter(reply),
         _ => say(StoreErrorKind::Unreachable, "it did not accept the request"),
     }
+}
+
+/// The kind of login that a server asks for, if it offers none that is sent here.
+fn other_login(reply: &Reply) -> Option<&'static str> {
+    let challenges = reply.headers.get_all(header::WWW_AUTHENTICATE).into_iter();
+    let challenges = challenges.filter_map(|it| it.to_str().ok()).flat_map(|it| it.split(','));
+    let schemes = Vec::from_iter(challenges.filter_map(|it| it.split_whitespace().next()));
+    let is_offered = |name: &&str| schemes.iter().any(|it| it.eq_ignore_ascii_case(name));
+    let other = ["Digest", "NTLM", "Negotiate"].into_iter().find(is_offered);
+    other.filter(|_| !["Basic", "Bearer"].iter().any(is_offered))
 }
 
 /// A server that is out only guesses when it will be back. MinIO says a minute while it starts.

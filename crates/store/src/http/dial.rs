@@ -3,8 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    sync::{Arc, LazyLock},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     time::Duration,
 };
 
@@ -17,14 +16,9 @@ use hyper_util::{
     },
     rt::TokioIo,
 };
-use rustls_platform_verifier::ConfigVerifierExt;
 use tokio::{
     net::{TcpSocket, TcpStream},
     time::{Instant, timeout},
-};
-use tokio_rustls::{
-    TlsConnector,
-    rustls::{ClientConfig, pki_types::ServerName},
 };
 use tower_service::Service;
 
@@ -32,7 +26,7 @@ use super::{
     connection::{Connection, Forward, Stream},
     explain,
     pool::Tally,
-    proxy_settings, timed_out, unreachable,
+    proxy_settings, timed_out, tls, unreachable,
 };
 
 /// How long a connection may take to open. Tor needs several slow round trips.
@@ -40,11 +34,6 @@ const DIAL_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// How long one of a host's addresses is tried before the next is tried as well.
 const ADDRESS_HEAD_START: Duration = Duration::from_millis(250);
-
-/// The system's trust roots are loaded once, and only if some store uses TLS.
-static TLS: LazyLock<Result<Arc<ClientConfig>, StoreError>> = LazyLock::new(|| {
-    ClientConfig::with_platform_verifier().map(Arc::new).map_err(|error| explain(&error))
-});
 
 /// Knows which proxy, if any, leads to each origin.
 pub(crate) struct Dialer {
@@ -139,7 +128,7 @@ async fn connect(
     if addresses.is_empty() {
         return Err(unreachable("the host has no address"));
     }
-    let attempts = (0..).zip(addresses).map(|(place, address)| {
+    let attempts = (0..).zip(alternating(addresses)).map(|(place, address)| {
         Box::pin(async move {
             if place > 0 {
                 tokio::time::sleep(ADDRESS_HEAD_START * place).await;
@@ -162,15 +151,23 @@ async fn connect(
     Ok(Box::new(stream))
 }
 
-/// Adds TLS if the URL asks for it. The certificate is always verified.
+/// The system's order, with the two families taking turns. Often all of one family are out of reach.
+fn alternating(addresses: Vec<SocketAddr>) -> Vec<SocketAddr> {
+    let mut counts = [0, 0];
+    let mut turns = Vec::from_iter(addresses.into_iter().map(|address| {
+        let count = &mut counts[usize::from(address.is_ipv6())];
+        *count += 1;
+        (*count, address)
+    }));
+    turns.sort_by_key(|(turn, _)| *turn);
+    turns.into_iter().map(|(_, address)| address).collect()
+}
+
+/// Adds TLS if the URL asks for it.
 async fn secure(to: &Uri, stream: Box<dyn Stream>) -> Result<Box<dyn Stream>, StoreError> {
-    if to.scheme_str() != Some("https") {
-        return Ok(stream);
-    }
-    let name = ServerName::try_from(host(to).to_owned()).map_err(|error| explain(&error))?;
-    match TlsConnector::from(TLS.clone()?).connect(name, stream).await {
-        Ok(stream) => Ok(Box::new(stream)),
-        Err(error) => Err(unreachable(format!("TLS failed: {error}"))),
+    match to.scheme_str() {
+        Some("https") => tls::secure(host(to), stream).await,
+        _ => Ok(stream),
     }
 }
 
@@ -257,6 +254,14 @@ fn metadata_refused() -> StoreError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// This only sorts them.
+    #[test]
+    fn the_second_address_is_of_the_other_family() {
+        let all = ["[::1]:1", "[::1]:2", "[::1]:3", "127.0.0.1:4", "127.0.0.1:5"];
+        let sorted = alternating(all.map(|it| it.parse().unwrap()).into());
+        assert_eq!(Vec::from_iter(sorted.iter().map(SocketAddr::port)), [1, 4, 2, 5, 3]);
+    }
 
     /// This only classifies text. No test opens a connection to any of these.
     #[test]

@@ -2,7 +2,10 @@
 
 use serde_json::json;
 
-use crate::address::{Address, Location, is_amazon_s3};
+use crate::{
+    address::{Address, Location, is_amazon_s3},
+    keys::user_of,
+};
 
 /// Who runs a store, as far as its URL tells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -118,8 +121,8 @@ pub fn policy(url: &str) -> Option<String> {
 /// What to do at the provider so that `credential` stops working, and with it every key, session and
 /// password that a thief could have made with it. It shows no secret.
 pub fn cancellation_step(url: &str, credential: &str) -> String {
-    let user = match credential.split_once(':') {
-        Some((user, _)) => user.escape_debug().to_string(),
+    let user = match user_of(credential) {
+        Some(user) => user.escape_debug().to_string(),
         None => "that the device used".to_owned(),
     };
     match provider_of(url) {
@@ -138,6 +141,10 @@ pub fn cancellation_step(url: &str, credential: &str) -> String {
         Provider::Google => format!(
             "disable the service account that owns the HMAC key {user}, which ends all its keys"
         ),
+        // Garage has no users, and begins every key's id so.
+        Provider::OtherS3 if user.starts_with("GK") && user.len() == 26 => {
+            format!("run `garage key delete {user}`, or else remove the user that owns that key")
+        }
         Provider::OtherS3 => format!(
             "remove the user that owns the access key {user}, as with `mc admin user rm` (deleting \
              only the key leaves the keys and sessions made with it; if it is the root user's, \

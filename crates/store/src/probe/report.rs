@@ -150,6 +150,10 @@ fn explain(flaw: Flaw) -> &'static str {
             "It may write straight over an object, so a save that is interrupted can spoil the \
              copy that was there. Use it only as one of three stores."
         }
+        Flaw::ExpiresObjects => {
+            "A lifecycle rule there deletes objects as they expire, and so will delete the space. \
+             Remove that rule now, or keep it off this prefix."
+        }
         Flaw::KeepsNamesakes => {
             "It may keep two objects of one name, and serve the older. Cranny deletes them all, but \
              news can come late: `rclone dedupe newest` mends that."

@@ -27,7 +27,11 @@ use super::{
     objects::Objects,
 };
 use crate::{
-    backend::{FRESH_HEADER, LABEL_HEADER, is_presigned, staleness_of},
+    backend::{
+        FRESH_HEADER, LABEL_HEADER,
+        checksum::{self, DIGEST_HEADER, SPOILED},
+        is_presigned, staleness_of,
+    },
     directory::{Object, blocking, is_full},
     usage::wall,
 };
@@ -188,9 +192,15 @@ impl Service {
         if body.size_hint().lower() > OBJECT_BYTES_MAX as u64 {
             return Err(StatusCode::PAYLOAD_TOO_LARGE);
         }
-        match receive(body).await {
+        let body = receive(body).await;
+        let is_spoiled = match body.as_ref().zip(head.headers.get(DIGEST_HEADER)) {
+            Some((body, digest)) => checksum::of(body, checksum::digest).await != *digest,
+            None => false,
+        };
+        match body {
             // The body may take any time, and the token be removed meanwhile.
             _ if !self.is_authorized(head) => Err(StatusCode::UNAUTHORIZED),
+            _ if is_spoiled => Err(SPOILED),
             Some(body) if !REFUSED_HEADERS.iter().any(|name| head.headers.contains_key(name)) => {
                 Ok(body)
             }

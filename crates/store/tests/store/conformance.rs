@@ -11,7 +11,12 @@ use cranny_store::{
     server::Faults,
     spec, spec_from_env, spec_from_vars,
 };
-use cranny_testkit::{Access, has, minio::Minio, proxy::Proxy, servers::Server};
+use cranny_testkit::{
+    Access, has,
+    minio::Minio,
+    proxy::Proxy,
+    servers::{GARAGE_DOMAIN, Server, ask_garage},
+};
 use futures::future::join_all;
 use tempfile::tempdir;
 
@@ -164,6 +169,26 @@ async fn seaweedfs() {
         let dir = tempdir().unwrap();
         let server = Server::seaweed(dir.path()).unwrap();
         conforms(spec_of(&server.access), NARROW).await;
+    }
+}
+
+#[tokio::test]
+async fn garage() {
+    if has(&["garage"]) {
+        let (dir, proxy) = (tempdir().unwrap(), Proxy::start().unwrap());
+        let server = Server::garage(dir.path()).unwrap();
+        let spec = spec_of(&server.access);
+        conforms(spec.clone(), LISTS).await;
+        assert_eq!(probed(spec.clone()).await.flaws, []);
+
+        let url = spec.url.replace("127.0.0.1", GARAGE_DOMAIN) + "&style=host";
+        let through = || Connector::through(&format!("http://{}", proxy.address()));
+        conforms_through(through, StoreSpec { url, ..spec.clone() }, LISTS).await;
+        assert!(proxy.targets().iter().all(|host| host.starts_with("bench.")));
+
+        ask_garage(dir.path(), "bucket set-quotas bench --max-size 1").unwrap();
+        let refusal = Connector::direct().connect(&spec).put(NAME, "xx".into(), Content).await;
+        assert_eq!(refusal.unwrap_err().kind, StoreErrorKind::Full);
     }
 }
 

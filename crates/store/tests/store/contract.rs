@@ -10,7 +10,7 @@ use std::{
 };
 
 use cranny_env::{
-    Connector as _, Lease, StoreError,
+    Connector as _, Lease, Power, StoreError,
     StoreErrorKind::*,
     Traffic::{Content, Control, Move},
 };
@@ -92,10 +92,173 @@ async fn s3_errors_keep_their_meaning() {
         (403, "AccessDenied", "Request has expired", Unreachable),
         (403, "InvalidAccessKeyId", "", Refused),
         (400, "ExpiredToken", "", Refused),
+        (403, "SignatureDoesNotMatch", "", Refused),
+        (401, "Unauthorized", "", Refused),
         (403, "QuotaExceeded", "", Full),
+        (403, "AccessDenied", "Forbidden: Object quota is reached, maximum objects: 1", Full),
+        (403, "InvalidObjectState", "", Rejected),
+        (403, "AllAccessDisabled", "", Rejected),
+        (403, "PathStyleDomainForbidden", "", Rejected),
+        (400, "KMS.DisabledException", "", Rejected),
+        (400, "KMS.InvalidGrantTokenException", "", Rejected),
+        (500, "InternalError", "", Unreachable),
     ] {
         let server = Scripted::start(move |_, _| s3_error(status, code, message)).await;
         assert_eq!(server.client(S3).get(NAME, 1, Control).await.unwrap_err().kind, kind, "{code}");
+    }
+}
+
+#[tokio::test]
+async fn a_stores_reason_is_shown_without_names_secrets_or_escapes() {
+    let message =
+        format!("The bucket&apos;s key for {NAME} is off \x1b[2J ({}).", "aB+/".repeat(9));
+    let server = Scripted::start(move |_, _| s3_error(400, "KMS.Disabled", &message)).await;
+    let error = server.client(S3).put(NAME, "x".into(), Control).await.unwrap_err();
+    assert_eq!(error.message, "it says KMS.Disabled (The bucket's key for ... is off ... ...)");
+}
+
+#[tokio::test]
+async fn only_a_refusal_of_the_login_that_was_sent_blames_the_credential() {
+    for (status, headers, kind) in [
+        (401, "www-authenticate: Digest realm=\"a\", qop=auth\r\n", Rejected),
+        (401, "www-authenticate: Negotiate\r\nwww-authenticate: NTLM\r\n", Rejected),
+        (401, "www-authenticate: Digest realm=\"a\", Basic realm=\"a\"\r\n", Refused),
+        (403, "proxy-status: office; error=http_request_denied\r\n", Unreachable),
+        (403, "proxy-status: office\r\n", Refused),
+    ] {
+        let server = Scripted::start(move |_, _| reply(status, headers, "no")).await;
+        for url in [PLAIN, WEBDAV] {
+            let error = server.client(url).get(NAME, 1, Control).await.unwrap_err();
+            assert_eq!(error.kind, kind, "{headers}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_put_that_the_store_found_spoiled_is_sent_again() {
+    let s3 = |number| match number {
+        0 => s3_error(400, "BadDigest", ""),
+        1 => s3_error(400, "InvalidDigest", ""),
+        _ => reply(200, "etag: \"1\"\r\n", ""),
+    };
+    let plain = |number| reply([422, 422, 204][number], "", "");
+    type Script = fn(usize) -> Say;
+    let scripts: [(_, Script, _); 2] = [
+        (S3, s3, "content-md5: ndTkYSaMgDT1yFZOFVxnpg==\r\n"),
+        (PLAIN, plain, "cranny-digest: 3ae7d805f6789a64"),
+    ];
+    for (url, script, checksum) in scripts {
+        let server = Scripted::start(move |number, _| script(number)).await;
+        assert_eq!(server.client(url).put(NAME, "x".into(), Content).await, Ok(()));
+        let sent = server.requests();
+        assert!(
+            sent.len() == 3 && sent.iter().all(|(_, head)| head.contains(checksum)),
+            "{sent:?}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_webdav_put_fails_only_if_what_is_served_resembles_it_and_differs() {
+    let (sent, spoiled, other) = ("a".repeat(99), "a".repeat(98) + "b", "b".repeat(99));
+    for (status, served, is_saved) in [
+        (200, sent.clone(), true),
+        (200, spoiled, false),
+        (200, other, true),
+        (404, "".into(), true),
+    ] {
+        let server = Scripted::start(move |_, head| match head.starts_with("PUT") {
+            true => reply(201, "", ""),
+            false => reply(status, "", &served),
+        });
+        let put = server.await.client(WEBDAV).put(NAME, sent.clone().into(), Content).await;
+        assert_eq!(put.is_ok(), is_saved);
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_to_list_counts_only_from_the_server_that_answers_gets() {
+    const PAGE: &str = "content-type: text/html\r\n";
+    for (refusal, usual, expected) in [
+        ("server: nginx\r\n", (404, "server: nginx\r\n"), Some(false)),
+        ("server: Caddy\r\n", (404, "server: Caddy\r\nserver: rclone\r\n"), Some(false)),
+        ("", (404, "server: rclone\r\n"), Some(false)),
+        (PAGE, (404, PAGE), Some(false)),
+        ("server: squid\r\n", (404, "server: rclone\r\n"), None),
+        ("server: squid\r\n", (404, ""), None),
+        (PAGE, (404, "server: rclone\r\n"), None),
+        (PAGE, (403, PAGE), None),
+        ("proxy-status: office; error=http_request_denied\r\n", (404, ""), None),
+    ] {
+        let server = Scripted::start(move |_, head| {
+            let path = head.split([' ', '?']).nth(1).unwrap();
+            match path.ends_with('/') || head.starts_with("POST") {
+                true => reply(405, refusal, ""),
+                false => reply(usual.0, usual.1, ""),
+            }
+        });
+        let server = server.await;
+        let trials = [PLAIN, S3, WEBDAV].map(|url| [(url, Power::List), (url, Power::ListOpenly)]);
+        for (url, power) in trials.into_iter().flatten().chain([(PLAIN, Power::Undelete)]) {
+            let answer = server.client(url).grants(power, Control).await;
+            assert_eq!(answer.ok(), expected, "{url} {power:?} {refusal} {usual:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_listing_is_tried_wherever_the_bucket_may_begin() {
+    const URL: &str = "s3://a/space?endpoint=http://HOST/real";
+    let missing = || s3_error(404, "NoSuchKey", "");
+    let denied = || s3_error(403, "AccessDenied", "");
+    let stray = || reply(200, "last-modified: Sun, 09 Sep 2001 01:10:00 GMT\r\n", "probe");
+    let (listed, broken) = (|| reply(200, "", "<ListBucketResult/>"), || reply(502, "", ""));
+    type Answer = fn() -> Say;
+    let servers: [(_, Answer, Answer, _); 7] = [
+        (URL, missing, listed, Some(true)),
+        (URL, denied, listed, Some(true)),
+        (URL, missing, denied, Some(false)),
+        (URL, stray, denied, Some(false)),
+        (URL, missing, broken, None),
+        // That path is the server's own.
+        (URL, denied, broken, Some(false)),
+        ("s3://real?endpoint=http://HOST", denied, missing, None),
+    ];
+    for (number, (url, inner, outer, expected)) in servers.into_iter().enumerate() {
+        let script = move |_, head: &str| if head.contains(" /real/?") { outer() } else { inner() };
+        let server = Scripted::start(script).await;
+        assert_eq!(
+            server.client(url).grants(Power::List, Control).await.ok(),
+            expected,
+            "{number}"
+        );
+        let stores_an_object = |(_, head): &(_, String)| head.starts_with("PUT /real/a/?");
+        assert!(matches!(number, 1 | 5) || !server.requests().iter().any(stores_an_object));
+    }
+}
+
+#[tokio::test]
+async fn a_trial_does_without_its_put_only_after_a_deletion_that_a_bucket_would_mark() {
+    for (deletion, expected) in [
+        ("", Some(false)),
+        ("x-amz-delete-marker: true\r\n", None),
+        ("x-guploader-uploadid: 1\r\n", None),
+    ] {
+        let server = Scripted::start(move |_, head| match head.starts_with("PUT") {
+            true => s3_error(403, "AccessDenied", ""),
+            // Only the deletion of an object that is there is marked.
+            false if deletion.contains("marker") && !head.contains(&NAME.to_string()) => {
+                reply(204, "", "")
+            }
+            false => reply(204, deletion, ""),
+        });
+        let (server, connector) = (server.await, Connector::direct());
+        let trial = async || {
+            connector.connect_afresh(&server.spec(S3)).grants(Power::Undelete, Control).await
+        };
+        assert!(trial().await.is_err());
+        connector.connect(&server.spec(S3)).delete(NAME, Control).await.unwrap();
+        assert_eq!(trial().await.ok(), expected, "{deletion}");
     }
 }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cranny_store::{
     Connector,
-    probe::{ProbeError, Report, lease_for, policy, prepare, probe},
+    probe::{Flaw, ProbeError, Report, examine, lease_for, policy, prepare, probe},
     server::Faults,
 };
 use futures::future::join_all;
@@ -127,7 +127,8 @@ async fn an_s3_listing_is_found_however_it_is_allowed() {
     ];
     let reports = policies.map(async |allows| {
         let script = move |head: &str| {
-            (head.starts_with("GET /bucket/?") && allows(head)).then(|| reply(200, "", "<List/>"))
+            (head.starts_with("GET /bucket/?") && allows(head))
+                .then(|| reply(200, "", "<ListBucketResult/>"))
         };
         let report = scripted("s3://bucket/desk?endpoint=http://HOST", script).await.unwrap();
         (report.spec.can_list, report.lists_openly)
@@ -157,6 +158,26 @@ async fn a_server_that_would_refuse_blobs_for_their_size_is_unfit() {
         };
         let error = scripted(url, script).await.unwrap_err();
         assert!(error.to_string().contains("client_max_body_size"), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn a_bucket_that_names_a_day_of_deletion_is_unfit_for_a_new_space() {
+    const DATED: &str = "expiry-date=\"Tue, 09 Feb 2027 00:00:00 GMT\", rule-id=\"tidy\"";
+    for (header, expires) in [(DATED, true), ("NotImplemented", false)] {
+        // The rule covers only large objects.
+        let server = Scripted::keeping(move |head| {
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: "))?;
+            let headers = format!("etag: \"1\"\r\nx-amz-expiration: {header}\r\n");
+            (length.parse::<usize>().unwrap() > 8 << 20).then(|| reply(200, &headers, ""))
+        });
+        let spec = server.await.spec(S3);
+        for in_use in [vec![], vec![spec.clone()]] {
+            let reports = prepare(&Connector::direct(), vec![spec.clone()], &in_use, None).await;
+            assert_eq!(reports.is_err_and(|it| it.to_string().contains("lifecycle")), expires);
+        }
+        let report = examine(&Connector::direct(), spec, None, false).await.unwrap();
+        assert_eq!(report.flaws.contains(&Flaw::ExpiresObjects), expires);
     }
 }
 

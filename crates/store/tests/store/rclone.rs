@@ -11,7 +11,7 @@ use std::{
 
 use cranny_env::{Connector as _, Store, Traffic::Control};
 use cranny_format::Name;
-use cranny_store::{Connector, probe::probe, spec};
+use cranny_store::{Connector, is_withheld_from_rclone, probe::probe, spec};
 use cranny_testkit::{has, proxy::Proxy, servers::Server};
 use tempfile::tempdir;
 
@@ -159,5 +159,27 @@ fn the_request_after_one_that_rclone_has_failed_waits() {
         let remote = [("RCLONE_CONFIG", "/dev/null"), ("RCLONE_CONFIG_DRIVE_TYPE", "local")];
         let url = format!("rclone:drive:{}", dir.path().display());
         assert!(run("a_failure_of", &url, &remote).contains("slowed: true"));
+    }
+}
+
+#[test]
+fn no_option_of_rclones_servers_reaches_it_by_a_variable() {
+    if has(&["rclone"]) {
+        let options = |words: &str| {
+            let help = Command::new("rclone").args(words.split(' ')).output().unwrap().stdout;
+            let help = String::from_utf8(help).unwrap();
+            let names =
+                help.lines().filter_map(|line| line.strip_prefix("      --")?.split(' ').next());
+            Vec::from_iter(
+                names.map(|it| format!("RCLONE_{}", it.replace('-', "_").to_uppercase())),
+            )
+        };
+        let (own, mut ports) = (options("serve restic --help"), options("help flags"));
+        ports.retain(|name| name.ends_with("_ADDR") || name == "RCLONE_RC");
+        assert!(own.len() > 10 && ports.len() > 1);
+        for name in own.iter().chain(&ports) {
+            assert!(is_withheld_from_rclone(name), "{name}");
+        }
+        assert!(!["RCLONE_CONFIG_PASS", "RCLONE_CA_CERT"].into_iter().any(is_withheld_from_rclone));
     }
 }

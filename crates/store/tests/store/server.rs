@@ -49,6 +49,8 @@ async fn it_offers_three_verbs_and_nothing_more() {
         ("GET /p/a", "authorization: Bearer wrong\r\n", 401),
         ("GET /p/a", "range: bytes=0-1\r\n", 400),
         ("PUT /p/a", "if-none-match: *\r\n", 400),
+        ("PUT /p/b", "cranny-digest: 00\r\n", 422),
+        ("GET /p/b", "", 404),
         ("PUT /p/a", "content-length: 999999999999\r\n", 413),
         ("GET /p/", "", 400),
         ("GET /p/a?list", "", 400),

@@ -39,6 +39,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
+pub use self::settings::is_withheld_from_rclone;
 use self::{complaints::Complaints, config::Config, spacing::Spacing};
 use super::{Answer, Backend, Failure, Flaw, Power, Retry, Trial, Verb, foregone, web};
 use crate::{

@@ -42,17 +42,50 @@ const UNWANTED_VARIABLES: [&str; 10] = [
     "RCLONE_VERBOSE",
 ];
 
+/// The options of `rclone serve`, which a user may have set for a server of her own.
+const SERVER_OPTIONS: [&str; 20] = [
+    "ADDR",
+    "ALLOW_ORIGIN",
+    "APPEND_ONLY",
+    "BASEURL",
+    "CACHE_OBJECTS",
+    "CERT",
+    "CLIENT_CA",
+    "HTPASSWD",
+    "KEY",
+    "MAX_HEADER_BYTES",
+    "MIN_TLS_VERSION",
+    "PASS",
+    "PRIVATE_REPOS",
+    "REALM",
+    "SALT",
+    "SERVER_READ_TIMEOUT",
+    "SERVER_WRITE_TIMEOUT",
+    "STDIO",
+    "USER",
+    "USER_FROM_HEADER",
+];
+
+/// Whether a variable is kept from rclone. Its remote control and its metrics would each open a port.
+pub fn is_withheld_from_rclone(name: &str) -> bool {
+    let is_for_a_server = |option: &str| {
+        SERVER_OPTIONS.contains(&option)
+            || matches!(option.split('_').next(), Some("RC" | "METRICS"))
+    };
+    UNWANTED_VARIABLES.contains(&name) || name.strip_prefix("RCLONE_").is_some_and(is_for_a_server)
+}
+
 /// Overrides the settings of every remote, wrapped ones included.
 ///
 /// Options would not do: rclone ignores one that repeats its default, and an older one stops at any
 /// that it does not know. Only a variable that names a remote goes before these, so those are removed.
 pub(super) fn pin(command: &mut Command) {
     cranny_platform::secrets::withhold_own(command.as_std_mut());
-    for name in UNWANTED_VARIABLES {
+    let variables = || std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
+    for name in variables().filter(|name| is_withheld_from_rclone(name)) {
         command.env_remove(name);
     }
-    let variables = std::env::vars_os().filter_map(|(name, _)| name.into_string().ok());
-    let of_remotes = Vec::from_iter(variables.filter(|name| name.starts_with("RCLONE_CONFIG_")));
+    let of_remotes = Vec::from_iter(variables().filter(|name| name.starts_with("RCLONE_CONFIG_")));
     for (kind, key, value) in FOR_PUTS.into_iter().chain(FOR_DELETES) {
         let ending = format!("_{key}").to_uppercase();
         for name in of_remotes.iter().filter(|name| name.ends_with(&ending)) {
