@@ -7,6 +7,6 @@
 **Cause.** A download's name describes the file that it replaces, since a swap would put that there. A leftover passes for that file, written to since, if it has the same size and time, or
 [after a new mount](replugged-exfat-drive-saves-another-files-bytes.md) the same inode.
 
-**Open.** No fix was tried. A wrong guess the other way would delete a user's write. A disk that cannot swap could give its downloads names that describe nothing.
+**Fix.** On a disk that cannot swap, a download's name describes nothing.
 
-**Test.** [The case of this name](../../tests/cases/killed-download-on-exfat-leaves-a-rescued-file.py), which is expected to fail.
+**Test.** [The case of this name](../../tests/cases/killed-download-on-exfat-leaves-a-rescued-file.py).

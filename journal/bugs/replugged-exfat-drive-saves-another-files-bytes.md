@@ -9,7 +9,4 @@ The colleague's version became the other side of a conflict. The code from befor
 
 **Fix.** Off a local disk, a staged file must also have the size and time that were recorded, and an old one the name that was made for it. One that is not found is fetched again.
 
-**What stays.** A leftover download whose new inode is that in its name passes for an old file that was written to. It is saved as a spare `rescued.local-1`. Deleting it instead could lose a user's write.
-[That is open](killed-download-on-exfat-leaves-a-rescued-file.md).
-
 **Test.** [The case of this name](../../tests/cases/replugged-exfat-drive-saves-another-files-bytes.py).

@@ -1,4 +1,4 @@
-"""On exFAT under FUSE, `sync` is killed just before it creates a colleague's file.
+"""On exFAT, `sync` is killed just before it gives a colleague's file its name.
 
 Right: the next `sync` fetches it, and asks about no deletion. CONTROL=1 kills nothing.
 """
@@ -18,7 +18,7 @@ def check() -> str:
         ben = join_on(drive, ana, "ben")
         ana.write("story.doc", b"her story")
         ana.do("sync")
-        killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=openat:signal=KILL"]
+        killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=renameat2:signal=KILL"]
         sync = subprocess.run([*([] if CONTROL else killing), *ben.argv("sync")], env=ben.env, capture_output=True)
         rig.expect(CONTROL or sync.returncode != 0 and not ben.tree(), "setting up: the kill")
         for device in ben, ana:

@@ -1,4 +1,4 @@
-"""On exFAT under FUSE, `sync` is killed as it replaces a file with a version of the same size and time.
+"""On exFAT, `sync` is killed as it replaces a file with a version of the same size and time.
 
 Right: no other file appears. CONTROL=1: the sizes differ.
 """
@@ -25,7 +25,7 @@ def check() -> str:
         save(50_000)
         ben.do("sync")
         save(60_000 if CONTROL else 50_000)
-        killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", str(ben.folder / "story.doc"), "-e", "inject=write:signal=KILL"]
+        killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", "story.doc", "-e", "inject=renameat2:signal=KILL"]
         rig.expect(subprocess.run([*killing, *ben.argv("sync")], env=ben.env, capture_output=True).returncode, "setting up: the kill")
         world.settle(ben, ana)
         rig.expect(list(ana.tree()) == ["story.doc"], f"Ana has {list(ana.tree())}")

@@ -37,14 +37,13 @@ def check() -> str:
             meant = write(edition)
             replug()
             # The old file has left its path by then.
-            killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", name, "-e", "inject=linkat:signal=KILL"]
+            killing = [rig.need("strace"), "-f", "-o", os.devnull, "-P", name, "-e", "inject=renameat2:signal=KILL:when=2"]
             sync = subprocess.run([*killing, *ben.argv("sync")], env=ben.env, capture_output=True)
             rig.expect(sync.returncode != 0, "setting up: the kill")
             replug()
             world.settle(ben, ana)
             for device in ana, ben:
-                # A spare `rescued.local-1` is another bug, among the known issues.
-                files = {path: text for path, text in device.tree().items() if not path.startswith("rescued.")}
+                files = device.tree()
                 wrong = {path: files.get(path, b"")[:11] for path in files | meant if files.get(path) != meant.get(path)}
                 rig.expect(not wrong, f"after a kill at {name}, {device.name} has {wrong}")
         return "each file has its own bytes"

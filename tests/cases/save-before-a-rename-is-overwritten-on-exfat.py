@@ -1,59 +1,68 @@
-"""On exFAT under FUSE, a file that its user saves just as a colleague's version takes its name is destroyed.
+"""On exFAT under FUSE, a file that its user saves just before a colleague's version takes its name is destroyed.
 
-That driver has no link, and no rename that refuses to replace. `strace` only holds `sync` up before a call that names or fills the file.
+That driver has no link, and no rename that refuses to replace, so there is no safe way to place a file.
 
-Right: both are kept. CONTROL=1: Ben saves before `sync` starts.
+Right: no new folder is made there. One that is there saves, changes none of its files and says why. It can be moved, or emptied.
+CONTROL=1: the driver refuses to replace, and all arrives.
 """
 
-import os
-import re
-import subprocess
+import shutil
 
 import rig
-from drives import join_on, mounted
-from rig import CONTROL
+from drives import Flags, join_on, mounted
+from rig import CONTROL, expect
 
-ANAS, BENS = b"ana's draft\n", b"ben's only copy of an hour's work\n"
-
-# The calls that are held up, what the last of them says, and whether Ben saves in place.
-MOMENTS = [
-    ("renameat,openat", r"renameat\(|O_EXCL", False),
-    ("renameat,openat", r"renameat\(|O_EXCL", True),
-    ("renameat,write", r"renameat\(|write\(", True),
-    ("renameat,write", r"renameat\(|write\(", False),
-]
-
-
-def race(ana: rig.Device, ben: rig.Device, name: str, held: str, last: str, in_place: bool) -> None:
-    ana.write(name, ANAS + name.encode())
-    ana.do("sync")
-
-    def save() -> None:
-        (ben.folder / (name if in_place else ".goutputstream-1")).write_bytes(BENS + name.encode())
-        if not in_place:
-            os.rename(ben.folder / ".goutputstream-1", ben.folder / name)
-
-    if CONTROL:
-        save()
-    calls = ana.rig.root / f"{name}.calls"
-    calls.touch()
-    slow = [rig.need("strace"), "-f", "-o", str(calls), "--seccomp-bpf", "-P", name, "-P", str(ben.folder / name)]
-    slow += ["-e", f"trace={held}", "-e", f"inject={held}:delay_enter=3s"]
-    with subprocess.Popen([*slow, *ben.argv("sync")], env=ben.env, stdout=subprocess.DEVNULL):
-        if not CONTROL:
-            rig.wait_until(lambda: re.search(last, calls.read_text()), 120, "setting up: the placing")
-            save()
+FLAGS: Flags = "some" if CONTROL else "refused"
 
 
 @rig.bar
 def check() -> str:
     with rig.Rig() as world, mounted("exfat", world.root / "drive") as drive:
         ana = world.found("ana")
-        ben = join_on(drive, ana, "ben")
-        for number, moment in enumerate(MOMENTS):
-            name = f"story{number}.doc"
-            race(ana, ben, name, *moment)
-            world.settle(ben, ana)
-            sides = sorted(data for path, data in ben.tree().items() if path.startswith(f"story{number}"))
-            rig.expect(sides == [ANAS + name.encode(), BENS + name.encode()], f"at {moment}, Ben has {sides}")
-        return "both are kept"
+        for name in "edited", "renamed", "deleted":
+            ana.write(name, name.encode())
+        ana.do("sync")
+        ben, cleo = join_on(drive, ana, "ben"), world.device("cleo")
+        ben.do("sync")
+        drive.unmount()
+        drive.mount(flags=FLAGS)
+
+        ana.write("edited", b"her edit")
+        ana.write("new", b"her new file")
+        (ana.folder / "renamed").rename(ana.folder / "moved")
+        (ana.folder / "deleted").unlink()
+        ana.do("sync")
+        ben.write("his", b"his own")
+        before = ben.tree()
+        status, lines = ben.attempt("sync")
+        if CONTROL:
+            ana.do("sync")
+            expect(ben.tree() == ana.tree(), f"Ben has {ben.tree()}")
+            return "all has arrived"
+        expect(status == rig.NOT_FINISHED and "only saves" in ben.stderr, f"`sync` exits {status}: {ben.stderr}")
+        expect(ben.tree() == before, f"Ben's files have changed: {ben.tree()}")
+        listed = sorted(it["path"] for it in ben.attempt("status")[1][0]["skipped"])
+        expect(listed == ["deleted", "edited", "moved", "new", "renamed"], f"`status` lists {listed}")
+        ana.do("sync")
+        expect(ana.tree().get("his") == b"his own", "Ben's file is not saved")
+
+        other, invite = drive.place / "other", ana.field("invite", "invite", ana.folder)
+        for device, *command in [
+            (cleo, "create", other, "--store", world.store.url),
+            (cleo, "join", invite, other),
+            (ana, "attach", other, "--from", ana.folder),
+        ]:
+            status, _ = device.attempt(*command)
+            expect(status == 1 and "another disk" in device.stderr, f"`{command[0]}` exits {status}: {device.stderr}")
+        left = [it.name for it in drive.place.iterdir()]
+        expect(left == ["newsroom"], f"the refused commands leave {left}")
+
+        ben.attempt("evict", ben.folder / "his")
+        expect("his" not in ben.tree(), f"`evict` removes nothing: {ben.stderr}")
+        old, ben.folder = ben.folder, world.root / "ben/moved"
+        shutil.move(old, ben.folder)
+        ben.do("attach", ben.folder, "--from", old)
+        ben.do("get", ben.folder / "his")
+        ana.do("sync")
+        expect(ben.tree() == ana.tree() and len(ana.tree()) == 4, f"after the move, Ben has {ben.tree()} and Ana {ana.tree()}")
+        return "the drive only saves"

@@ -4,6 +4,7 @@ import contextlib
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Literal
 
 import rig
 from disks import run
@@ -11,19 +12,29 @@ from disks import run
 PROGRAMS = {"exfat": (["mkfs.exfat"], "mount.exfat-fuse"), "ntfs": (["mkfs.ntfs", "-Q"], "ntfs-3g")}
 
 
+# How the exFAT driver treats a rename's flags: it takes the one that the kernel's own driver takes, refuses all, or ignores all.
+Flags = Literal["some", "refused", "ignored"]
+
+
 class Drive:
     def __init__(self, device: str, driver: str, place: Path) -> None:
         self.device, self.driver, self.place = device, driver, place
 
-    def mount(self, options: str = "umask=022") -> None:
-        run(self.driver, "-o", options, self.device, self.place)
+    def mount(self, options: str = "umask=022", flags: Flags = "some") -> None:
+        settings = ["IGNORES_FLAGS=1"] if flags == "ignored" else []
+        if "exfat" in self.driver and flags != "refused":
+            library = self.place.with_suffix(".so")
+            if not library.exists():
+                run(rig.need("cc"), "-shared", "-fPIC", "-o", library, Path(__file__).with_name("rename_flags.c"))
+            settings.append(f"LD_PRELOAD={library}")
+        run("env", *settings, self.driver, "-o", options, self.device, self.place)
 
     def unmount(self) -> None:
         rig.wait_until(lambda: subprocess.run(["umount", self.place], capture_output=True).returncode == 0, 20, "unmounting")
 
 
 @contextlib.contextmanager
-def mounted(kind: str, place: Path, size: str = "32M") -> Iterator[Drive]:
+def mounted(kind: str, place: Path, size: str = "32M", flags: Flags = "some") -> Iterator[Drive]:
     """An empty drive at `place`."""
     rig.need_root()
     (mkfs, *options), driver = PROGRAMS[kind]
@@ -34,7 +45,7 @@ def mounted(kind: str, place: Path, size: str = "32M") -> Iterator[Drive]:
     try:
         run(mkfs, *options, device)
         drive = Drive(device, driver, place)
-        drive.mount()
+        drive.mount(flags=flags)
         yield drive
     finally:
         subprocess.run(["umount", "-l", place], capture_output=True)

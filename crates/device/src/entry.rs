@@ -225,6 +225,7 @@ impl Device {
         selection: Selection,
     ) -> Result<(Slot, Option<DeviceId>)> {
         let (folder, mut withdrawn) = (resolve(folder)?, None);
+        cranny_folder::check_disk(&folder)?;
         let slot = Slot::new(folder.clone(), selection, &mut self.rng());
         if let Some(old) = self.slot_to_replace(&folder, space)? {
             self.check_stranded(&old).await?;

@@ -127,6 +127,7 @@ impl Device {
         let (id, folder) = (session.slot, resolve(folder)?);
         if folder != session.root() {
             self.check_unused(&folder)?;
+            cranny_folder::check_disk(&folder)?;
         }
         cranny_platform::files::create_private_dir_if_absent(&folder)
             .map_err(crate::Error::at(&folder))?;

@@ -248,6 +248,10 @@ pub enum SkipReason {
         "the mount refused the .crannyignore that came with it; copy that file to the same path in the space's folder"
     )]
     RulesRefused,
+    #[error(
+        "a download could overwrite a save on this disk, so this folder only saves; move it to another disk and run `cranny attach NEW --from OLD`, or mount exFAT with the kernel's own driver"
+    )]
+    UnsafeDisk,
 }
 
 impl SkipReason {
@@ -258,8 +262,8 @@ impl SkipReason {
 
     /// Whether the file could sync, and reading, fetching or placing it failed.
     pub fn is_failure(&self) -> bool {
-        use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash};
-        matches!(self, DiskFull | Failed(_) | InTheWay | Missing | NameClash)
+        use SkipReason::{DiskFull, Failed, InTheWay, Missing, NameClash, UnsafeDisk};
+        matches!(self, DiskFull | Failed(_) | InTheWay | Missing | NameClash | UnsafeDisk)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     job::Meter,
     limits::{DEEP_LEVELS, SMALL_FILE_BYTES_MAX},
     lookup::{Known, Lookup},
-    plan::{Facts, Step, plan},
+    plan::{Facts, Step, Wish, plan},
     remnant::{self, Verdict},
     transfers::Trial,
     workers::map_all,
@@ -119,6 +119,19 @@ impl Examiner<'_> {
             _ => self.examine_one(path, &lookup),
         };
         map_all(paths, examine).into_iter().collect()
+    }
+
+    /// Leaves others' changes out where the disk cannot make them safely. The user may still evict.
+    pub fn within_disks_means(&self, mut case: Box<Case>) -> Box<Case> {
+        let is_evicted =
+            case.facts.wish == Some(Wish::Evict) && matches!(case.step, Step::Remove | Step::Evict);
+        if case.step.displaces()
+            && !is_evicted
+            && let Err(reason) = self.tree.check_placing()
+        {
+            (case.step, case.holder) = (Step::Skip(reason), None);
+        }
+        case
     }
 
     /// News of a path names each folder above it, and a full look at one takes as long as it is deep.

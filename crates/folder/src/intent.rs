@@ -21,10 +21,6 @@ use crate::{
 /// Ends an intent that its job could not, and returns the edits that it comes to.
 pub fn recover(shared: &Shared, tree: &Tree, intent: u64) -> Result<Vec<Edit>> {
     let mut missing = shared.index.staged(intent)?;
-    for (path, name) in &missing {
-        // What stays counts as an edit, and is kept beside the colleague's version.
-        let _ = tree.take_back_copy(name, path, &shared.space.content_key());
-    }
     let staging = tree.inventory().map_err(|trouble| shared.disk_error(trouble))?;
     let witness = shared.index.witness(intent)?.filter(|witness| staging.bears_out(witness));
     let intended = shared.index.intended(intent)?;

@@ -87,6 +87,7 @@ mod workers;
 
 pub use api::*;
 pub use choose::LocalCopy;
+pub use disk::check_disk;
 pub use error::{Error, Result};
 pub use filling::Filling;
 pub use folder::Folder;

@@ -178,7 +178,7 @@ impl Round<'_> {
         let mut cases = Vec::new();
         for finding in findings {
             match finding {
-                Finding::Case(case) => cases.push(case),
+                Finding::Case(case) => cases.push(self.examiner.within_disks_means(case)),
                 Finding::Trouble(path, trouble) => self.report.troubles.push((path, trouble)),
                 Finding::Passage(path) => self.report.settled.push(path),
                 Finding::Unhashed(path, stamp) => {

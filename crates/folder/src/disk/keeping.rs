@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::OnceLock};
 use cranny_platform::files;
 use parking_lot::Mutex;
 
-use super::{Identity, Tree, spelling::PROBE_FILE};
+use super::{Identity, Tree, renaming::Renaming, spelling::PROBE_FILE};
 
 /// The answers so far. They hold for one mount, as the tree does.
 #[derive(Default)]
@@ -15,6 +15,7 @@ pub struct Keeping {
     modes: OnceLock<bool>,
     change_times: OnceLock<bool>,
     all_writes: OnceLock<bool>,
+    pub(super) renaming: Mutex<Option<Renaming>>,
 }
 
 impl Tree {

@@ -3,7 +3,6 @@
 //! Every path is opened one part at a time from the folder's own open directory, refusing links. So
 //! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
 
-mod copying;
 mod dating;
 mod direct;
 mod holes;
@@ -13,6 +12,7 @@ mod known;
 mod lending;
 mod marker;
 mod partial;
+mod renaming;
 mod source;
 mod spelling;
 mod staged;
@@ -27,6 +27,7 @@ pub use dating::Age;
 pub use inventory::Witness;
 pub use known::Known;
 pub use marker::{CLIENT_DIRECTORY, mark, owner_of};
+pub use renaming::check_disk;
 pub use source::{FileSource, Leeway};
 pub use staged::Staged;
 pub use staging::Displaced;

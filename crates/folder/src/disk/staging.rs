@@ -6,14 +6,16 @@
 
 use std::{
     fs::File,
-    io::ErrorKind,
+    hash::{BuildHasher, RandomState},
+    io::{self, ErrorKind},
+    ops::Range,
     sync::atomic::{AtomicU64, Ordering},
     time::{Duration, SystemTime},
 };
 
 use cranny_format::{DocPath, document::Attributes, keys::ContentKey};
 use cranny_platform::{
-    directory::{Kind, Node, Spot, rename_new},
+    directory::{Kind, Node, Spot, give_name, rename_new},
     files,
 };
 
@@ -52,7 +54,7 @@ impl Tree {
         else {
             return Ok(Displaced { name, path: path.clone(), stamp: *stamp });
         };
-        if rename_new(ours, theirs).is_err() {
+        if give_name(ours, theirs).is_err() {
             self.set_aside_from(ours, path)?;
         }
         Err(trouble)
@@ -73,7 +75,7 @@ impl Tree {
     pub fn put_back(&self, file: &Displaced) -> Result<(), Trouble> {
         let parent = self.descend(file.path.parent().as_ref(), true)?;
         self.spelling.forget();
-        Ok(rename_new((&self.staging, &file.name), (&parent, file.path.file_name()))?)
+        Ok(give_name((&self.staging, &file.name), (&parent, file.path.file_name()))?)
     }
 
     /// Returns a staged file to a path, or beside it, unless it `is_expected` where it lies.
@@ -146,7 +148,9 @@ impl Tree {
         let is_free = |number: &u32| {
             files.iter().chain([&path]).all(|file| parent.stat(&aside(file, *number)).is_err())
         };
-        let number = (1..ASIDE_NAMES_MAX).find(is_free).ok_or(SkipReason::InTheWay)?;
+        // A link would not do here, since a save may replace the file before its old name is removed.
+        let mut numbers = if self.can_swap() { 1..ASIDE_NAMES_MAX } else { unforeseen_numbers() };
+        let number = numbers.find(is_free).ok_or(SkipReason::InTheWay)?;
         for file in files {
             rename_new((&parent, file.file_name()), (&parent, &aside(file, number)))?;
         }
@@ -173,13 +177,17 @@ impl Tree {
 
     fn set_aside_from(&self, from: Spot<'_>, beside: &DocPath) -> Result<(), Trouble> {
         let parent = self.descend(beside.parent().as_ref(), true).or(self.descend(None, false))?;
-        for number in 1..ASIDE_NAMES_MAX {
-            match rename_new(from, (&*parent, &aside_name(beside.file_name(), number))) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                renamed => return Ok(renamed?),
-            }
-        }
-        Err(SkipReason::InTheWay.into())
+        let move_by = |rename: fn(Spot<'_>, Spot<'_>) -> io::Result<()>, numbers: Range<u32>| {
+            let names = numbers.map(|number| aside_name(beside.file_name(), number));
+            names.map(|name| rename(from, (&parent, &name))).find(|moved| {
+                !moved.as_ref().is_err_and(|error| error.kind() == ErrorKind::AlreadyExists)
+            })
+        };
+        let moved = match move_by(give_name, 1..ASIDE_NAMES_MAX) {
+            Some(Err(_)) => move_by(rename_new, unforeseen_numbers()),
+            moved => moved,
+        };
+        Ok(moved.ok_or(SkipReason::InTheWay)??)
     }
 
     /// Checks that a file in the staging directory holds no write since the stamp, and can get none.
@@ -228,6 +236,12 @@ impl Tree {
         let count = COUNT.fetch_add(1, Ordering::Relaxed);
         format!("{:x}.{count:x}{}", self.run, displaces.map(Known::describe).unwrap_or_default())
     }
+}
+
+/// Numbers for names to which no program is saving, where the disk could not refuse one that is in use.
+fn unforeseen_numbers() -> Range<u32> {
+    let half = ASIDE_NAMES_MAX / 2;
+    1_000 + RandomState::new().hash_one(()) as u32 % half..ASIDE_NAMES_MAX
 }
 
 pub(super) fn describe_displaced(stamp: &Stamp) -> String {

@@ -41,6 +41,8 @@ pub struct Directory(OwnedFd);
 pub struct Entry {
     /// The name as the disk spells it.
     pub name: OsString,
+    /// Its inode, on a disk whose listings say.
+    pub inode: u64,
     /// What it is, or [`Kind::Other`] on a disk whose listings do not say.
     pub kind: Kind,
 }
@@ -88,6 +90,7 @@ impl Directory {
             Ok(entry) if matches!(entry.file_name().to_bytes(), b"." | b"..") => None,
             Ok(entry) => Some(Ok(Entry {
                 name: OsString::from_vec(entry.file_name().to_bytes().to_vec()),
+                inode: entry.ino(),
                 kind: Kind::of(entry.file_type()),
             })),
             Err(errno) => Some(Err(errno.into())),
@@ -123,12 +126,6 @@ impl Directory {
     /// Creates a file that only this user can read. It fails if the name is taken.
     pub fn create_private_file(&self, name: &str) -> io::Result<File> {
         self.create_with(name, OFlags::RDWR | OFlags::EXCL)
-    }
-
-    /// The same for a file whose writes go to its end, and so overwrite no other program's.
-    pub fn create_to_append(&self, name: &str) -> io::Result<File> {
-        before(Act::Change, &self.0)?;
-        self.create_with(self.spelled(name), OFlags::RDWR | OFlags::EXCL | OFlags::APPEND)
     }
 
     /// Makes a directory that only this user can enter, unless this one has a default access list or

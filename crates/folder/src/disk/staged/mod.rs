@@ -14,7 +14,7 @@ use std::{
 use cranny_engine::{Sink, Source};
 use cranny_format::{DocId, DocPath, document::Attributes, keys::ContentKey};
 use cranny_platform::{
-    directory::{Kind, Node, Spot, exchange, give_name, rename_new},
+    directory::{Kind, Node, exchange, give_name},
     files,
 };
 use parking_lot::Mutex;
@@ -67,8 +67,6 @@ pub struct Staged {
     /// If this is recalled, the rest is not worth fetching.
     loan: Option<Arc<Loan>>,
     stamp: OnceLock<Stamp>,
-    /// The stamp of the copy that was placed instead of it.
-    copy: OnceLock<Stamp>,
     stays: AtomicBool,
     meter: Meter,
     cause: Cause,
@@ -77,8 +75,10 @@ pub struct Staged {
 impl Staged {
     /// Prepares a download that `replaces` a file, or none.
     pub fn new(tree: Arc<Tree>, attributes: Attributes, replaces: Option<&Known>) -> Self {
+        // Only a swap brings the user's file to this name. A leftover must not pass for that otherwise.
+        let may_displace = replaces.filter(|_| tree.can_swap());
         Self {
-            name: Mutex::new(Some(tree.staging_name(replaces))),
+            name: Mutex::new(Some(tree.staging_name(may_displace))),
             tree,
             file: Mutex::default(),
             size: 0,
@@ -93,7 +93,6 @@ impl Staged {
             old: None,
             loan: None,
             stamp: OnceLock::new(),
-            copy: OnceLock::new(),
             stays: false.into(),
             meter: Meter::default(),
             cause: Cause::default(),
@@ -159,7 +158,7 @@ impl Staged {
 
     /// The finished file's stamp.
     pub fn stamp(&self) -> Option<Stamp> {
-        self.copy.get().or(self.stamp.get()).copied()
+        self.stamp.get().copied()
     }
 
     /// Why a write failed, if one did.
@@ -180,11 +179,11 @@ impl Staged {
         let name = slot.clone().ok_or(Trouble::Changed)?;
         let parent = tree.descend(path.parent().as_ref(), true)?;
         let (ours, theirs) = ((&tree.staging, &*name), (&*parent, path.file_name()));
-        let take_free_name = || match self.take_name(&name, theirs) {
+        let take_free_name = || match give_name(ours, theirs) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => {
                 match tree.find(&parent, theirs.1) {
                     Ok(node) if node.kind != Kind::Directory => Err(Trouble::Changed),
-                    Ok(_) if tree.remove_folder(path) => Ok(self.take_name(&name, theirs)?),
+                    Ok(_) if tree.remove_folder(path) => Ok(give_name(ours, theirs)?),
                     Ok(_) => Err(SkipReason::InTheWay.into()),
                     Err(_) => Err(SkipReason::NameClash.into()),
                 }
@@ -197,7 +196,7 @@ impl Staged {
         replaces.map(|old| expect(parent.stat(theirs.1), &old.stamp)).transpose()?;
         let displaced = match replaces {
             None => take_free_name().map(|()| None)?,
-            Some(old) if exchange(ours, theirs)? => {
+            Some(old) if tree.can_swap() && exchange(ours, theirs)? => {
                 *slot = None;
                 let name = tree.name_after(name, old);
                 let checked = tree.check_unused(&name, &old.stamp);
@@ -227,19 +226,6 @@ impl Staged {
         };
         *slot = None;
         Ok((parent.stat(theirs.1).map(Stamp::from).unwrap_or_default(), displaced))
-    }
-
-    /// Gives the finished file a name that is free, in the safest way that the disk allows.
-    fn take_name(&self, name: &str, to: Spot<'_>) -> io::Result<()> {
-        let (tree, ours) = (&self.tree, (&self.tree.staging, name));
-        if give_name(ours, to)? {
-            return Ok(());
-        }
-        // A program may come back to a user's file that only moves.
-        match !self.stays.load(Relaxed) && self.stamp().is_some_and(|it| tree.can_copy(&it)) {
-            true => tree.copy_to(name, to).map(|stamp| _ = self.copy.set(stamp)),
-            false => rename_new(ours, to),
-        }
     }
 
     fn open(&self) -> Result<Arc<File>, Trouble> {
