@@ -34,7 +34,7 @@ cranny-lab trace NAME --seed 410901 | cranny-lab replay - --program cranny
 
 ## `aged`: `status` misses a file that is renamed as it looks
 
-**A bug in the product. It is not fixed.** Device 7 wrote `new-99434.doc` at 351.185 s, and the trace renames it at 351.31 s. A `status` that began after the write
+**A bug in the product,** [since fixed](bugs/status-misses-a-file-that-is-renamed-as-it-looks.md). Device 7 wrote `new-99434.doc` at 351.185 s, and the trace renames it at 351.31 s. A `status` that began after the write
 said at 351.386 s that all was saved. The stores had the file at 351.6 s.
 
 **Read.** The checker counts only a `status` that began after the change, and takes the time of its answer, so it is right. The walk in `crates/folder/src/disk/walk.rs` lists a directory

@@ -10,6 +10,6 @@ Ctrl-C is enough: in 9 of 10 downloads of 80 small files it left one to three su
 **Fix.** Only the whole file, or a start that ends with a page of 4,096 bytes, is taken back, since the kernel hands a write over in pages. Any other stays, as an edit.
 Another mark right after the write would have left the gap of the write itself.
 
-**Left open.** A file that its user empties, or cuts to whole pages, is still put back. Keeping those too would make an empty conflict copy of each file that a kill caught before its write.
+That still put back a file that its user had emptied, or cut to whole pages. Keeping those too would have made an empty conflict copy of each file that a kill caught before its write.
 
-**Tests.** [The case of this name](../../tests/cases/cut-after-a-killed-copy-on-exfat-is-undone.py), and [one of a whole page](../../tests/cases/cut-to-a-whole-page-after-a-killed-copy-on-exfat-is-undone.py) that is expected to fail.
+**Ended** with the copy itself: [nothing is downloaded to such a disk](../unsafe-disks.md).

@@ -7,6 +7,4 @@ It held the old path's deletion and exited 75, so nothing was lost. Renaming the
 
 **Cause.** `take_back_copy` in disk/copying.rs looks only at the path that the download was meant for. Anywhere else, what the copy left is a new file.
 
-**Open.** No fix was tried.
-
-**Test.** [The case of this name](../../tests/cases/folder-renamed-after-a-killed-copy-on-exfat-saves-an-empty-file.py), which is expected to fail.
+**Ended** with the copy itself: [nothing is downloaded to such a disk](../unsafe-disks.md).

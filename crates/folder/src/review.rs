@@ -70,6 +70,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     let ignores = shared.state.lock().ignores.clone();
     let is_full =
         resumed || !loaded || scopes.contains(&None) || !ignores.are_current(&shared.root);
+    shared.state.lock().has_lost_track &= !is_full && !looks_again;
     let mut rule_files = Vec::new();
     if !is_full && looks_again {
         rule_files = survey_disk(shared, &tree)?;

@@ -148,6 +148,10 @@ impl Round<'_> {
             {
                 state.hindsight.forget(&case.path);
             }
+            state.has_lost_track |= cases.iter().any(|it| {
+                (it.facts.local == Local::Absent && it.facts.record.is_none() && !it.facts.ignored)
+                    && state.queued.get(&it.path) == Some(&false)
+            });
             all.append(&mut cases);
         }
         self.examiner.brake_overwrites(&mut all)?;

@@ -70,6 +70,8 @@ pub struct State {
     pub surveys: BTreeSet<Option<DocPath>>,
     /// Whether to survey the whole disk, and not the space.
     pub looks_again: bool,
+    /// Whether something new has left its path before it could be examined, since the last such survey.
+    pub has_lost_track: bool,
     pub touches: Touches,
     pub queue: Queue,
     pub vanished: Vanished,
@@ -172,6 +174,7 @@ impl State {
             loaded: false,
             surveys: [None].into(),
             looks_again: false,
+            has_lost_track: false,
             touches: Touches::default(),
             queue: Queue::default(),
             vanished: Vanished::default(),

@@ -49,8 +49,11 @@ pub fn count_unsaved(root: &Path) -> Result<Option<u64>> {
         if is_same { &same } else { &other }.fetch_add(1, Relaxed);
     };
     let found = tree.walk(None, &Ignores::find(&tree, root)?, &|path, local| {
-        if let Local::File(stamp) = local {
-            count(path, stamp);
+        match local {
+            Local::File(stamp) => count(path, stamp),
+            // It has moved on, and may be anywhere.
+            Local::Absent => _ = other.fetch_add(1, Relaxed),
+            _ => {}
         }
     })?;
     for (log, stamp) in found.ignored_logs.iter().filter(|(log, _)| holds_rows(&tree, log)) {

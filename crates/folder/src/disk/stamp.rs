@@ -81,13 +81,24 @@ impl Stamp {
     ///
     /// Returns `false` if the disk's ticks are too long to wait for.
     pub fn wait_until_telling(&self) -> bool {
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let changed = Duration::from_nanos(self.changed_ns.max(0) as u64);
-        let age = now.abs_diff(changed);
-        if self.changed_ns % 10_000_000 == 0 {
-            return age > COARSE_TICK;
+        if self.tick() == COARSE_TICK {
+            return self.is_telling();
         }
-        std::thread::sleep(FINE_TICK.saturating_sub(age));
+        std::thread::sleep(FINE_TICK.saturating_sub(self.age()));
         true
+    }
+
+    /// Whether that is so already.
+    pub fn is_telling(&self) -> bool {
+        self.age() > self.tick()
+    }
+
+    fn tick(&self) -> Duration {
+        if self.changed_ns % 10_000_000 == 0 { COARSE_TICK } else { FINE_TICK }
+    }
+
+    fn age(&self) -> Duration {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        now.abs_diff(Duration::from_nanos(self.changed_ns.max(0) as u64))
     }
 }

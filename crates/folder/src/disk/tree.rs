@@ -117,6 +117,11 @@ impl Tree {
         }
     }
 
+    /// Describes a folder, or with `None` the top, in one call.
+    pub(super) fn stat_folder(&self, folder: Option<&DocPath>) -> io::Result<Node> {
+        self.root.stat(folder.map_or("", DocPath::as_str))
+    }
+
     /// The deepest folder above a path that is there.
     pub fn nearest_folder(&self, path: &DocPath) -> Option<DocPath> {
         let (text, mut directory, mut end) = (path.as_str(), Parent::Root(&self.root), None);

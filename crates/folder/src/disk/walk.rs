@@ -1,6 +1,9 @@
 //! Visiting everything in the folder.
 
-use std::sync::Arc;
+use std::{
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    sync::Arc,
+};
 
 use cranny_engine::databases::database_of;
 use cranny_format::DocPath;
@@ -22,6 +25,9 @@ use crate::{
 /// Deep folders stay open for their subfolders, but no more of one level than this.
 const KEPT_OPEN_MAX: usize = 32;
 
+/// How often the folders that have changed under a walk are listed again.
+const RELISTINGS_MAX: usize = 8;
+
 /// What a walk found beside what it visited.
 #[derive(Default)]
 pub struct Oddities {
@@ -42,9 +48,29 @@ struct Listing {
     folders: Vec<(DocPath, Option<Arc<Directory>>)>,
     oddities: Oddities,
     empty: bool,
+    listed: Vec<Listed>,
+}
+
+/// A directory as it was listed. A file may move there afterwards, from one that is yet to be.
+#[derive(Default)]
+struct Listed {
+    folder: Option<DocPath>,
+    /// Its stamp from before, if any later change gives it another.
+    stamp: Option<Stamp>,
+    /// The hashes of its names with their inodes, in order.
+    names: Vec<u64>,
 }
 
 impl Listing {
+    fn absorb(&mut self, Self { folders, oddities, listed, .. }: Self) {
+        self.folders.extend(folders);
+        self.listed.extend(listed);
+        self.oddities.bad_names.extend(oddities.bad_names);
+        self.oddities.ignored_logs.extend(oddities.ignored_logs);
+        self.oddities.new_rule_files.extend(oddities.new_rule_files);
+        self.oddities.has_hard_links |= oddities.has_hard_links;
+    }
+
     fn note_ignored(&mut self, path: &str, node: Node, beside: &Directory, ignores: &Ignores) {
         let has_sibling = |name: &str| !name.is_empty() && beside.stat(name).is_ok();
         if node.kind != Kind::Directory && holds_rules(path) && !ignores.knows(path) {
@@ -88,41 +114,66 @@ impl Tree {
     }
 
     /// Visits what is at and below `scope` and not ignored, from several threads.
+    ///
+    /// A name that goes as it is looked at is visited as absent. A walk of the whole folder also visits
+    /// the names that come meanwhile, so that no file hides by moving.
     pub fn walk(
         &self,
         scope: Option<&DocPath>,
         ignores: &Ignores,
         visit: &(impl Fn(&DocPath, Local) + Sync),
     ) -> Result<Oddities> {
-        let Listing { mut folders, mut oddities, .. } = match scope {
-            None => self.list(None, None, false, ignores, visit).map_err(|trouble| {
+        let mut all = match scope {
+            None => self.list(None, None, false, &[], ignores, visit).map_err(|trouble| {
                 Error::Paused(format!("the folder cannot be read: {trouble}"))
             })?,
             Some(path) => self.list_only(path, ignores, visit),
         };
-        while !folders.is_empty() {
+        self.list_below(&mut all, ignores, visit);
+        for _ in (0..RELISTINGS_MAX).take_while(|_| scope.is_none()) {
+            let relist = |it: &Listed| {
+                let now = self.stat_folder(it.folder.as_ref()).map(Stamp::from);
+                let has_changed = now.is_ok_and(|now| Some(now) != it.stamp);
+                let list = || self.list(it.folder.as_ref(), None, false, &it.names, ignores, visit);
+                has_changed.then(|| list().unwrap_or_default())
+            };
+            let before = std::mem::take(&mut all.listed);
+            let (again, mut is_steady) = (map_all(&before, relist), true);
+            for (before, again) in before.into_iter().zip(again) {
+                is_steady &= again.is_none();
+                all.absorb(again.unwrap_or(Listing { listed: vec![before], ..Listing::default() }));
+            }
+            if is_steady {
+                break;
+            }
+            self.list_below(&mut all, ignores, visit);
+        }
+        Ok(all.oddities)
+    }
+
+    /// Lists the folders that have been found, and those below them, a level at a time.
+    fn list_below(
+        &self,
+        all: &mut Listing,
+        ignores: &Ignores,
+        visit: &(impl Fn(&DocPath, Local) + Sync),
+    ) {
+        while !all.folders.is_empty() {
+            let folders = std::mem::take(&mut all.folders);
             let (are_few, levels) =
                 (folders.len() <= KEPT_OPEN_MAX, folders[0].0.as_str().split('/'));
             let keeps = are_few && levels.count() > DEEP_LEVELS;
             let listings = map_all(&folders, |(folder, above)| {
-                let listing = self.list(Some(folder), above.as_deref(), keeps, ignores, visit);
+                let listing = self.list(Some(folder), above.as_deref(), keeps, &[], ignores, visit);
                 match &listing {
                     Ok(listing) => visit(folder, Local::Folder { empty: listing.empty }),
                     Err(Trouble::Skip(reason)) => visit(folder, Local::Blocked(reason.clone())),
-                    Err(_) => {}
+                    Err(_) => visit(folder, Local::Absent),
                 }
                 listing.unwrap_or_default()
             });
-            folders.clear();
-            for listing in listings {
-                folders.extend(listing.folders);
-                oddities.bad_names.extend(listing.oddities.bad_names);
-                oddities.ignored_logs.extend(listing.oddities.ignored_logs);
-                oddities.new_rule_files.extend(listing.oddities.new_rule_files);
-                oddities.has_hard_links |= listing.oddities.has_hard_links;
-            }
+            listings.into_iter().for_each(|listing| all.absorb(listing));
         }
-        Ok(oddities)
     }
 
     fn list_only(
@@ -159,11 +210,13 @@ impl Tree {
         listing
     }
 
+    /// Visits a directory's names, but for those that were `seen` before.
     fn list(
         &self,
         folder: Option<&DocPath>,
         above: Option<&Directory>,
         stays_open: bool,
+        seen: &[u64],
         ignores: &Ignores,
         visit: &impl Fn(&DocPath, Local),
     ) -> Result<Listing, Trouble> {
@@ -172,9 +225,16 @@ impl Tree {
             None => self.descend(folder, false)?,
         };
         let mut listing = Listing { empty: true, ..Listing::default() };
+        let (stamp, mut names) = (Some(directory.node()?.into()).filter(Stamp::is_telling), vec![]);
         for entry in directory.entries()? {
             let entry = entry?;
             listing.empty = false;
+            let hash =
+                BuildHasherDefault::<DefaultHasher>::new().hash_one((&entry.name, entry.inode));
+            names.push(hash);
+            if seen.binary_search(&hash).is_ok() {
+                continue;
+            }
             let listed = as_text(&entry.name);
             let name = self.spelling.meant(&listed);
             let text = folder.map_or_else(|| name.to_string(), |folder| format!("{folder}/{name}"));
@@ -201,11 +261,13 @@ impl Tree {
                 _ if text == UNDONE_DIRECTORY => listing.leave_out(&text, SkipReason::Undone),
                 (Err(rule), _) => listing.leave_out(&text, SkipReason::BadName(rule.to_string())),
                 (Ok(path), Err(Trouble::Skip(reason))) => visit(&path, Local::Blocked(reason)),
-                (Ok(_), Err(_)) => {}
+                (Ok(path), Err(_)) => visit(&path, Local::Absent),
                 (Ok(path), Ok(_)) if is_folder => listing.folders.push((path, None)),
                 (Ok(path), Ok(node)) => visit(&path, describe(node)),
             }
         }
+        names.sort_unstable();
+        listing.listed.push(Listed { folder: folder.cloned(), stamp, names });
         if let (true, Parent::Below(directory)) = (stays_open, directory) {
             let directory = Arc::new(directory);
             listing.folders.iter_mut().for_each(|(_, above)| *above = Some(directory.clone()));
