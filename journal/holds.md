@@ -75,7 +75,8 @@ time T. Until then the disk and its events are the same. A device that saves the
 | have them join the question | **chosen.** The index keeps what `run` deleted in the last ten minutes. An old copy or an older marker puts those in doubt, and `--undo` restores them from the history |
 
 A path can then be in the question twice, as after `rm -r` and `cp -a`. Undoing only the old copy had left nobody with that file.
-A deletion that `sync` saved is not doubted: its user chose the moment, and the safe answer would revive what she withdrew just before a restore.
+A deletion that `sync` saved was not doubted at first: its user chose the moment, and the safe answer would revive what she withdrew just before a restore.
+But a script may choose that moment, so [now it is](bugs/deletion-that-sync-saves-in-mid-restore-is-never-questioned.md), until she has gone on working.
 
 ## Editing a held copy
 

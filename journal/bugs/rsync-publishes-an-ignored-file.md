@@ -8,7 +8,6 @@
 
 **Fix.** `.NAME.XXXXXX` is kept back with `NAME` or `.NAME`. If its ending has no capital, a person may have chosen it: then it is listed, and it syncs if `NAME` has no dot, as `.env.sample` does.
 
-**Cost.** A document such as `.env.Backup` stays back with `.env`, until a rule with `!` names it. One in 26 of rsync's endings has no capital, and an ignored name with no extension is then still published. So are other programs' temporary files.
+**Cost.** A document such as `.env.Backup` stays back with `.env`, until a rule with `!` names it. One in 26 of rsync's endings has no capital, and an ignored name with no extension is then still published. So are other programs' temporary files, unless they add a known ending such as `.part` or `.tmp`.
 
-**Test.** [`rsync-publishes-an-ignored-file`](../../tests/cases/rsync-publishes-an-ignored-file.py).
-Expected to fail, for what is still open: [`ignored-file-is-published-under-a-temporary-name`](../../tests/cases/ignored-file-is-published-under-a-temporary-name.py).
+**Tests.** [The case of this name](../../tests/cases/rsync-publishes-an-ignored-file.py), and [`ignored-file-is-published-under-a-temporary-name`](../../tests/cases/ignored-file-is-published-under-a-temporary-name.py).

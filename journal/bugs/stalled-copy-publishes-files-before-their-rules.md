@@ -16,4 +16,7 @@ and a `sync` that saved nothing would fail the first story.
 exits 75 until another is saved there: 5 of the 8 cases that were run, each of which deletes its rules on purpose, failed. It was undone.
 To wait for as long as a new folder grows was not built. A folder with a busy log, or a camera's frames, would then never be saved.
 
-**Tests.** The case of this name, which is expected to fail.
+**What is done instead.** When the rules change, `sync` and `status` name two kinds of file, for a day. One is newly ignored, and only this device has saved it, within the last day. The other is about to be sent,
+and a deleted rule file named it. So a user who meant either is told too. Each change of the rules reads the catalogue once.
+
+**Test.** [The case of this name](../../tests/cases/stalled-copy-publishes-files-before-their-rules.py).

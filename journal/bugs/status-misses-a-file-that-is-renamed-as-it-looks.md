@@ -1,8 +1,8 @@
 # `status` misses a file that is renamed as it looks
 
-**Found by.** [A replay](../replays-after-the-gates.md).
+**Found by.** The checker of a replay of `aged`. A tester, which is a model, [traced it](../replays-after-the-gates.md).
 
-**How it showed.** `status` said that all was saved, while an unsaved file was renamed.
+**How it showed.** `status` said that all was saved while a new file was not: in 13 of 316 answers with one rename each.
 
 **Cause.** There were three gaps. A name could go between its listing and its `stat`, or between the survey and its examination. And a file could move into a directory that had been listed.
 

@@ -47,13 +47,14 @@ def check() -> str:
         expect(ana.tree().get("his") == b"his own", "Ben's file is not saved")
 
         other, invite = drive.place / "other", ana.field("invite", "invite", ana.folder)
-        for device, *command in [
-            (cleo, "create", other, "--store", world.store.url),
-            (cleo, "join", invite, other),
-            (ana, "attach", other, "--from", ana.folder),
-        ]:
+
+        def expect_refused(device: rig.Device, *command: rig.Word) -> None:
             status, _ = device.attempt(*command)
             expect(status == 1 and "another disk" in device.stderr, f"`{command[0]}` exits {status}: {device.stderr}")
+
+        expect_refused(cleo, "create", other, "--store", world.store.url)
+        expect_refused(cleo, "join", invite, other)
+        expect_refused(ana, "attach", other, "--from", ana.folder)
         left = [it.name for it in drive.place.iterdir()]
         expect(left == ["newsroom"], f"the refused commands leave {left}")
 

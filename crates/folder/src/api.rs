@@ -42,7 +42,7 @@ pub struct FolderStatus {
     pub waiting: Vec<Waiting>,
     /// Why nothing syncs, if that is so.
     pub paused: Option<String>,
-    /// Why changes are queued, or may be noticed late.
+    /// Why changes are queued or may be noticed late, and what may have gone out by mistake.
     pub warnings: Vec<String>,
     /// How far the present transfers have come.
     pub progress: Progress,
@@ -245,13 +245,17 @@ pub enum SkipReason {
     )]
     ForeignRules,
     #[error(
-        "the mount refused the .crannyignore that came with it; copy that file to the same path in the space's folder"
+        "the mount refused a .crannyignore above it; save that file, or one with just a comment, at the same path in the space's folder"
     )]
     RulesRefused,
     #[error(
         "a download could overwrite a save on this disk, so this folder only saves; move it to another disk and run `cranny attach NEW --from OLD`, or mount exFAT with the kernel's own driver"
     )]
     UnsafeDisk,
+    #[error(
+        "an ignore rule keeps your change to this document here; lift the rule to save it, or remove or rename the file to see the space's again"
+    )]
+    IgnoredEdit,
 }
 
 impl SkipReason {

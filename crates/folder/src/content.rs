@@ -1,15 +1,28 @@
-//! Reading a stored version's bytes in order to save them again.
+//! Reading a stored version's bytes in order to check them, or to save them again.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use cranny_engine::{Fetch, Revision, Source};
+use futures::future::{Either, select};
 
 use crate::{
-    Result,
+    PAUSED, Result,
     disk::{FileSource, Local, Staged, Tree},
     folder::Shared,
     job::Meter,
 };
+
+impl Shared {
+    /// Fetches what is not to be placed in the folder. A pause ends that too.
+    #[boxed]
+    pub async fn fetch(&self, all: Vec<Fetch>) -> Result<Vec<cranny_engine::Result<()>>> {
+        let paused = pin!(self.until(|it| it.transfers.is_paused));
+        match select(paused, pin!(self.space.fetch(all))).await {
+            Either::Left(_) => Err(cranny_engine::Error::Waiting(PAUSED).into()),
+            Either::Right((results, _)) => Ok(results),
+        }
+    }
+}
 
 /// A source for each of these file versions: the local copy if there is one, or else a download.
 #[boxed]
@@ -32,7 +45,7 @@ pub async fn sources(
         sources.push(Ok(source));
     }
     if !fetches.is_empty() {
-        for (position, result) in positions.into_iter().zip(shared.space.fetch(fetches).await) {
+        for (position, result) in positions.into_iter().zip(shared.fetch(fetches).await?) {
             if let Err(error) = result {
                 sources[position] = Err(error.into());
             }

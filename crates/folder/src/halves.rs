@@ -268,7 +268,7 @@ impl Comparison {
         let fetches = versions.into_iter().zip(&overlaps).map(fetch).collect();
         // For each version whether it agrees, unless it cannot be had.
         let (mut agreements, mut is_in_vault) = (Vec::new(), false);
-        for (fetched, overlap) in shared.space.fetch(fetches).await.into_iter().zip(&overlaps) {
+        for (fetched, overlap) in shared.fetch(fetches).await?.into_iter().zip(&overlaps) {
             agreements.push(match fetched {
                 Ok(()) => Some(true),
                 Err(_) if overlap.differs.load(Relaxed) => Some(false),

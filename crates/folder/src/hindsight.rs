@@ -1,10 +1,15 @@
-//! Deletions that `run` has saved, and that a restore may turn out to have made.
+//! Deletions that are saved, and that a restore may turn out to have made.
 //!
 //! Some backup programs first delete, and write only then. Such a deletion is exactly a user's, so it
 //! is saved. Once old copies or an old marker follow, it joins the [question](crate::Hold), and undoing
 //! that brings the file back from the history.
+//!
+//! One that a command has saved is likelier to be meant. It is forgotten once its user has gone on working.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use cranny_engine::VersionRef;
 use cranny_format::DocPath;
@@ -31,21 +36,42 @@ pub struct Deletion {
 #[derive(Default)]
 pub struct Hindsight {
     deletions: Deletions,
+    /// Those that a command has saved, with no watcher.
+    asked: BTreeSet<DocPath>,
+    /// The same, from before the folder was opened.
+    asked_earlier: BTreeSet<DocPath>,
+    /// Whether an ordinary edit is being saved.
+    pub has_edit: bool,
     has_changed: bool,
-    /// Whether deletions are saved as they happen, and not when their user asks.
-    pub is_watching: bool,
 }
 
 impl Hindsight {
-    pub fn new(deletions: Deletions) -> Self {
-        Self { deletions, ..Self::default() }
+    pub fn new((deletions, asked): (Deletions, BTreeSet<DocPath>)) -> Self {
+        Self { deletions, asked_earlier: asked.clone(), asked, ..Self::default() }
     }
 
     /// Notes a deletion that goes out with no word from the user.
-    pub fn note(&mut self, path: &DocPath, version: VersionRef, wall: Duration) {
-        if self.is_watching {
-            self.deletions.entry(path.clone()).or_insert(Deletion { version, at: Some(wall) });
-            self.has_changed = true;
+    pub fn note(&mut self, path: &DocPath, version: VersionRef, wall: Duration, is_asked: bool) {
+        self.deletions.entry(path.clone()).or_insert(Deletion { version, at: Some(wall) });
+        self.asked.extend(is_asked.then(|| path.clone()));
+        self.asked_earlier.remove(path);
+        self.has_changed = true;
+    }
+
+    /// Forgets a command's deletion at a path that has a file again. That file is judged by itself.
+    pub fn note_file(&mut self, path: &DocPath) {
+        if self.asked.contains(path) {
+            self.forget(path);
+        }
+    }
+
+    /// Forgets earlier commands' deletions if an edit has followed, and no sign of a restore.
+    pub fn end_pass(&mut self) {
+        if std::mem::take(&mut self.has_edit) {
+            let is_over = |path: &DocPath, it: &mut Deletion| {
+                it.at.is_some() && self.asked_earlier.contains(path)
+            };
+            self.has_changed |= self.deletions.extract_if(.., is_over).count() > 0;
         }
     }
 
@@ -108,7 +134,8 @@ impl Shared {
         let hindsight = &mut self.state.lock().hindsight;
         hindsight.expire(self.runtime.wall());
         if hindsight.has_changed {
-            self.index.set_deletions(&hindsight.deletions)?;
+            hindsight.asked.retain(|path| hindsight.deletions.contains_key(path));
+            self.index.set_deletions(&hindsight.deletions, &hindsight.asked)?;
             hindsight.has_changed = false;
         }
         Ok(())

@@ -162,7 +162,7 @@ impl Folder {
     /// Whether `run` is busy with a long transfer, for which a whole pass would wait.
     pub fn is_busy(&self) -> bool {
         let state = self.0.state.lock();
-        state.hindsight.is_watching && state.transfers.has_heavy()
+        state.is_watching && state.transfers.has_heavy()
     }
 
     /// Waits until the stores have what an answer has changed, and gives the status.

@@ -1,7 +1,7 @@
 //! What was last synced at each path, kept in the space's encrypted database.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound,
     sync::Arc,
 };
@@ -14,6 +14,7 @@ use crate::{
     Item, Result, Selection, SkipReason,
     adoption::Grounds,
     backup::Sighted,
+    cautions::Cautions,
     copied::Restore,
     disk::{Age, FileId, Stamp, Witness},
     hindsight::Deletions,
@@ -399,12 +400,23 @@ impl Index {
         Ok(self.0.write(batch.into(), true)?)
     }
 
-    pub fn deletions(&self) -> Result<Deletions> {
-        Ok(self.get(&[BRAKES, 3])?.unwrap_or_default())
+    /// The recent deletions, and which of them a command has saved.
+    pub fn deletions(&self) -> Result<(Deletions, BTreeSet<DocPath>)> {
+        let asked = self.get(&[BRAKES, 6])?.unwrap_or_default();
+        Ok((self.get(&[BRAKES, 3])?.unwrap_or_default(), asked))
     }
 
-    pub fn set_deletions(&self, deletions: &Deletions) -> Result<()> {
-        Ok(self.0.write([(vec![BRAKES, 3], Some(encode(deletions)))].into(), true)?)
+    pub fn set_deletions(&self, deletions: &Deletions, asked: &BTreeSet<DocPath>) -> Result<()> {
+        let rows = [(vec![BRAKES, 3], encode(deletions)), (vec![BRAKES, 6], encode(asked))];
+        Ok(self.0.write(rows.map(|(key, value)| (key, Some(value))).into(), true)?)
+    }
+
+    pub fn cautions(&self) -> Result<Cautions> {
+        Ok(self.get(&[RULES, 4])?.unwrap_or_default())
+    }
+
+    pub fn set_cautions(&self, cautions: &Cautions) -> Result<()> {
+        Ok(self.0.write([(vec![RULES, 4], Some(encode(cautions)))].into(), true)?)
     }
 
     /// The ignore rules of the last survey, after those that an adoption has yet to make up for.

@@ -21,6 +21,7 @@ mod backup;
 mod brake;
 mod bursts;
 mod carry;
+mod cautions;
 mod choose;
 mod clashes;
 mod content;

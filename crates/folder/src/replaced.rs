@@ -7,6 +7,7 @@
 use cranny_format::DocPath;
 
 use crate::{
+    cautions::Cause,
     disk::{Stamp, Tree},
     folder::Shared,
     index::Record,
@@ -36,6 +37,9 @@ impl Shared {
             if is_another {
                 push.is_newcomer = true;
                 deletions.push(Outgoing::new(push.case.taking(Step::Vanish), None));
+            } else if mover.is_none() && self.came_unwatched(stamp, record) {
+                let path = self.is_linked(record.version.doc).then(|| push.case.path.clone());
+                self.caution(Cause::ReplacedUnderLink, path);
             }
         }
         pushes.append(&mut deletions);
@@ -45,8 +49,7 @@ impl Shared {
     /// from being saved. As an edit it would keep the link open. Without a link, an edit merges better.
     fn follows_deletion(&self, path: &DocPath, stamp: Stamp, record: &Record) -> bool {
         let Some(missed) = self.state.lock().missed.get(path).copied() else { return false };
-        let made_ns = if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns };
-        let made_ns = u128::try_from(made_ns).unwrap_or(0).min(self.runtime.wall().as_nanos());
+        let made_ns = made_ns(stamp).min(self.runtime.wall().as_nanos());
         let follows = made_ns > (missed + REWRITE_GAP_MAX).as_nanos()
             && record.file.is_some_and(|old| !stamp.is_same_file(&old.stamp))
             && self.link_to(record.version.doc).is_some();
@@ -54,6 +57,12 @@ impl Shared {
             self.state.lock().missed.remove(path);
         }
         follows
+    }
+
+    /// Whether this is another file than the recorded one, and nothing saw when that left.
+    fn came_unwatched(&self, stamp: Stamp, record: &Record) -> bool {
+        record.file.is_some_and(|old| !stamp.is_same_file(&old.stamp))
+            && (made_ns(stamp) < self.run || !self.state.lock().is_watching)
     }
 
     /// Whether this is another file than the recorded one, and was there before that last changed.
@@ -79,4 +88,9 @@ impl Shared {
             || from.file_name().contains(".conflict-")
                 && history().any(|it| it.version.offshoot().doc == mover.version.doc)
     }
+}
+
+/// The latest time at which a file can have been made.
+fn made_ns(stamp: Stamp) -> u128 {
+    u128::try_from(if stamp.born_ns == 0 { stamp.changed_ns } else { stamp.born_ns }).unwrap_or(0)
 }

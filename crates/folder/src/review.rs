@@ -153,7 +153,7 @@ fn survey_with_rules(
         }
         paths.append(&mut found);
         let mut ignores = before.reload(&shared.root, &paths, || thread::sleep(GRACE))?;
-        let is_watching = shared.state.lock().hindsight.is_watching;
+        let is_watching = shared.state.lock().is_watching;
         let mut vigil = Vigil {
             is_watching,
             before: &lingered,
@@ -223,6 +223,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
         }
     }
     hold_newly_covered(shared, tree, &ignores, &differences)?;
+    shared.review_cautions(&ignores, &differences.new)?;
     shared.adopt_if_uncovered(&ignores)?;
     if differences.changed.is_empty() && differences.new.is_empty() {
         copied::end_if_over(&shared.index)?;

@@ -148,6 +148,8 @@ impl Round<'_> {
             {
                 state.hindsight.forget(&case.path);
             }
+            let files = cases.iter().filter(|it| it.facts.stamp().is_some());
+            files.for_each(|case| state.hindsight.note_file(&case.path));
             state.has_lost_track |= cases.iter().any(|it| {
                 (it.facts.local == Local::Absent && it.facts.record.is_none() && !it.facts.ignored)
                     && state.queued.get(&it.path) == Some(&false)
@@ -266,10 +268,8 @@ impl Round<'_> {
         if let Some((_, reason)) = failure.filter(|(version, _)| *version == entry.version) {
             return Some(reason);
         }
-        let size = Some(entry.file?.size).filter(|size| Some(*size) > self.room)?;
-        let blank = self.shared.space.blank_size(entry.version).unwrap_or(0);
-        let needed = self.examiner.tree.room_for(entry.version.doc, size, blank);
-        (needed > self.room?).then_some(SkipReason::DiskFull)
+        let fits = self.shared.fits(self.examiner.tree, entry.version, entry.file?.size, self.room);
+        (!fits).then_some(SkipReason::DiskFull)
     }
 
     /// `is_last` says that no marked path is left for a later round.
@@ -324,6 +324,7 @@ impl Round<'_> {
                 state.waiting.remove(&case.path);
             }
             saves.iter().for_each(|case| state.queue_change(case));
+            state.hindsight.has_edit |= saves.iter().any(|case| case.facts.copy().is_some());
             for case in &saves {
                 match case.facts.has_news() {
                     true => state.contests.note_again(&case.path, self.shared.runtime.now()),
@@ -583,7 +584,8 @@ impl Round<'_> {
             state.vanished.brake.packed.insert(case.path.clone(), self.shared.runtime.wall());
         }
         if let Some(record) = record.filter(|_| !is_confirmed) {
-            state.hindsight.note(&case.path, record.version, self.shared.runtime.wall());
+            let is_asked = !state.is_watching;
+            state.hindsight.note(&case.path, record.version, self.shared.runtime.wall(), is_asked);
         }
     }
 
@@ -629,6 +631,7 @@ impl Round<'_> {
         let mut gone: Vec<_> = moves.keys().cloned().collect();
         if is_last {
             state.hold_left_out(self.shared.runtime.now(), self.shared.runtime.wall());
+            state.hindsight.end_pass();
         }
         if is_last && state.vanished.has_ripe() {
             let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);

@@ -74,6 +74,18 @@ impl Shared {
         }
     }
 
+    /// Waits until the state is so, and starts no work.
+    pub async fn until(&self, is_so: fn(&State) -> bool) {
+        loop {
+            let mut woken = pin!(self.wake.notified());
+            woken.as_mut().enable();
+            if is_so(&self.state.lock()) {
+                return;
+            }
+            woken.await;
+        }
+    }
+
     /// Takes in the space's news as it comes, waking callers only if it concerns the folder.
     #[boxed]
     pub async fn listen(folder: Weak<Self>, news: Arc<Mutex<UnboundedReceiver<News>>>) {

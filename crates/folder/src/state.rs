@@ -16,6 +16,7 @@ use crate::{
     Conflict, ConflictKind, Error, Event, Item, Selection, SkipReason, Skipped, WaitReason,
     adoption::Adoption,
     backup::Sighted,
+    cautions::Cautions,
     contests::Contests,
     disk::{Displaced, Identity, Tree, Trouble},
     disputes::Merges,
@@ -72,12 +73,15 @@ pub struct State {
     pub looks_again: bool,
     /// Whether something new has left its path before it could be examined, since the last such survey.
     pub has_lost_track: bool,
+    /// Whether changes are saved as they happen, and not when their user asks.
+    pub is_watching: bool,
     pub touches: Touches,
     pub queue: Queue,
     pub vanished: Vanished,
     /// When recorded files were first missed, by the wall clock, until their paths are settled.
     pub missed: HashMap<DocPath, Duration>,
     pub hindsight: Hindsight,
+    pub cautions: Cautions,
     pub shuffles: Shuffles,
     pub overwrites: Overwrites,
     /// The brakes as the index has them.
@@ -175,11 +179,13 @@ impl State {
             surveys: [None].into(),
             looks_again: false,
             has_lost_track: false,
+            is_watching: false,
             touches: Touches::default(),
             queue: Queue::default(),
             vanished: Vanished::default(),
             missed: HashMap::new(),
             hindsight: Hindsight::default(),
+            cautions: Cautions::default(),
             shuffles: Shuffles::default(),
             overwrites: Overwrites::default(),
             stored_brakes: Default::default(),
@@ -446,7 +452,7 @@ impl State {
         let replaced = self.waiting.iter().filter(|it| *it.1 == WaitReason::Replacement);
         let pending = self.queue.claimed().chain(self.transfers.cargo.followers());
         let mut pending = pending.chain(unsaved).chain(replaced.map(|(path, _)| path));
-        self.hindsight.is_watching
+        self.is_watching
             && self.drivers > 1
             && self.round.is_none()
             && self.surveys.is_empty()
@@ -468,7 +474,7 @@ impl State {
 
     /// Has the next full survey look for folders that are being filled, unless a watcher tells of those.
     pub fn begin_unwatched(&mut self) {
-        self.filling.unwatched_at = (!self.hindsight.is_watching).then(SystemTime::now);
+        self.filling.unwatched_at = (!self.is_watching).then(SystemTime::now);
     }
 
     /// Whether a pass has to outwait lingering rules.

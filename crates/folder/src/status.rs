@@ -39,6 +39,7 @@ impl State {
         let watching = self.watch_failure.iter().map(|cause| {
             format!("The folder cannot be watched ({cause}), so changes are noticed more slowly.")
         });
+        let warnings = self.failure.iter().map(Error::to_string).chain(watching);
         let skipped = |(path, reason): (&String, &SkipReason)| Skipped {
             path: path.clone(),
             reason: reason.clone(),
@@ -69,7 +70,7 @@ impl State {
             skipped: self.skipped.iter().map(skipped).collect(),
             waiting: waiting.map(|(path, reason)| Waiting { path: path.clone(), reason }).collect(),
             paused: self.paused.as_ref().map(|(reason, _)| reason.clone()),
-            warnings: self.failure.iter().map(Error::to_string).chain(watching).collect(),
+            warnings: warnings.chain(self.cautions.warnings()).collect(),
             progress: self.progress(meter),
         }
     }

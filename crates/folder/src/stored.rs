@@ -18,7 +18,7 @@ impl Folder {
         let sink = Arc::new(Discard);
         let fetch =
             |(_, one): &(_, Record)| Fetch { version: one.version, have: None, sink: sink.clone() };
-        let results = self.0.space.fetch(files.iter().map(fetch).collect()).await;
+        let results = self.0.fetch(files.iter().map(fetch).collect()).await?;
         let mut failed = Vec::new();
         for ((path, _), result) in files.iter().zip(results) {
             match result {

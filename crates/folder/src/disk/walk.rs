@@ -2,6 +2,7 @@
 
 use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    io::Read,
     sync::Arc,
 };
 
@@ -84,7 +85,11 @@ impl Listing {
         }
         let size = if node.kind == Kind::File { node.size } else { 0 };
         let size = (node.kind != Kind::Directory).then_some(size);
-        if let Ruling::Skip(reason) = ignores.ruling(path, size, has_sibling) {
+        let read = |head: &mut [u8]| {
+            let name = path.rsplit('/').next().unwrap_or(path);
+            beside.open_file(name).and_then(|mut file| file.read_exact(head)).is_ok()
+        };
+        if let Ruling::Skip(reason) = ignores.ruling(path, size, has_sibling).by_head(path, read) {
             self.leave_out(path, reason);
         }
     }

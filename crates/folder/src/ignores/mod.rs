@@ -20,7 +20,7 @@ use cranny_engine::without_conflict_mark;
 
 use self::naming::{Naming, folders_above, split};
 pub use self::{
-    files::{keep_changing, last_paths, put_back},
+    files::{deleted, keep_changing, last_paths, put_back},
     foreign::Foreign,
     former::FormerRules,
     lingering::{Lingering, Vigil, last_change},
@@ -67,6 +67,10 @@ desktop.ini
 **/.git/**/*.lock
 **/.git/objects/**/tmp_*
 ";
+
+/// What programs that copy or download add to a name until its file is whole.
+const TRANSIT_ENDINGS: [&str; 8] =
+    ["filepart", "part", "partial", "download", "opdownload", "!qB", "tmp", "temp"];
 
 /// An office program's lock file holds just a user's name, in 162 or 165 bytes.
 const OFFICE_LOCK_BYTES: RangeInclusive<u64> = 162..=165;
@@ -222,7 +226,8 @@ impl Ignores {
             let mut words = self.words(path, false);
             words.any(|(file, word)| file.is_proper && word.leaves_out == Some(false))
         };
-        let later = self.verdict_in_transit(path).filter(|_| !is_folder && !is_allowed());
+        let later = self.verdict_in_transit(path).max(self.verdict_without_ending(path));
+        let later = later.filter(|_| !is_folder && !is_allowed());
         self.verdict_on_name(path, is_folder).max(later.unwrap_or(Verdict::Synced))
     }
 
@@ -250,6 +255,16 @@ impl Ignores {
         }
         let original = without_conflict_mark(path).filter(|_| !is_folder);
         original.map_or(own, |original| own.max(self.verdict_on_name(&original, false)))
+    }
+
+    /// The verdict on `NAME`, if this is `NAME.part` or the like, or rclone's `NAME.1a2b3c4d.partial`.
+    fn verdict_without_ending(&self, path: &str) -> Option<Verdict> {
+        let (folder, name) = split(path);
+        let (name, _) = name.rsplit_once('.').filter(|it| TRANSIT_ENDINGS.contains(&it.1))?;
+        let is_drawn = |it: &str| it.len() == 8 && it.bytes().all(|it| it.is_ascii_alphanumeric());
+        let shorter = name.rsplit_once('.').filter(|it| is_drawn(it.1)).map(|it| it.0);
+        let names = [name].into_iter().chain(shorter).filter(|name| !name.is_empty());
+        names.map(|name| self.verdict_on_name(&format!("{folder}{name}"), false)).max()
     }
 
     /// The verdict on `NAME` and `.NAME`, if this is the `.NAME.XXXXXX` that rsync writes first.
@@ -322,6 +337,18 @@ mod tests {
             assert!(!ignores.covers(path, false), "{path}");
         }
         assert_eq!(ignores.doubt("a/slip", false), Some(SkipReason::NearlyIgnored));
+    }
+
+    #[test]
+    fn a_file_in_transit_is_kept_back_with_its_later_name() {
+        let ignores = parse("*.wav\n/a/keys\n!kept.wav.tmp");
+        for path in ["a.wav.filepart", "a.wav.part", "a.wav.1a2b3c4d.partial", "a/keys.tmp"] {
+            assert!(ignores.covers(path, false), "{path}");
+        }
+        for path in ["a.txt.part", "keys.tmp", "a.wav.txt", "kept.wav.tmp", "a.wav.part/b", ".tmp"]
+        {
+            assert!(!ignores.covers(path, false), "{path}");
+        }
     }
 
     #[test]

@@ -17,6 +17,21 @@ pub enum Ruling {
     Wait(String),
 }
 
+/// How a file begins in which macOS keeps another's attributes.
+const APPLE_DOUBLE_MARK: [u8; 4] = [0, 5, 0x16, 7];
+
+impl Ruling {
+    /// Lifts the doubt about a file whose first bytes show that it is litter.
+    pub fn by_head(self, path: &str, read: impl FnOnce(&mut [u8]) -> bool) -> Self {
+        let mut head = [0; APPLE_DOUBLE_MARK.len()];
+        let is_litter = self == Self::Skip(SkipReason::LooksTemporary)
+            && path.rsplit('/').next().is_some_and(|name| name.starts_with("._"))
+            && read(&mut head)
+            && head == APPLE_DOUBLE_MARK;
+        if is_litter { Self::KeepHere } else { self }
+    }
+}
+
 /// The ignore rules at one moment. A new rule counts at once, and a lifted one only once a survey
 /// has accepted that.
 pub struct Rules {
@@ -42,10 +57,11 @@ impl Rules {
         self.written.as_ref().unwrap_or(&self.accepted).paths()
     }
 
-    /// Whether a folder has a rule file of its own, with something in it.
+    /// Whether a folder has a rule file of its own, with something in it. The top's path is empty.
     pub fn are_written_for(&self, folder: &str) -> bool {
         let path = format!("{folder}/{IGNORE_FILE}");
-        self.written.as_ref().is_ok_and(|it| it.text_at(&path).is_some_and(|it| !it.is_empty()))
+        let path = path.trim_start_matches('/');
+        self.written.as_ref().is_ok_and(|it| it.text_at(path).is_some_and(|it| !it.is_empty()))
     }
 
     /// Whether a path may be published now.

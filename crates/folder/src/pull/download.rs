@@ -15,6 +15,7 @@ use crate::{
     limits::{SINGLE_FLUSHES_MAX, SMALL_FILE_BYTES_MAX},
     overruling::Planned,
     respelling::respell_folders,
+    state::State,
     transfers::Fate,
     workers::offload,
 };
@@ -75,6 +76,10 @@ impl Site {
             }
             arrivals.push(Arrival { change, staged, position: None });
         }
+        if tree.room().is_some_and(|it| it < arrivals.iter().map(|it| it.change.size()).sum()) {
+            // If this fails, what does not fit is skipped as ever.
+            let _ = shared.discard_outdated_downloads();
+        }
         if let Some(mut room) = tree.room() {
             let mut smallest_first = Vec::from_iter(&arrivals);
             smallest_first.sort_by_key(|it| it.change.size());
@@ -100,7 +105,8 @@ impl Site {
     ) -> Vec<cranny_engine::Result<()>> {
         let mut fetching = pin!(maybe_done(self.shared.space.fetch_to_keep(fetches)));
         loop {
-            let is_due = select(self.shared.runtime.sleep(PLACING_INTERVAL), self.until_paused());
+            let halted = pin!(self.shared.until(State::is_halted));
+            let is_due = select(self.shared.runtime.sleep(PLACING_INTERVAL), halted);
             if let Either::Left((Either::Right(_), _)) = select(is_due, fetching.as_mut()).await {
                 return Vec::new();
             } else if let Some(results) = fetching.as_mut().take_output() {
@@ -115,18 +121,6 @@ impl Site {
             if let Either::Right(((), delivery)) = select(delivery, fetching.as_mut()).await {
                 delivery.await;
             }
-        }
-    }
-
-    #[boxed]
-    async fn until_paused(&self) {
-        loop {
-            let mut woken = pin!(self.shared.wake.notified());
-            woken.as_mut().enable();
-            if self.shared.state.lock().is_halted() {
-                return;
-            }
-            woken.await;
         }
     }
 

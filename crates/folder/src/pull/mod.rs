@@ -349,16 +349,22 @@ fn remember_failures(shared: &Shared, wanted: Vec<(DocPath, Option<VersionRef>)>
 }
 
 impl Folder {
-    /// Removes what has arrived of files that are deleted or ignored, or are here by now. It may block.
+    /// Removes what has arrived of files that are deleted or ignored, are here by now, or cannot fit.
+    /// It may block.
     pub fn discard_outdated_downloads(&self) -> Result<()> {
-        let ignores = self.0.state.lock().ignores.clone();
-        self.0.discard_partials(|path| !ignores.covers(path.as_str(), false))
+        self.0.discard_outdated_downloads()
     }
 }
 
 impl Shared {
-    /// Removes the interrupted downloads, but for those still to come at paths that `is_kept`.
+    fn discard_outdated_downloads(&self) -> Result<()> {
+        let ignores = self.state.lock().ignores.clone();
+        self.discard_partials(|path| !ignores.covers(path.as_str(), false))
+    }
+
+    /// Removes the interrupted downloads, but for those that can still come at paths that `is_kept`.
     pub fn discard_partials(&self, is_kept: impl Fn(&DocPath) -> bool) -> Result<()> {
+        let tree = self.open_tree()?;
         let is_to_come = |revision: &Revision| {
             let is_here = |path| {
                 self.index
@@ -367,13 +373,20 @@ impl Shared {
             };
             revision.live
                 && revision.path.as_ref().is_some_and(|path| is_kept(path) && !is_here(path))
+                && revision
+                    .file
+                    .is_some_and(|file| self.fits(&tree, revision.version, file.size, tree.room()))
         };
         let is_wanted = |doc| self.space.history(doc).is_ok_and(|all| all.iter().any(is_to_come));
-        self.open_tree()?.discard_partials(is_wanted).map_err(|trouble| self.disk_error(trouble))
+        tree.discard_partials(is_wanted).map_err(|trouble| self.disk_error(trouble))
     }
-}
 
-impl Shared {
+    /// Whether the rest of a version's download fits in so much room, if that is known.
+    pub fn fits(&self, tree: &Tree, version: VersionRef, size: u64, room: Option<u64>) -> bool {
+        let blank = || self.space.blank_size(version).unwrap_or(0);
+        room.is_none_or(|room| size <= room || tree.room_for(version.doc, size, blank()) <= room)
+    }
+
     /// The error for a failure that concerns the whole folder.
     pub fn disk_error(&self, trouble: Trouble) -> Error {
         Error::io(&self.root, trouble)

@@ -93,6 +93,9 @@ struct Seat {
     drive: Arc<Drive>,
     folders: Vec<TempDir>,
     homes: Vec<DiskImage>,
+    /// The names that its user has taken away.
+    removed: Vec<String>,
+    has_gone_back: bool,
 }
 
 async fn work(world: &World, seed: u64) {
@@ -104,6 +107,8 @@ async fn work(world: &World, seed: u64) {
         desk,
         folders: Vec::new(),
         homes: Vec::new(),
+        removed: Vec::new(),
+        has_gone_back: false,
     });
     sync_all(&[&writer.desk, &reader.desk]).await;
     for turn in 0..10 {
@@ -112,7 +117,9 @@ async fn work(world: &World, seed: u64) {
         }
         let at = format!("seed {seed}, turn {turn}");
         [&mut writer, &mut reader].into_iter().for_each(|seat| seat.back_up(rng));
+        let before = writer.files();
         (0..rng.random_range(1..7)).for_each(|step| writer.change(rng, &format!("{turn}.{step}")));
+        writer.note_removed(before);
         let mut expected = writer.files();
         println!("{at}: {:.4} has {expected:?}", writer.desk.space().device());
         writer.sync_and_die(rng).await;
@@ -134,15 +141,19 @@ async fn work(world: &World, seed: u64) {
             }
             reader.homes.extend(rng.random_bool(0.1).then(|| reader.desk.machine.snapshot()));
         }
-        match rng.random_range(0..10) {
+        let (event, before) = (rng.random_range(0..10), reader.files());
+        match event {
             0..4 => reader.go_back(rng).await,
             4..8 => {
-                reader.change_what_has_arrived(rng, &writer, &mut expected, &format!("late{turn}"))
+                reader.change_what_has_arrived(rng, &writer, &mut expected, &format!("late{turn}"));
+                reader.note_removed(before);
             }
             _ => {}
         }
         reader.desk.restart().await;
+        reader.has_gone_back = event < 4;
         settle(&[&reader, &writer], &expected, &at).await;
+        reader.has_gone_back = false;
         if rng.random_bool(0.1) {
             try_a_brake(rng, &mut writer, &reader, &at).await;
         }
@@ -162,6 +173,10 @@ async fn settle(seats: &[&Seat; 2], expected: &Files, at: &str) {
     }
     for seat in seats {
         assert_eq!(seat.files(), *expected, "{at}: {}", seat.desk.chronicle());
+        if seat.has_gone_back {
+            seat.own_up_to_deletions(at).await;
+            assert_eq!(seat.files(), *expected, "{at}: {}", seat.desk.chronicle());
+        }
         assert!(seat.desk.status().is_in_sync(), "{at}: {:?}", seat.desk.status());
     }
 }
@@ -209,6 +224,23 @@ impl Seat {
         let mode = |name: &str| self.desk.at(name).metadata().unwrap().permissions().mode();
         let tree = self.desk.tree().into_iter();
         tree.map(|(name, content)| (name.clone(), (content, mode(&name) & 0o777))).collect()
+    }
+
+    fn note_removed(&mut self, before: Files) {
+        let now = self.files();
+        self.removed.extend(before.into_keys().filter(|name| !now.contains_key(name)));
+    }
+
+    /// A restore may ask whether its user meant her last deletions, and about nothing else.
+    async fn own_up_to_deletions(&self, at: &str) {
+        let holds = Vec::from_iter(self.desk.status().holds());
+        for hold in &holds {
+            assert_eq!(hold.reason, crate::WaitReason::DeletedBeforeRestore, "{at}: {hold:?}");
+            assert!(self.removed.contains(&hold.path.to_string()), "{at}: {hold:?}");
+        }
+        if !holds.is_empty() {
+            self.desk.confirm_deletions().await.unwrap();
+        }
     }
 
     fn change(&self, rng: &mut SimRng, stamp: &str) {
