@@ -4,8 +4,8 @@
 
 **How it showed.** With `*.env` ignored, a colleague's `site.env` was renamed to `mine.env` in a mount, and then edited. She got `mine.env`, with the new text.
 
-**Cause.** A mount saves a document that the space already has whatever the rules say, as [its manual](../../docs/mount.md) states. A rename keeps the document.
+**Cause.** A mount saved a document that the space already had whatever the rules said. A rename keeps the document.
 
-**Fix.** None was tried.
+**Fix.** [Nothing that is written under an ignored name is saved](../rules-in-a-mount.md).
 
-**Test.** [`document-renamed-between-ignored-names-in-a-mount-is-published`](../../tests/cases/document-renamed-between-ignored-names-in-a-mount-is-published.py), expected to fail.
+**Tests.** [The case of this name](../../tests/cases/document-renamed-between-ignored-names-in-a-mount-is-published.py), and [`edit-of-an-ignored-document-in-a-mount-is-published`](../../tests/cases/edit-of-an-ignored-document-in-a-mount-is-published.py).

@@ -6,11 +6,8 @@
 
 **Cause.** Once the path shows a document of the space, whatever replaces that is saved.
 
-**Fix.** An unsaved file remembers the paths at which it was kept back. Back at one of those, it only hides the space's file again. An editor's temporary file never had the document's name.
+**First fix.** An unsaved file remembered the paths at which it was kept back. One that was moved over a document whose name it never had was still saved, since editors save so.
 
-**Cost.** One more kind of row in the spool.
+**Fix.** [Nothing that is written under an ignored name is saved](../rules-in-a-mount.md).
 
-**Still open.** An ignored file that is moved over a document whose name it never had is saved, since editors save so.
-
-**Test.** [`ignored-file-moved-back-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-back-in-a-mount-is-published.py).
-Expected to fail, for what is still open: [`ignored-file-moved-over-a-document-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-over-a-document-in-a-mount-is-published.py).
+**Tests.** [The case of this name](../../tests/cases/ignored-file-moved-back-in-a-mount-is-published.py), and [`ignored-file-moved-over-a-document-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-over-a-document-in-a-mount-is-published.py).

@@ -1,14 +1,15 @@
 """Ben has an ignored file in a folder of his mount. Ana replaces that folder with a file.
 
-Right: his mount still shows his file, under some path. CONTROL=1: she only removes the folder.
+Right: his mount still shows his file, under some path, and it stays here though its rule names the old one.
+CONTROL=1: she only removes the folder.
 """
 
 import shutil
 import time
 
 import rig
-from folders import put, settle
-from mounts import agree, mounted, need_fuse, shown
+from folders import put, settle, tree
+from mounts import agree, mounted, need_fuse, restart, shown
 from rig import CONTROL, expect
 from world import World
 
@@ -19,7 +20,7 @@ def check() -> str:
     with World(1) as world:
         ana = world.found("ana", 0)
         with mounted(world, ana) as (ben, place):
-            put(ben, ".crannyignore", b"*.env\n")
+            put(ben, ".crannyignore", b"/site/mine.env\n")
             put(ana, "site/page.txt", b"a page")
             agree(ben, place, ana)
             time.sleep(2)
@@ -33,4 +34,7 @@ def check() -> str:
             rig.wait_until(lambda: CONTROL or any(path.is_file() for path in place.glob("site*")), 30, "setting up: her file")
             time.sleep(2)
             expect(b"SECRET" in shown(place).values(), f"the mount shows {shown(place)}")
+            restart(ben, place)
+            settle(ben, ana)
+            expect(b"SECRET" in shown(place).values() and b"SECRET" not in tree(ana).values(), f"after a restart, Ana has {tree(ana)}")
             return "his file can be reached"

@@ -1,11 +1,10 @@
 """Ben copies a project that has its own `.crannyignore` into his mount. `cp` is refused that one file, and copies the rest.
 
 Right: the file that it ignores stays here, also after a restart and a rename. `sync` says what is missing, and the rest is saved once
-the rules are in the space's folder. CONTROL=1 first puts them there.
+the rules are in the space's folder. CONTROL=1 puts them there at once.
 """
 
 import subprocess
-import time
 
 import rig
 from folders import put, tree
@@ -23,9 +22,6 @@ def check() -> str:
             (project := world.root / "project").mkdir()
             for name, text in (".crannyignore", "sources.txt\n"), ("sources.txt", "the driver"), ("story.txt", "the story"):
                 (project / name).write_text(text)
-            if CONTROL:
-                put(ben, "project/.crannyignore", b"sources.txt\n")
-                time.sleep(3)
             subprocess.run(["cp", "-r", project, place], capture_output=True)
             name = "project"
             if not CONTROL:
@@ -36,7 +32,7 @@ def check() -> str:
                 ana.do("sync")
                 expect(not any("sources" in path for path in tree(ana)), f"Ana has {list(tree(ana))}")
                 expect(".crannyignore" in str(said) and "story.txt" in str(said), f"`sync` gives {said}")
-                put(ben, f"{name}/.crannyignore", b"sources.txt\n")
+            put(ben, f"{name}/.crannyignore", b"sources.txt\n")
             for device in (ben, ana) * 2:
                 device.do("sync")
             expect(tree(ana) == {f"{name}/story.txt": b"the story"}, f"Ana has {list(tree(ana))}")

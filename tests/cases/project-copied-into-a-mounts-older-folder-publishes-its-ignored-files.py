@@ -1,6 +1,7 @@
 """Ben copies a project's files into a folder of his mount that he has not just made. `cp` is refused the `.crannyignore`, and copies the rest.
 
-Right: the file that it ignores stays here. CONTROL=1 first puts the rules in the space's folder.
+Right: the file that it ignores stays here. So it does at the top, which has other rules already. The rest is saved once he has copied
+the rules to the space's folder. CONTROL=1 does that first too.
 """
 
 import subprocess
@@ -28,5 +29,13 @@ def check() -> str:
                 ben.do("sync")
             subprocess.run(["cp", "-r", f"{project}/.", place / "project"], capture_output=True)
             settle(ben, ana)
+            put(ben, ".crannyignore", b"*.wav\n")
+            ben.do("sync")
+            subprocess.run(["cp", "-r", f"{project}/.", place], capture_output=True)
+            settle(ben, ana)
             expect(b"SECRET" not in tree(ana).values(), f"Ana has {tree(ana)}")
+            put(ben, "project/.crannyignore", b"sources.txt\n")
+            put(ben, ".crannyignore", b"*.wav\n/sources.txt\n")
+            settle(ben, ana)
+            expect(sorted(tree(ana)) == ["project/plan.txt", "project/story.txt", "story.txt"], f"with the rules, Ana has {tree(ana)}")
             return "the ignored file stays"

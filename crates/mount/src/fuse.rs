@@ -174,19 +174,21 @@ fn nanoseconds(time: TimeOrNow) -> i64 {
 }
 
 impl From<Stat> for FileAttr {
-    fn from(Stat { ino, size, attributes, is_removed }: Stat) -> Self {
+    fn from(Stat { ino, size, attributes, changed_ns, is_removed }: Stat) -> Self {
         static OWNER: std::sync::LazyLock<(u32, u32)> = std::sync::LazyLock::new(|| {
             (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw())
         });
-        let span = Duration::from_nanos(attributes.modified_ns.unsigned_abs());
-        let time = if attributes.modified_ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span };
+        let [time, changed] = [attributes.modified_ns, changed_ns].map(|ns| {
+            let span = Duration::from_nanos(ns.unsigned_abs());
+            if ns < 0 { UNIX_EPOCH - span } else { UNIX_EPOCH + span }
+        });
         Self {
             ino: INodeNo(ino),
             size: size.unwrap_or(0),
             blocks: size.unwrap_or(0).div_ceil(512),
             atime: time,
             mtime: time,
-            ctime: time,
+            ctime: changed,
             crtime: time,
             kind: if size.is_some() { FileType::RegularFile } else { FileType::Directory },
             perm: attributes.mode,

@@ -106,11 +106,15 @@ impl Volume {
         if self.tree.lock().has_rules_in_doubt() {
             let _ = self.folder.scan().await;
         }
-        let hurry = Some(self.runtime.now());
+        let began = self.runtime.now();
         loop {
-            let saved = join_all(Lane::ALL.map(|lane| self.save_next(lane, hurry))).await;
-            if !saved.into_iter().collect::<Result<Vec<_>>>()?.contains(&true) {
-                return self.offload(Self::tidy).await;
+            // A copy may have yet to bring its rules.
+            let is_filling = self.tree.lock().is_filling(began);
+            let saved = join_all(Lane::ALL.map(|lane| self.save_next(lane, Some(began)))).await;
+            match (saved.into_iter().collect::<Result<Vec<_>>>()?.contains(&true), is_filling) {
+                (true, _) => {}
+                (false, true) => self.runtime.sleep(LOOK_EVERY).await,
+                (false, false) => return self.offload(Self::tidy).await,
             }
         }
     }
@@ -293,6 +297,7 @@ impl Volume {
             return Ok(());
         }
         let rules = self.folder.rules_for(&paths)?;
-        paths.iter().try_for_each(|path| self.tree.lock().rule_on(path, &rules))
+        paths.iter().try_for_each(|path| self.tree.lock().rule_on(path, &rules))?;
+        if all { self.tree.lock().uncover_ignored() } else { Ok(()) }
     }
 }

@@ -88,7 +88,7 @@ impl Volume {
         }
         let outset = Row::Outset.get(&space)?.unwrap_or_default();
         let (reader, home) = (Reader::new(space.clone(), cache), places.home().into());
-        let mut tree = Tree::new(space.clone(), spool.clone(), reader.clone(), outset);
+        let mut tree = Tree::new(&folder, spool.clone(), reader.clone(), outset);
         tree.restore(found)?;
         for lane in Lane::ALL {
             let receipts: Vec<Receipt> = Row::Receipts(lane).get(&space)?.unwrap_or_default();

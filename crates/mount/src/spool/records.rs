@@ -41,11 +41,24 @@ pub enum Key {
     Removal(DocPath),
     /// Nothing: the file in a path's [`Record`] came long after the one that it hides had left.
     Anew(DocPath),
-    /// The new folders whose rule files were refused.
+    /// The folders that an earlier release kept in place of [`Refusals`].
     Unruled,
-    /// The paths at which the file in a path's [`Record`] was kept back before.
-    KeptAt(DocPath),
+    /// Nothing that is still read.
+    Retired(DocPath),
+    /// The [`Refusals`].
+    Refusals,
+    /// The [`Base`] of which the ignored file in a path's [`Record`] would be an edit.
+    EditOf(DocPath),
+    /// Where the ignored file in a path's [`Record`] lay before it was set aside.
+    KeptAs(DocPath),
 }
+
+/// The folders in which a rule file was refused, each with the one that the space's folder had there then.
+/// The top's path is empty.
+pub type Refusals = BTreeMap<String, RulesStamp>;
+
+/// When a rule file last changed, in seconds and nanoseconds, if there is one.
+pub type RulesStamp = Option<(i64, i64)>;
 
 /// A version that a program has moved or removed unseen, perhaps as the first step of a save.
 #[derive(Clone, Serialize, Deserialize)]

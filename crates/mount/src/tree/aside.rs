@@ -1,17 +1,20 @@
-//! The unsaved changes of a device that has been made read-only. They stay, and hide no saved file.
+//! Unsaved files that get other names, so that they neither hide a saved file nor are hidden by one.
+
+use std::collections::BTreeSet;
 
 use cranny_engine::databases::database_of;
 use cranny_folder::policy::aside_name;
 use cranny_format::DocPath;
 
-use super::{Tree, join};
+use super::{Tree, below, join, planning::folders_above};
 use crate::{
     error::Result,
     spool::{Note, records::Base},
 };
 
 impl Tree {
-    /// Gives other names to the files that were written here, and gives up moves and removals.
+    /// For a device that has been made read-only: renames the files that were written here, and gives up
+    /// moves and removals.
     pub fn set_aside(&mut self) -> Result<()> {
         let (logs, mut given_up) = (self.gather_databases()?, Vec::new());
         for path in Vec::from_iter(self.drafts.keys().cloned()) {
@@ -39,28 +42,79 @@ impl Tree {
         Ok(self.space.entry(path)?.is_some() || self.space.has_below(path)?)
     }
 
-    /// Renames a file, and with it the logs that follow it in `parts`.
-    fn move_aside(&mut self, parts: &[&DocPath]) -> Result<()> {
-        let name =
-            |number| join(parts[0].parent().as_ref(), &aside_name(parts[0].file_name(), number));
+    /// Renames each folder of ignored files whose place a file has taken.
+    pub fn uncover_ignored(&mut self) -> Result<()> {
+        let kept = self.drafts.keys().filter(|path| self.keeps_back(path));
+        let folders = BTreeSet::from_iter(kept.flat_map(folders_above));
+        for folder in Vec::from_iter(folders.into_iter().filter_map(|it| DocPath::new(it).ok())) {
+            let is_file = match self.drafts.contains_key(&folder) {
+                true => self.node_at(&folder).is_some_and(|node| node.file.is_some()),
+                false => self.space.entry(&folder)?.is_some_and(|entry| entry.file.is_some()),
+            };
+            if is_file {
+                self.move_ignored_aside(&folder)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn move_ignored_aside(&mut self, folder: &DocPath) -> Result<()> {
+        let (aside, mut moves, mut kept) = (self.aside_path(folder)?, Vec::new(), Vec::new());
+        for (old, draft) in below(&self.drafts, Some(folder)) {
+            if self.keeps_back(old) && !draft.only_deletes() && draft.lane.is_none() {
+                let new = join(Some(&aside), &old.as_str()[folder.as_str().len() + 1..])?;
+                let edit_of = draft.edit_of.as_ref().map(|_| Base::default());
+                kept.push((
+                    draft.kept_as.clone().or(Some(old.clone())),
+                    edit_of,
+                    draft.ruling.clone(),
+                ));
+                moves.push((old.clone(), new));
+            }
+        }
+        self.move_drafts(&moves)?;
+        for ((_, new), kept) in moves.iter().zip(kept) {
+            let draft = self.draft(new);
+            (draft.kept_as, draft.edit_of, draft.ruling) = kept;
+        }
+        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [old, new]))
+    }
+
+    /// A free name beside a path.
+    fn aside_path(&self, path: &DocPath) -> Result<DocPath> {
         let mut number = 1;
-        while self.drafts.contains_key(&name(number)?) || self.is_saved_place(&name(number)?)? {
+        loop {
+            let aside = join(path.parent().as_ref(), &aside_name(path.file_name(), number))?;
+            let is_drafted = self.drafts.contains_key(&aside) || self.has_drafts_below(&aside);
+            if !is_drafted && !self.is_saved_place(&aside)? {
+                return Ok(aside);
+            }
             number += 1;
         }
-        let (main, mut moves) = (name(number)?, Vec::new());
+    }
+
+    /// Renames a file, and with it the logs that follow it in `parts`.
+    fn move_aside(&mut self, parts: &[&DocPath]) -> Result<()> {
+        let (main, mut moves) = (self.aside_path(parts[0])?, Vec::new());
         for (at, old) in parts.iter().enumerate() {
             let ending = database_of(old).filter(|_| at > 0).map_or("", |(_, ending)| ending);
-            moves.push((*old, DocPath::new(&format!("{main}{ending}"))?));
+            moves.push(((*old).clone(), DocPath::new(&format!("{main}{ending}"))?));
         }
-        for (old, new) in &moves {
-            self.drafts.remove(*old);
-            let Some(ino) = self.names.remove(*old) else { continue };
+        self.move_drafts(&moves)?;
+        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [old, new]))
+    }
+
+    /// Makes new files of these drafts, at other paths. The caller notes that.
+    fn move_drafts(&mut self, moves: &[(DocPath, DocPath)]) -> Result<()> {
+        for (old, new) in moves {
+            self.drafts.remove(old);
+            let Some(ino) = self.names.remove(old) else { continue };
             let node = self.node_mut(ino)?;
             (node.path, node.origin) = (Some(new.clone()), Base::default());
             node.file.iter_mut().for_each(|file| file.heritage = Default::default());
             self.names.insert(new.clone(), ino).inspect(|former| self.forget(*former, 0));
             self.draft(new);
         }
-        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [*old, new]))
+        Ok(())
     }
 }

@@ -237,7 +237,10 @@ impl Tree {
     }
 
     /// Gives up the unsaved removals of these paths, and of the folders above them.
-    fn unremove<'a>(&mut self, paths: impl IntoIterator<Item = &'a DocPath>) -> Result<()> {
+    pub(super) fn unremove<'a>(
+        &mut self,
+        paths: impl IntoIterator<Item = &'a DocPath>,
+    ) -> Result<()> {
         let all = paths
             .into_iter()
             .flat_map(|it| std::iter::successors(Some(it.clone()), DocPath::parent));

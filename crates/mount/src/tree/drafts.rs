@@ -13,7 +13,7 @@ use crate::{
     reading::Stored,
     spool::{
         Found, Note,
-        records::{Content, Extras, Heritage, Key, Lineage, NodeRecord, Record},
+        records::{Base, Content, Extras, Heritage, Key, Lineage, NodeRecord, Record},
     },
 };
 
@@ -37,6 +37,12 @@ pub struct Draft {
     pub spared_from: Option<DocPath>,
     /// Whether its file is a new one, that came long after the saved one had left.
     pub is_anew: bool,
+    /// Whether a program has changed it or its database's log, so that the ignore rules have to be asked.
+    pub is_changed: bool,
+    /// The saved version that its file only hides, since the rules keep an edit of that here.
+    pub edit_of: Option<Base>,
+    /// Where its ignored file lay before it was set aside. The rules for that path still count.
+    pub kept_as: Option<DocPath>,
     /// What the ignore rules said when they were last asked.
     pub ruling: Option<Ruling>,
     /// Whether they cover it just as they did where it was saved, so that its move takes nothing out of the space.
@@ -76,14 +82,13 @@ impl Tree {
     pub fn restore(&mut self, found: Vec<Found>) -> Result<()> {
         self.passed = self.spool.get(&Key::Passed)?.unwrap_or_default();
         self.departures = self.spool.get(&Key::Departures)?.unwrap_or_default();
-        self.unruled = self.spool.get(&Key::Unruled)?.unwrap_or_default();
+        self.restore_holds()?;
         self.written = self.spool.get(&Key::Written)?.unwrap_or_default();
         for (path, Record { lineage, node, is_held }, body) in found {
             if let Some(NodeRecord { id, origin, attributes, content }) = node {
                 let extras = self.spool.get(&Key::Extras(path.clone()))?.unwrap_or_default();
                 let heritage = self.spool.get(&Key::Heritage(path.clone()))?.unwrap_or_default();
-                let kept_at = self.spool.get(&Key::KeptAt(path.clone()))?.unwrap_or_default();
-                let file = File { body, extras, heritage, kept_at, ..File::default() };
+                let file = File { body, extras, heritage, ..File::default() };
                 let file = match content {
                     Content::Folder => None,
                     Content::Stored(version, info) => {
@@ -93,6 +98,7 @@ impl Tree {
                 };
                 self.nodes.insert(id, Node::new(Some(path.clone()), origin, attributes, file));
                 self.names.insert(path.clone(), id);
+                self.date(id);
             }
             let is_outdated =
                 is_held && self.spool.get::<()>(&Key::Outdated(path.clone()))?.is_some();
@@ -103,7 +109,10 @@ impl Tree {
             });
             self.inherited.push(path.clone());
             let is_anew = self.spool.get::<()>(&Key::Anew(path.clone()))?.is_some();
-            let draft = Draft { waits_for, is_anew, ..Draft::new(lineage, self.runtime.now()) };
+            let edit_of = self.spool.get(&Key::EditOf(path.clone()))?;
+            let kept_as = self.spool.get(&Key::KeptAs(path.clone()))?;
+            let new = Draft::new(lineage, self.runtime.now());
+            let draft = Draft { waits_for, is_anew, edit_of, kept_as, is_changed: true, ..new };
             self.drafts.insert(path.clone(), draft);
             self.restore_sight(&path)?;
         }
@@ -136,10 +145,14 @@ impl Tree {
         (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
             (now, false, false, false);
         (draft.awaits_rewrite, draft.spared_from) = (false, None);
-        // Litter is told by its size too.
-        draft.ruling.take_if(|ruling| *ruling != Ruling::Save);
         // An overwritten file stays held until it is found sound.
         draft.waits_for.take_if(|reason| *reason != WaitReason::OverwriteBrake);
+        for part in database_of(path).map(|(main, _)| main).iter().chain([path]) {
+            let Some(draft) = self.drafts.get_mut(part) else { continue };
+            // The rules go by a file's size too, and by whether it was written here.
+            draft.ruling.take_if(|ruling| *ruling != Ruling::Save);
+            draft.is_changed = true;
+        }
         self.is_due = true;
         Ok(())
     }
@@ -197,7 +210,8 @@ impl Tree {
             draft.as_ref().is_some_and(|it| it.waits_for == Some(WaitReason::OldCopy));
         note.set(Key::Outdated(path.clone()), is_outdated.then_some(&()));
         note.set(Key::Anew(path.clone()), draft.as_ref().filter(|it| it.is_anew).map(|_| &()));
-        note.set(Key::KeptAt(path.clone()), file.map(|it| &it.kept_at).filter(|it| !it.is_empty()));
+        note.set(Key::EditOf(path.clone()), draft.as_ref().and_then(|it| it.edit_of.as_ref()));
+        note.set(Key::KeptAs(path.clone()), draft.as_ref().and_then(|it| it.kept_as.as_ref()));
         note.set(Key::Heritage(path.clone()), heritage.filter(|it| **it != Heritage::default()));
         note.set(Key::Extras(path.clone()), extras.filter(|it| **it != Extras::default()));
         let record = draft.map(|draft| {

@@ -72,7 +72,7 @@ impl Tree {
         match program {
             Some(program) => self.note_known(ino, program, true)?,
             None => {
-                self.note_folder_made(ino, &path);
+                self.note_folder_made(&path);
                 self.note_done(Note::default(), [&path]);
             }
         }
@@ -118,12 +118,11 @@ impl Tree {
     /// Rules count only in the space's folder. One here would seem to keep files back, and not do so.
     fn new_path(&mut self, parent: Ino, name: &str) -> Result<DocPath> {
         self.check_writable()?;
-        let path = self.path_in(parent, name)?;
-        if holds_rules(path.as_str()) {
+        if holds_rules(name) {
             self.note_rules_refused(parent);
             return Err(errno(libc::EPERM));
         }
-        Ok(path)
+        self.path_in(parent, name)
     }
 
     pub fn write(&mut self, ino: Ino, program: Program, offset: u64, bytes: &[u8]) -> Result<()> {
@@ -239,6 +238,7 @@ impl Tree {
     /// Gives the path that is changing. A file that a newer version has displaced takes its path back, and
     /// the space then keeps both.
     pub(super) fn begin_change_of(&mut self, ino: Ino) -> Result<Option<DocPath>> {
+        self.date(ino);
         let node = self.node(ino)?;
         let Some(mut path) = node.path.clone().filter(|_| !node.is_removed) else {
             return Ok(None);
@@ -292,11 +292,8 @@ impl Tree {
         self.check_empty(&new)?;
         let moves = self.moves(old.clone(), new.clone())?;
         let is_file = self.node(ino)?.file.is_some();
-        let is_back = self.goes_back(&old, &new);
-        let only_hides = is_back && !self.is_gone(new.as_str());
-        let may_save = is_file && !is_back;
-        let resumed = if may_save { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
-        let is_gone = |path| is_back || resumed == Resumed::No && self.is_long_gone(path);
+        let resumed = if is_file { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
+        let is_gone = |path| resumed == Resumed::No && self.is_long_gone(path);
         let is_long_gone = is_gone(&new);
         let strangers = moves.iter().map(|(old, new)| {
             let is_long_gone = is_gone(new);
@@ -350,10 +347,16 @@ impl Tree {
             }
             self.draft(new).waits_for = self.draft(old).waits_for.take();
             self.move_hold(old.as_str(), Some(new));
+            // What only goes along with its folder stays as it was judged.
+            if !is_file {
+                let Draft { edit_of, kept_as, .. } = &self.drafts[old];
+                let (edit_of, kept_as) =
+                    (edit_of.as_ref().map(|_| Base::default()), kept_as.clone());
+                let draft = self.draft(new);
+                (draft.edit_of, draft.kept_as) = (edit_of, kept_as);
+            }
         }
-        if only_hides {
-            self.hide_saved(&new);
-        }
+        self.date(ino);
         self.draft(&new).awaits_rewrite = is_unseen && is_backup(&old, &new);
         self.draft(&old).awaits_rewrite = is_unseen;
         if is_file && sights.is_empty() {

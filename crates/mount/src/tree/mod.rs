@@ -24,12 +24,13 @@ mod sight;
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ops::Bound,
+    path::PathBuf,
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use cranny_engine::{Child, Entry, FileInfo, Runtime, Space, VersionRef};
-use cranny_folder::{Filling, vetting};
+use cranny_folder::{Filling, Folder, vetting};
 use cranny_format::{
     DocPath, Hash, document::Attributes, encode, limits::PATH_PART_BYTES_MAX, manifest::Vector,
 };
@@ -50,7 +51,7 @@ use crate::{
     reading::{Reader, Stored},
     spool::{
         Body, Spool,
-        records::{Base, Departure, Extras, Heritage, Key, OwnModes, Passed, Sight},
+        records::{Base, Departure, Extras, Heritage, Key, OwnModes, Passed, Refusals, Sight},
     },
 };
 
@@ -93,8 +94,10 @@ pub struct Tree {
     passed: Vec<Passed>,
     departures: Vec<Departure>,
     filling: Filling,
-    /// What the spool has as [`Key::Unruled`].
-    unruled: BTreeSet<DocPath>,
+    /// The space's folder, which has the ignore rules.
+    rules_root: PathBuf,
+    /// What the spool has as [`Key::Refusals`].
+    unruled: Refusals,
     /// The one moment by which a plan goes, so that nothing comes to rest behind the brakes.
     planned_at: Duration,
     /// Whether some draft may be worth saving.
@@ -116,8 +119,8 @@ pub struct Node {
     opens: u32,
     writers: u32,
     reliance: Option<Reliance>,
-    /// When a program made it, if it is a folder of this run.
-    made_at: Option<Duration>,
+    /// When its file last changed in any way, in nanoseconds. No program can set this.
+    changed_ns: i64,
 }
 
 /// A file's bytes. It has both while it stays open for writing after a save.
@@ -127,8 +130,6 @@ pub struct File {
     pub body: Option<Body>,
     pub extras: Extras,
     heritage: Heritage,
-    /// The earlier paths of an unsaved file, at which the rules may have kept it back.
-    kept_at: Vec<DocPath>,
     /// Whether another file has taken its place, and with that its document.
     has_heir: bool,
     /// Whether it alone keeps a version that was moved, unseen, out of a new file's way.
@@ -153,6 +154,7 @@ pub struct Stat {
     /// `None` for a folder.
     pub size: Option<u64>,
     pub attributes: Attributes,
+    pub changed_ns: i64,
     pub is_removed: bool,
 }
 
@@ -160,6 +162,11 @@ impl File {
     fn size(&self) -> u64 {
         let stored = self.stored.as_ref().map(|it| it.info.size);
         stored.or(self.body.as_ref().map(Body::size)).unwrap_or_default()
+    }
+
+    /// Whether it has bytes that were written here, and that no saved version has.
+    fn is_written(&self) -> bool {
+        self.stored.is_none() && self.extras.copy_of.is_none() || !self.extras.pages.is_empty()
     }
 }
 
@@ -170,7 +177,7 @@ impl Node {
         attributes: Attributes,
         file: Option<File>,
     ) -> Self {
-        let (is_removed, lookups, opens, writers, reliance, made_at) = Default::default();
+        let (is_removed, lookups, opens, writers, reliance, changed_ns) = Default::default();
         Self {
             path,
             is_removed,
@@ -181,7 +188,7 @@ impl Node {
             opens,
             writers,
             reliance,
-            made_at,
+            changed_ns,
         }
     }
 
@@ -221,7 +228,8 @@ fn join(folder: Option<&DocPath>, name: &str) -> Result<DocPath> {
 }
 
 impl Tree {
-    pub fn new(space: Space, spool: Arc<Spool>, reader: Arc<Reader>, outset: Vector) -> Self {
+    pub fn new(folder: &Folder, spool: Arc<Spool>, reader: Arc<Reader>, outset: Vector) -> Self {
+        let space = folder.space().clone();
         let (nodes, names, drafts, inherited, sights, open, passed, planned_at) =
             Default::default();
         let (runtime, is_due, is_closed) = (space.runtime(), true, false);
@@ -245,7 +253,8 @@ impl Tree {
             passed,
             departures: Vec::new(),
             filling: Filling::default(),
-            unruled: BTreeSet::new(),
+            rules_root: folder.root().into(),
+            unruled: Refusals::new(),
             planned_at,
             is_due,
             is_closed,
@@ -269,11 +278,13 @@ impl Tree {
     }
 
     pub fn stat(&self, ino: Ino) -> Result<Stat> {
-        let &Node { ref path, ref file, attributes, is_removed, .. } = self.node(ino)?;
+        let &Node { ref path, ref file, attributes, is_removed, changed_ns, .. } =
+            self.node(ino)?;
+        let changed_ns = if file.is_some() { changed_ns } else { attributes.modified_ns };
         let vetted =
             path.as_ref().filter(|_| file.as_ref().is_some_and(|it| it.extras.is_narrowed));
         let attributes = vetted.map_or(attributes, |path| vetting::attributes(path, attributes));
-        Ok(Stat { ino, size: file.as_ref().map(File::size), attributes, is_removed })
+        Ok(Stat { ino, size: file.as_ref().map(File::size), attributes, changed_ns, is_removed })
     }
 
     /// Gives the kernel a reference to what a folder has under a name.
@@ -497,10 +508,14 @@ impl Tree {
             (attributes, file) =
                 (plain(info.attributes), Some(self.saved_file(path, version, info)?));
         }
+        let changed_ns = origin.versions.first().map_or(Ok(0), |it| self.arrival_ns(*it))?;
         match known.and_then(|ino| Some((ino, self.nodes.get_mut(&ino)?))) {
             Some((ino, node)) => {
                 if let Some((new, old)) = file.as_mut().zip(node.file.take()) {
                     (new.readers, new.may_be_mapped) = (old.readers, old.may_be_mapped);
+                }
+                if node.attributes != attributes {
+                    node.changed_ns = changed_ns;
                 }
                 (node.origin, node.attributes, node.file) = (origin, attributes, file);
                 self.rely(ino);
@@ -508,9 +523,26 @@ impl Tree {
             }
             None => {
                 let salt = origin.hash;
-                Ok(self.add(path, &salt, Node::new(Some(path.clone()), origin, attributes, file)))
+                let ino =
+                    self.add(path, &salt, Node::new(Some(path.clone()), origin, attributes, file));
+                self.node_mut(ino)?.changed_ns = changed_ns;
+                Ok(ino)
             }
         }
+    }
+
+    /// A saved version's time of change. It is the same in every run, or backups and Git would read each
+    /// file again. It is the end of the second in which the version came, and differs for two that share that.
+    fn arrival_ns(&self, version: VersionRef) -> Result<i64> {
+        let seconds = self.space.revision(version)?.map_or(0, |it| it.seen_at.saturating_add(1));
+        let own = u32::from_le_bytes(std::array::from_fn(|at| version.id.0[at])) % 1_000_000;
+        Ok(Duration::new(seconds, own).as_nanos().try_into().unwrap_or(i64::MAX))
+    }
+
+    /// Gives a node the present time of change.
+    fn date(&mut self, ino: Ino) {
+        let now = self.attributes_now(0).modified_ns;
+        self.nodes.entry(ino).and_modify(|node| node.changed_ns = now);
     }
 
     fn saved_file(&self, path: &DocPath, version: VersionRef, info: FileInfo) -> Result<File> {
@@ -547,6 +579,7 @@ impl Tree {
         let first = (Ino::from_le_bytes(std::array::from_fn(|at| hash.0[at])) >> 1).max(ROOT);
         let ino = (first..).find(|ino| !self.nodes.contains_key(ino)).expect("numbers are left");
         self.nodes.insert(ino, node);
+        self.date(ino);
         self.names.insert(path.clone(), ino).inspect(|old| self.forget(*old, 0));
         ino
     }

@@ -200,8 +200,9 @@ impl Tree {
                     && !self.is_under_file(path);
             let is_ready = |part: &&DocPath| {
                 let mut claimed = [*part].into_iter().chain(source_of(part));
-                !(self.names.contains_key(*part) && self.drafts[*part].awaits_ruling())
-                    && (hurry.is_some() || !self.awaits_filling(part))
+                let is_unruled =
+                    self.names.contains_key(*part) && self.drafts[*part].awaits_ruling();
+                !(is_unruled || self.awaits_filling(part))
                     && claimed.all(|it| self.drafts[it].lane.is_none())
                     && self.has_rested(part, hurry)
             };
@@ -436,8 +437,9 @@ impl Tree {
         let size = node.and_then(|node| node.file.as_ref()).map(File::size);
         let claim = self.claim(path, source);
         self.hold_for(lane, &claim);
+        let is_edit = self.is_written(path) && !self.is_companion(path);
         let draft = self.draft(path);
-        let is_ruled = claim.node.is_some() && draft.is_ruled() && !draft.is_carried;
+        let is_ruled = claim.node.is_some() && (is_edit || draft.is_ruled() && !draft.is_carried);
         let sending = Sending::new(path.clone(), is_ruled, draft.was_overtaken, size);
         draft.sending = Arc::downgrade(&sending);
         if let Some(file) = claim.node.and_then(|ino| self.nodes.get_mut(&ino)?.file.as_mut()) {

@@ -1,20 +1,20 @@
 //! Which drafts the ignore rules keep on this device.
+//!
+//! Nothing that is written under an ignored name leaves it. The space's own bytes may still move there, or
+//! be deleted, since a mount shows every document.
 
+use cranny_engine::databases::logs_of;
 use cranny_folder::{
     SkipReason,
     policy::{Rules, Ruling},
 };
 use cranny_format::DocPath;
-use rand::RngExt;
 
-use super::{Draft, File, Ino, Tree, below, join};
-use crate::error::Result;
-
-/// How many of a file's earlier paths are remembered.
-const KEPT_AT_MAX: usize = 8;
+use super::{Draft, File, Ino, Node, Tree, below, join};
+use crate::{error::Result, spool::records::Base};
 
 impl Draft {
-    /// A document of the space is saved whatever the rules say, since its change would be lost.
+    /// Whether its file stands for no document at its path, and so may stay here.
     pub fn is_ruled(&self) -> bool {
         self.lineage.shown.versions.is_empty() || self.is_anew
     }
@@ -30,7 +30,11 @@ impl Draft {
 
     /// Whether the rules have yet to say if it may be saved.
     pub fn awaits_ruling(&self) -> bool {
-        self.is_ruled() && matches!(self.ruling, None | Some(Ruling::Wait(_)))
+        self.needs_ruling() && matches!(self.ruling, None | Some(Ruling::Wait(_)))
+    }
+
+    fn needs_ruling(&self) -> bool {
+        self.is_ruled() || self.is_changed
     }
 }
 
@@ -51,7 +55,7 @@ impl Tree {
     /// The paths to ask the rules about: those that await that, or else `all` that they count for.
     pub fn to_rule_on(&self, all: bool) -> Vec<DocPath> {
         let due = self.drafts.iter().filter(|(path, draft)| {
-            self.names.contains_key(*path) && (draft.awaits_ruling() || all && draft.is_ruled())
+            self.names.contains_key(*path) && (draft.awaits_ruling() || all && draft.needs_ruling())
         });
         due.map(|(path, _)| path.clone()).collect()
     }
@@ -61,26 +65,43 @@ impl Tree {
         self.names.contains_key(path) && self.drafts.get(path).is_some_and(Draft::stays_here)
     }
 
-    /// Notes that an unsaved file is about to be renamed, and says whether it goes back to a path at which it
-    /// was kept here. An editor's temporary file never does, so this is no save of a document there.
-    pub(super) fn goes_back(&mut self, old: &DocPath, new: &DocPath) -> bool {
-        let is_kept =
-            self.drafts.get(old).is_some_and(|it| it.is_ruled() && it.ruling != Some(Ruling::Save))
-                && self.node_at(old).is_some_and(|node| node.descent().hash.is_none());
-        let Some(file) = self.file_at(old).filter(|_| is_kept) else { return false };
-        if file.kept_at.len() < KEPT_AT_MAX && !file.kept_at.contains(old) {
-            file.kept_at.push(old.clone());
-        }
-        file.kept_at.contains(new)
+    /// Whether a drafted path's file, or a log of its database, was written here.
+    pub(super) fn is_written(&self, path: &DocPath) -> bool {
+        let is_written = |it: &DocPath| {
+            self.outgoing(it).and_then(|node| node.file.as_ref()).is_some_and(File::is_written)
+        };
+        is_written(path) || logs_of(path).any(|log| is_written(&log) && self.is_companion(&log))
     }
 
-    /// Has a path's file only hide the space's, and replace nothing.
-    pub(super) fn hide_saved(&mut self, path: &DocPath) {
-        let id = self.runtime.rng().random();
+    /// Has an ignored edit only hide its document, which stays as it is and where it is. It does nothing
+    /// while an earlier change is on its way, and says so with `false`.
+    fn keep_edit(&mut self, path: &DocPath, is_carried: bool) -> Result<bool> {
+        let moved = self.node_at(path).filter(|_| is_carried).map(Node::descent);
+        let source = moved.and_then(|it| self.vacated_by(it));
+        if self.drafts[path].is_ruled() && source.is_none() {
+            return Ok(true);
+        }
+        let logs = logs_of(path).filter(|it| self.drafts.contains_key(it) && self.is_companion(it));
+        let parts = Vec::from_iter(logs.chain([path.clone()]));
+        if parts.iter().chain(&source).any(|it| self.drafts[it].lane.is_some()) {
+            return Ok(false);
+        }
+        let parent = self.drafts[path].lineage.start().clone();
+        parts.iter().for_each(|part| self.hide_saved(part));
+        self.draft(path).edit_of = Some(parent);
+        self.unremove(&source)?;
+        self.note(Default::default(), &parts).map(|()| true)
+    }
+
+    /// Has a path's file replace nothing, wherever it goes.
+    fn hide_saved(&mut self, path: &DocPath) {
         let draft = self.draft(path);
         (draft.lineage.shown, draft.lineage.seen, draft.is_anew) = Default::default();
-        // A receipt for the file before it must not count.
-        draft.lineage.id = id;
+        draft.waits_for = None;
+        if let Some(node) = self.names.get(path).and_then(|ino| self.nodes.get_mut(ino)) {
+            node.origin = Base::default();
+            node.file.iter_mut().for_each(|file| file.heritage = Default::default());
+        }
     }
 
     pub fn has_rules_in_doubt(&self) -> bool {
@@ -106,10 +127,6 @@ impl Tree {
 
     pub fn rule_on(&mut self, path: &DocPath, rules: &Rules) -> Result<()> {
         let lacks_rules = self.drafts.contains_key(path) && self.lacks_rules(path, rules);
-        // It may have left a path before the rules were asked about that.
-        if let Some(file) = self.file_at(path) {
-            file.kept_at.retain(|it| !rules.allow(it.as_str(), false));
-        }
         let Some(node) = self.node_at(path).filter(|_| self.drafts.contains_key(path)) else {
             return Ok(());
         };
@@ -119,15 +136,37 @@ impl Tree {
         };
         let has_sibling = |name: &str| join(path.parent().as_ref(), name).is_ok_and(is_there);
         let ruling = rules.on(path.as_str(), node.file.as_ref().map(File::size), has_sibling);
-        let of_main = self.former_main(path).map(|main| rules.on(main.as_str(), Some(0), |_| true));
-        let ruling = match of_main.filter(keeps).unwrap_or(ruling) {
+        let is_file = node.file.is_some();
+        let body = node.file.as_ref().and_then(|file| file.body.as_ref());
+        let ruling = ruling.by_head(path.as_str(), |head| {
+            body.is_some_and(|it| it.snapshot(0..head.len() as u64).read_at(0, head).is_ok())
+        });
+        let others = self.former_main(path).into_iter().chain(self.drafts[path].kept_as.clone());
+        let mut others = others.map(|it| rules.on(it.as_str(), is_file.then_some(0), |_| true));
+        let mut ruling = match others.find(keeps).unwrap_or(ruling) {
             Ruling::Save if lacks_rules => Ruling::Skip(SkipReason::RulesRefused),
             ruling => ruling,
         };
         let origin = node.descent().versions.first().filter(|_| keeps(&ruling));
         let from = origin.map(|it| self.space.revision(*it)).transpose()?.flatten();
-        let is_carried = (from.and_then(|it| it.path))
+        let mut is_carried = (from.and_then(|it| it.path))
             .is_some_and(|from| cause(rules, from.as_str()) == cause(rules, path.as_str()));
+        // The rule for a database decides for its logs.
+        if keeps(&ruling) && self.is_written(path) && !self.is_companion(path) {
+            if !self.keep_edit(path, is_carried)? {
+                self.draft(path).ruling = None;
+                return Ok(());
+            }
+            is_carried = false;
+        }
+        if ruling == Ruling::KeepHere && self.drafts[path].edit_of.is_some() {
+            ruling = Ruling::Skip(SkipReason::IgnoredEdit);
+        } else if let Some(parent) =
+            self.draft(path).edit_of.take_if(|_| is_file && ruling == Ruling::Save)
+        {
+            self.draft(path).lineage.shown = parent;
+            self.note(Default::default(), [path])?;
+        }
         self.is_due |= self.drafts[path].ruling.as_ref() != Some(&ruling);
         let draft = self.draft(path);
         (draft.ruling, draft.is_carried) = (Some(ruling), is_carried);
