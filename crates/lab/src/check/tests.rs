@@ -225,6 +225,25 @@ fn restored_disk_may_forget_but_not_reuse_a_sequence() {
 }
 
 #[test]
+fn unsaved_write_that_a_restore_brings_back_is_lost_unless_its_user_replaces_it_again() {
+    for restores in [&[76][..], &[76, 80]] {
+        let restored = || {
+            let mut story = honest();
+            story.add(70, changed(2, Some(NEW), 103)).add(72, Fact::Copied { device: 2 });
+            for second in restores {
+                story.add(second - 2, changed(2, Some(103), 104));
+                story.add(*second, Fact::Restored { device: 2 });
+            }
+            story
+        };
+        restored().add(85, changed(2, Some(103), NEW)).shows(&[]);
+        restored().shows(&[Breach::Lost]);
+        // Its client, and not its user, has replaced it.
+        restored().add(85, changed(2, Some(OLD), NEW)).shows(&[Breach::Lost]);
+    }
+}
+
+#[test]
 fn same_manifests_with_other_catalogues_diverged() {
     let showed =
         |device, catalogue| Fact::Showed { device, heads: vec![(0, 1)], catalogue, last: false };

@@ -238,8 +238,18 @@ impl<'a> Evidence<'a> {
         let mut fates = vec![Fate::Needless; changes.len()];
         for (index, change) in changes.iter().enumerate().rev() {
             // A change needs no manifest of its own if the user, and not the client, replaced it.
-            let replaced = changes.get(index + 1).is_some_and(|next| next.before == change.after);
-            let later = replaced.then(|| fates[index + 1]);
+            let fate_of = |next: usize| {
+                changes.get(next).filter(|it| it.before == change.after).map(|_| fates[next])
+            };
+            let mut next = index + 1;
+            // A restore that forgets the next change brings this one back, which must then last as before.
+            while let Some(Fate::Unwritten(_)) = fate_of(next)
+                && let Some(restored) = self.forgotten_at(device, changes[next].t)
+                && self.forgotten_at(device, change.t).is_none()
+            {
+                next = changes.partition_point(|it| it.t <= restored);
+            }
+            let later = fate_of(next);
             fates[index] = match (self.manifest_of(device, path, change), later) {
                 (Some(own), Some(Fate::Written(later))) if later.sequence < own.sequence => {
                     Fate::Written(later)
