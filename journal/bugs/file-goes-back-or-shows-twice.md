@@ -7,6 +7,6 @@
 **Attempt.** The seeds 9101100..9101370 pass now, which proves little, since a seed holds only at its commit. `Round::has_taken_its_name` guards against
 a change to such a copy. With real programs, renames and touches crossed the edits of twelve files, and a third device was read every 10 ms. It showed no older bytes.
 
-**Cause.** Not known.
+**Cause.** Not known. [A late middle version](late-middle-version-brings-an-older-text-back.md) also brought an older text back, and may have been it.
 
 **Tests.** None shows it.

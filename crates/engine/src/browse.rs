@@ -127,7 +127,7 @@ impl Space {
     /// Whether some version of a document has yet to arrive. What that supersedes looks live.
     pub fn lacks_versions(&self, doc: DocId) -> Result<bool> {
         for row in self.version_rows(Table::Version.key(doc)) {
-            if matches!(row?.1, VersionRow { body: None, dropped: false, .. }) {
+            if row?.1.is_missing() {
                 return Ok(true);
             }
         }

@@ -23,6 +23,7 @@ use crate::{
     state::{
         State, Update, bundles,
         catalogue::{VersionRow, file_info},
+        missing,
     },
     tables::{self, Table},
 };
@@ -330,6 +331,12 @@ impl Space {
         for base in change.base.iter().filter(|base| base.id != START) {
             plan.parents.entry(base.doc).or_default().push(base.id);
             plan.generation = plan.generation.max(self.generation(*base)?.saturating_add(1));
+        }
+        if let Target::File { path, .. } | Target::Copy { path, .. } = &change.target
+            && !change.base.is_empty()
+        {
+            // A new version is no ancestor of what this device has seen, and must not be taken for one.
+            plan.generation = plan.generation.max(missing::least_generation(&self.db, doc, path)?);
         }
         Ok(Ok(plan))
     }

@@ -220,6 +220,8 @@ pub enum Table {
     NamedMember = 0x5b,
     /// Document, version: nothing, for one that is kept although a later one is dropped.
     Outlived = 0x5c,
+    /// A number that names a part, then that part's key: the versions that are named and have not arrived.
+    Missing = 0x5d,
     /// Blob: one that a read has found in no store, and the documents that need it.
     Loss = 0x60,
     /// Name of a grant: the hashes of what this admin has put there.
@@ -391,6 +393,16 @@ impl Tx {
         let written = self.batch.range(prefix.0.clone()..prefix.end());
         all.extend(written.map(|(key, value)| (key.clone(), value.clone())));
         all.into_iter().filter_map(|(key, it)| Some(parse(&it?).map(|it| (key, it)))).collect()
+    }
+
+    /// Whether any key starts with `prefix`.
+    pub fn any(&self, prefix: &Key) -> Result<bool> {
+        if self.batch.range(prefix.0.clone()..prefix.end()).any(|(_, value)| value.is_some()) {
+            return Ok(true);
+        }
+        let is_removed =
+            |row: &Result<Row>| matches!(row, Ok((key, _)) if self.batch.contains_key(key));
+        Ok(rows(&self.db, prefix.clone()).find(|row| !is_removed(row)).transpose()?.is_some())
     }
 
     pub fn put(&mut self, key: Key, value: &impl Serialize) {

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Update, drops,
     facts::Origin,
+    missing,
     repacks::{self, Repacks},
     rivals,
 };
@@ -74,6 +75,11 @@ impl VersionRow {
         self.superseded.is_none() && !self.dropped
     }
 
+    /// Whether it has neither arrived nor been dropped.
+    pub(crate) fn is_missing(&self) -> bool {
+        self.body.is_none() && !self.dropped
+    }
+
     pub(crate) fn path(&self) -> Option<&DocPath> {
         Some(&self.body.as_ref()?.node.as_ref()?.path)
     }
@@ -120,9 +126,14 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
         return Ok(());
     }
     let (mut is_crossing, is_late) = (false, row.superseded.is_some());
+    let (path, mut has_moved) = (version.node.as_ref().map(|node| &node.path), false);
     for parent in &parents {
         let parent = VersionRef { doc: version.doc, id: *parent };
         let row = read(update, parent)?;
+        has_moved |= row.path() != path;
+        if row.is_missing() {
+            missing::begin(&mut update.tx, parent);
+        }
         if row.is_live() {
             supersede(update, parent, row, origin, version.node.as_ref())?;
             drops::note_superseded(update, parent)?;
@@ -136,6 +147,12 @@ pub(super) fn insert(update: &mut Update, origin: Origin, version: &Version) -> 
                 supersede(update, parent, row, origin, version.node.as_ref())?;
             }
         }
+    }
+    if let Some(path) = path.filter(|_| has_moved) {
+        missing::note_path(update, version.doc, path)?;
+    }
+    if is_late {
+        missing::end(update, this)?;
     }
     let follows_repack = parents.iter().any(|id| VersionRef { id: *id, ..this }.is_repack());
     if is_crossing || is_late || follows_repack || this.is_repack() {
@@ -297,6 +314,7 @@ pub(super) fn forget(update: &mut Update, version: VersionRef) -> Result<Version
     }
     count_replaced(update, &row, u64::saturating_sub)?;
     update.tx.put(Table::Version.key(version), &VersionRow { dropped: true, ..Default::default() });
+    missing::end(update, version)?;
     note_outlived(update, version.doc, row.body.as_ref().map_or(&[], |body| &body.parents))?;
     Ok(row)
 }
@@ -347,7 +365,7 @@ fn unlist(update: &mut Update, version: VersionRef, row: &VersionRow) {
 }
 
 /// Reports a path and the folders above it, where a file may now clash with a folder.
-fn touch(update: &mut Update, path: &DocPath) {
+pub(super) fn touch(update: &mut Update, path: &DocPath) {
     let mut next = Some(path.clone());
     while let Some(path) = next.take().filter(|path| update.paths.insert(path.clone())) {
         next = path.parent();

@@ -25,6 +25,7 @@ pub mod lease_lengths;
 pub(crate) mod links;
 pub mod local;
 pub(crate) mod member_keys;
+pub(crate) mod missing;
 pub(crate) mod ownerless;
 pub(crate) mod places;
 pub(crate) mod pleas;
@@ -133,6 +134,7 @@ impl State {
     pub fn load(db: &Arc<dyn Db>, space: SpaceId, me: DeviceId) -> Result<Self> {
         let local = tables::get(&**db, &Table::Local.key(()))?;
         let local = local.ok_or_else(|| DiskError("the local database is empty".into()))?;
+        missing::index(db)?;
         let mut authority = Authority::load(&**db, space)?;
         let epochs = Epochs::load(db)?;
         let roster = Roster::load(db)?;

@@ -1,13 +1,21 @@
 //! Turns live versions into a tree, with conflict names that every device computes alike.
 
-use std::{borrow::Cow, cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::{
+    borrow::Cow,
+    cmp::Reverse,
+    collections::BTreeSet,
+    sync::{Arc, LazyLock},
+};
 
 use cranny_format::{
     DocPath, Hash, VersionId,
     limits::{PATH_BYTES_MAX, PATH_PART_BYTES_MAX},
 };
 
-use super::catalogue::{PathRow, version_of};
+use super::{
+    catalogue::{PathRow, version_of},
+    missing,
+};
 use crate::{
     Db, Entry, Result, Row, VersionRef,
     databases::{self, Part, bond_in, database_of, is_paged, logs_of},
@@ -25,6 +33,8 @@ struct Claim {
     path: DocPath,
     version: VersionRef,
     row: PathRow,
+    /// Whether it is a file that a [missing] version may supersede.
+    may_be_old: bool,
 }
 
 /// What one path shows: its winner, if it has one, and then its conflict copies.
@@ -73,7 +83,7 @@ pub(crate) fn entries_from(
     prefix: &Key,
     exact: bool,
 ) -> impl Iterator<Item = Result<Entry>> + use<> {
-    let mut claims = tables::rows_from(db, start, prefix).map(|row| Claim::parse(&row?)).peekable();
+    let mut claims = claims_from(db, start, prefix).peekable();
     let db = db.clone();
     let groups = std::iter::from_fn(move || {
         Some(claims.next()?.and_then(|first| {
@@ -112,7 +122,28 @@ pub(crate) fn partners(
 }
 
 fn claims_at(db: &Arc<dyn Db>, path: &DocPath) -> Result<Vec<Claim>> {
-    tables::rows(db, Table::Path.key(path)).map(|row| Claim::parse(&row?)).collect()
+    let prefix = Table::Path.key(path);
+    claims_from(db, prefix.clone(), &prefix).collect()
+}
+
+fn claims_from(
+    db: &Arc<dyn Db>,
+    start: Key,
+    prefix: &Key,
+) -> impl Iterator<Item = Result<Claim>> + use<> {
+    let (rows, db) = (tables::rows_from(db, start, prefix), db.clone());
+    let is_any_missing = LazyLock::new({
+        let db = db.clone();
+        move || missing::any(&*db)
+    });
+    rows.map(move |row| {
+        let mut claim = Claim::parse(&row?)?;
+        claim.may_be_old = claim.row.file.is_some()
+            && is_any_missing.clone()?
+            && claim.row.generation
+                < missing::least_generation(&db, claim.version.doc, &claim.path)?;
+        Ok(claim)
+    })
 }
 
 /// Those of the claims on a path that are databases, each with a log of its own.
@@ -186,7 +217,7 @@ fn resolve_logs(
 }
 
 /// Settles the claims on one path. A folder beats a file, equal contents with equal logs collapse,
-/// and among files the highest generation keeps the name, unless that `is_taken`.
+/// and among files the highest generation keeps the name, unless that `is_taken` or the file may be old.
 fn resolve(
     db: &dyn Db,
     mut claims: Vec<Claim>,
@@ -200,7 +231,7 @@ fn resolve(
         BTreeSet::from_iter(own.map(|(_, (_, log))| log.hash))
     };
     let mut entries: Vec<Entry> = Vec::with_capacity(1);
-    for Claim { path, version, row: PathRow { file, author, .. } } in claims {
+    for Claim { path, version, row: PathRow { file, author, .. }, may_be_old } in claims {
         let hash = file.map(|file| file.hash);
         let is_twin = |it: &&mut Entry| {
             it.file.map(|file| file.hash) == hash && logs(it.version) == logs(version)
@@ -209,7 +240,8 @@ fn resolve(
             twin.twins.push(version);
             continue;
         }
-        let wins = entries.is_empty() && (file.is_none() || !has_children && !is_taken);
+        let wins =
+            entries.is_empty() && !may_be_old && (file.is_none() || !has_children && !is_taken);
         let (path, conflict_of) =
             if wins { (path, None) } else { (conflict_path(db, &path, version)?, Some(path)) };
         entries.push(Entry { path, version, twins: Vec::new(), file, author, conflict_of });
@@ -253,8 +285,8 @@ pub(crate) fn path_in(key: &[u8]) -> Cow<'_, str> {
 }
 
 impl Claim {
-    fn rank(&self) -> (bool, Reverse<u32>, VersionRef) {
-        (self.row.file.is_some(), Reverse(self.row.generation), self.version)
+    fn rank(&self) -> (bool, bool, Reverse<u32>, VersionRef) {
+        (self.row.file.is_some(), self.may_be_old, Reverse(self.row.generation), self.version)
     }
 
     fn hash(&self) -> Option<Hash> {
@@ -270,6 +302,7 @@ impl Claim {
             path: DocPath::new(&path_in(key))?,
             version: version_of(key),
             row: tables::parse(value)?,
+            may_be_old: false,
         })
     }
 }

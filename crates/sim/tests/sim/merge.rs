@@ -2,10 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use cranny_engine::{Entry, VersionRef};
+use cranny_engine::{Entry, Event, StoreErrorKind::Unreachable, VersionRef};
 use cranny_format::enrolment::Role;
-use cranny_sim::{Cluster, Node, Setup, simulate};
+use cranny_sim::{Action, Cluster, Node, Rule, Setup, Verb, simulate};
 use proptest::{collection::vec, prelude::*, test_runner::RngSeed};
+
+use crate::script::{log_of, named, on, play, sees, setup, team, until};
 
 const DEVICES: usize = 3;
 /// Few enough to clash often. `a` is wanted both as a file and as a folder.
@@ -123,4 +125,91 @@ proptest! {
             model.check(&newcomer).await;
         });
     }
+}
+
+/// Cat has a story's first text and Ben's third, and cannot read Ana's second until the rule is released.
+async fn miss_the_middle(cluster: &Cluster) -> (Rule, [Node; 2]) {
+    let (_, [ana, ben, cat]) = team(cluster, [Role::Writer; 3]).await;
+    ana.write("story", "first").await.unwrap();
+    sees(cluster, &cat, "story").await;
+    let late = on(cluster, Action::Fail(Unreachable), (&cat, Verb::Get), named(log_of(&ana)));
+    let second = ana.write("story", "second").await.unwrap();
+    comes_to_show(cluster, &ben, second).await;
+    comes_to_show(cluster, &cat, ben.write("story", "third").await.unwrap()).await;
+    assert_eq!(cat.entries().len(), 2);
+    (late, [ben, cat])
+}
+
+async fn comes_to_show(cluster: &Cluster, node: &Node, version: VersionRef) {
+    until(cluster, "it arrives", || node.space().revision(version).unwrap().is_some()).await;
+}
+
+#[test]
+fn an_older_text_does_not_take_the_name_while_a_version_between_is_missing() {
+    for is_renamed in [false, true] {
+        play(setup(), async |cluster| {
+            let (late, [ben, cat]) = miss_the_middle(cluster).await;
+            let last = match is_renamed {
+                true => ben.rename("story", "tale").await,
+                false => ben.delete("story").await,
+            };
+            comes_to_show(cluster, &cat, last.unwrap()).await;
+            assert_eq!(cat.entry("story"), None);
+
+            // Its line of edits is shorter, and it gets the name all the same.
+            let new = ben.write("story", "another").await.unwrap();
+            comes_to_show(cluster, &cat, new).await;
+            assert_eq!(cat.entry("story").unwrap().version, new);
+            late.release();
+            until(cluster, "the first text goes", || cat.entries() == ben.entries()).await;
+        });
+    }
+}
+
+#[test]
+fn a_text_that_may_be_old_takes_the_name_if_its_user_saves_it_there() {
+    play(setup(), async |cluster| {
+        let (_, [ben, cat]) = miss_the_middle(cluster).await;
+        for text in ["fourth", "fifth"] {
+            ben.write("story", text).await.unwrap();
+        }
+        // Another gap, further on.
+        let admin = cluster.node(0);
+        admin.sync().await.unwrap();
+        on(cluster, Action::Fail(Unreachable), (&cat, Verb::Get), named(log_of(&admin)));
+        comes_to_show(cluster, &ben, admin.write("story", "sixth").await.unwrap()).await;
+        ben.write("story", "seventh").await.unwrap();
+        comes_to_show(cluster, &cat, ben.delete("story").await.unwrap()).await;
+        let copies = cat.entries();
+        assert!(copies.iter().all(|it| it.conflict_of.is_some()), "{copies:?}");
+
+        let first = copies.last().unwrap();
+        let kept = cat.rename(first.path.as_str(), "story").await.unwrap();
+        assert_eq!(cat.entry("story").unwrap().version, kept);
+    });
+}
+
+#[test]
+fn a_side_of_a_true_conflict_is_told_to_take_the_name_once_nothing_is_missing() {
+    play(setup(), async |cluster| {
+        let (_, [ana, ben, cat]) = team(cluster, [Role::Writer; 3]).await;
+        let first = ana.write("story", "first").await.unwrap();
+        sees(cluster, &cat, "story").await;
+        let late = on(cluster, Action::Fail(Unreachable), (&cat, Verb::Get), named(log_of(&ana)));
+        ana.write("story", "second").await.unwrap();
+        comes_to_show(cluster, &ben, ana.write("story", "third").await.unwrap()).await;
+        ben.write("story", "fourth").await.unwrap();
+        ben.rename("story", "tale").await.unwrap();
+        assert_eq!(cat.entry("story").unwrap().version, first);
+        let side = cat.rename("story", "tale").await.unwrap();
+        ben.sync().await.unwrap();
+        comes_to_show(cluster, &cat, ben.delete("tale").await.unwrap()).await;
+        assert_eq!(cat.entry("tale"), None);
+
+        let mut events = cat.space().subscribe();
+        late.release();
+        let is_told = |event| matches!(event, Event::Accepted { paths, .. } if paths.iter().any(|it| it.as_str() == "tale"));
+        until(cluster, "it is told", || events.try_recv().is_ok_and(is_told)).await;
+        assert_eq!(cat.entry("tale").unwrap().version, side);
+    });
 }
