@@ -9,8 +9,10 @@ The second admin lacked that save 30 s later, and warned that an admin had let i
 With the deadline lifted, the save had still not come after 20 minutes. The second admin revoked the copied one, said `done` and dropped its warning. It had no head of the writer's.
 The writer said that its epoch was abandoned, and that the stores had gone back.
 
-**Cause.** Not traced to a line. The second admin seems to lose the enrolment among the forks of its author's chain.
+**Cause.** The chain names a joiner's papers by their hash, and a copy had overwritten their entry. Only the joiner published that again. Others took it for spread, since
+the keys had changed since its enrolment. But nobody can read the joiner's log without those papers.
 
-**Fix.** None, and none was tried.
+**Fix.** A first try did not count a carrier for its own papers. Two joiners could then carry each other's, with the same result. Now, behind a forked sponsor, papers count as spread only in the
+log of a device from an earlier epoch. Any other device that holds them carries them itself.
 
-**Tests.** None. Only the seed shows it.
+**Tests.** `an_enrolment_that_only_joiners_carried_into_the_next_epoch_is_carried_again`. The admin that misses them must be a new one, since letters bring the papers to the others.

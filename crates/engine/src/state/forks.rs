@@ -228,16 +228,20 @@ impl State {
     /// Whether every other device will come to read a manifest that was published again. They may
     /// never read the log of a device that a clone enrolled.
     pub fn is_spread(&self, row: &ManifestRow) -> bool {
-        let is_known = |carrier: DeviceId| {
-            carrier == self.me
-                || self.forebears(carrier).iter().skip(1).all(|it| self.chains.get(*it).forked == 0)
-                || !self.standing.top.id().eq(&self
-                    .roster
-                    .devices
-                    .get(&carrier)
-                    .map_or(self.standing.top.id(), |it| it.epoch))
-        };
-        self.sound_carrier(row).is_some_and(|(carrier, _)| is_known(carrier))
+        let Some((carrier, _)) = self.sound_carrier(row) else { return false };
+        let is_sound = |sponsor: &DeviceId| self.chains.get(*sponsor).forked == 0;
+        if carrier == self.me || self.forebears(carrier).iter().skip(1).all(is_sound) {
+            return true;
+        }
+        // No log is read without its author's papers, so those count only in the log of an earlier device.
+        self.roster.devices.get(&carrier).is_some_and(|carrier| {
+            let is_within_reach = |fact: &Fact| match fact {
+                Fact::Enrol(papers) | Fact::Papers(papers) => carrier.epoch < papers.epoch,
+                _ => true,
+            };
+            carrier.epoch != self.standing.top.id()
+                && row.signed.unverified().is_ok_and(|it| it.facts.iter().all(is_within_reach))
+        })
     }
 
     /// The manifest that published another again, unless a clone can have overwritten its entry.

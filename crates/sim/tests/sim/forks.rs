@@ -79,6 +79,52 @@ fn an_enrolment_that_only_the_joiner_carried_is_carried_again() {
     });
 }
 
+/// Nobody can read a joiner's log without its papers, and two joiners may carry each other's.
+#[test]
+fn an_enrolment_that_only_joiners_carried_into_the_next_epoch_is_carried_again() {
+    for count in [1, 2] {
+        play(blind_setup(), async |cluster| {
+            let (admin, [deputy, writer, reader]) = team(cluster, [Writer; 3]).await;
+            let (clone, log) = (twins(cluster, &writer).await, log_of(&writer));
+            let mut joiners = Vec::new();
+            deputy.crash();
+            for _ in 0..count {
+                let joiner = cluster.begin_join(&writer, Writer, true).await.unwrap();
+                see_in(cluster, &writer, || joiner.try_space().is_some()).await;
+                joiner.insist(async |space| space.refresh().await).await.unwrap();
+                joiner.write(&joiner.to_string(), "").await.unwrap();
+                joiners.push(joiner);
+            }
+            for node in joiners.iter().chain([&reader]) {
+                node.sync().await.unwrap();
+                node.machine().pause();
+            }
+            admin.machine().pause();
+            overwrite(cluster, [&writer, &clone]).await;
+
+            // The admin names another, and is gone before it has carried or archived anything.
+            let old = epoch(&admin);
+            on(cluster, Action::Fail(Unreachable), (&admin, Verb::Get), named(log));
+            admin.machine().resume();
+            admin.space().set_role(deputy.id(), Admin).unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != old).await;
+            cluster.world().sleep(secs(1)).await;
+            admin.go_away();
+            for joiner in &joiners {
+                joiner.start();
+                cluster.world().sleep(secs(30)).await;
+            }
+            assert!(took(cluster, "a manifest was forwarded"));
+            reader.start();
+            cluster.world().sleep(secs(30)).await;
+            deputy.start();
+            for joiner in &joiners {
+                sees(cluster, &deputy, &joiner.to_string()).await;
+            }
+        });
+    }
+}
+
 #[test]
 fn concurrent_closings_that_hold_different_sides_are_both_read() {
     play(blind_setup(), async |cluster| {
