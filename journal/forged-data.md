@@ -71,7 +71,7 @@ deletion only while the history shows that, or still has the file. Its other use
 
 ## Left open
 
-- An archive's versions carry only the closer's signature. So a stolen admin can put an edit in a colleague's name, which `undo` then leaves. This is by reading. Keeping each
+- An archive's versions carry only the closer's signature. So a stolen admin can put an edit in a colleague's name, which `undo` then leaves, and [now names](bugs/archive-puts-an-edit-in-a-colleagues-name.md). Keeping each
   author's signature would end the rewriting of archives, and needs a format.
 - A reader that obeyed an admin's drop just before its demotion can list fewer old versions than one that withheld it. The files are the same.
 - The [upgrade that races its admin's revocation](format-3.md#left-open) has no proof and no fix.

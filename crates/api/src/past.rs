@@ -121,6 +121,8 @@ pub struct Exposed {
     pub has_all_loans: bool,
     /// Whether it was a lender, to which the whole vault was open.
     pub had_vault_key: bool,
+    /// Whether it could write an archive, with changes in others' names that `changed` may lack.
+    pub was_admin: bool,
     /// The devices that it let in, which count too.
     pub enrolled: Vec<Text>,
     pub since: Option<u64>,
@@ -151,6 +153,8 @@ pub enum Fate {
     BuiltOn,
     /// It is dated before the loss, and was first seen here after it.
     InDoubt,
+    /// It is in another device's name, and only the lost admin's archive tells of it.
+    Unsigned,
     /// The earlier version is no longer kept.
     Permanent,
 }

@@ -5,13 +5,13 @@ mod listing;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cranny_format::{DeviceId, DocId, DocPath};
+use cranny_format::{DeviceId, DocId, DocPath, enrolment::Role};
 
 use crate::{
     Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
     state::{
         catalogue::{VersionRow, file_info, version_of},
-        tree,
+        tree, unsigned,
     },
     superseded,
     tables::{self, Key, Table},
@@ -132,6 +132,20 @@ impl Space {
             }
         }
         Ok(false)
+    }
+
+    /// The versions that this device first read in an admin's archives, at `since` or later by its own clock.
+    pub fn read_from_archives_of(
+        &self,
+        admin: DeviceId,
+        since: u64,
+    ) -> Result<BTreeSet<VersionRef>> {
+        unsigned::read_from(&self.db, admin, since)
+    }
+
+    /// Whether a device has ever been an admin, and so could write an archive.
+    pub fn ever_was_admin(&self, device: DeviceId) -> bool {
+        self.with(|state| state.ever_was(device, Role::Admin))
     }
 
     /// How a version ranks among those that want one name. The least has it.

@@ -194,6 +194,8 @@ pub enum Table {
     /// "way in": nothing, until a move has outlasted the devices that a restore left with no grant.
     /// "late deletion", blob: until when one that got no answer may land.
     /// "sole sign", store: how often any store had gone back when a move left that one with only this admin's count.
+    /// "closer", hash of a closing's manifest: its author. "unsigned", that admin, time, version: the
+    /// versions that pages of its archive brought then.
     /// "called destroyed", store: the other admins that may have said so, and when this device heard it.
     Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash

@@ -17,6 +17,9 @@ pub const LIMITS: &str = "A device states what it fetches before it does. Whoeve
 const MOUNTED: &str = "  It had mounted the space, so any other file could be in its encrypted cache. That stays shut unless \
     somebody used the device, unlocked, before it was cut off.";
 
+const ADMIN: &str = "  As an admin it could also put changes in colleagues' names. Only a device that was in the space by then, and \
+    read them from it directly, names those. So run this on every admin.";
+
 pub fn show(it: &Exposed, out: &mut Printer) {
     let list = out.names_all;
     let mut lines = vec![format!("{} in {}", it.device, it.folder)];
@@ -34,7 +37,10 @@ pub fn show(it: &Exposed, out: &mut Printer) {
         it.enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),
     );
     match it.since {
-        Some(since) => lines.extend(changed(&it.changed, since, list)),
+        Some(since) => {
+            lines.extend(changed(&it.changed, since, list));
+            lines.extend(it.was_admin.then(|| ADMIN.to_owned()));
+        }
         None => {
             lines.push("  Add --since WHEN to see what it changed after it went missing.".into())
         }
@@ -54,6 +60,7 @@ pub fn show(it: &Exposed, out: &mut Printer) {
         "lent": it.lent.as_ref().filter(|_| it.has_all_loans).map(|all| Vec::from_iter(all.iter().map(loan))),
         "lent_at_least": Vec::from_iter(it.lent.iter().flatten().map(loan)),
         "had_vault_key": it.had_vault_key,
+        "was_admin": it.was_admin,
         "limits": LIMITS,
         "enrolled": super::shown(&it.enrolled),
         "changed": Vec::from_iter(changes),
@@ -73,9 +80,10 @@ pub fn change(one: &Change) -> String {
     format!("{}  {what} ({})", words::moment(one.claimed_at), fate_words(one.fate).1)
 }
 
-/// Every edit, and then the deletions in brief.
+/// Every edit, then the deletions in brief, and then all that is in others' names.
 fn changed(all: &[Change], since: u64, list: bool) -> Vec<String> {
-    let (kept, deleted): (Vec<_>, Vec<_>) = all.iter().partition(|one| one.after.is_some());
+    let (unsigned, all): (Vec<_>, Vec<_>) = all.iter().partition(|one| one.fate == Fate::Unsigned);
+    let (kept, deleted): (Vec<&Change>, Vec<_>) = all.iter().partition(|one| one.after.is_some());
     let shown = deleted.len().min(if list { usize::MAX } else { NAMED_MAX });
     let mut lines = vec![format!(
         "  It changed {} since {}: {} edited, added or moved, and {} deleted.",
@@ -87,6 +95,10 @@ fn changed(all: &[Change], since: u64, list: bool) -> Vec<String> {
     lines.extend(kept.iter().chain(&deleted[..shown]).map(|one| format!("    {}", change(one))));
     let more = deleted.len() - shown;
     lines.extend((more > 0).then(|| format!("    ...and {more} more deleted. --list names them.")));
+    if !unsigned.is_empty() {
+        lines.push(format!("  It may also have changed {}:", words::count(unsigned.len(), "file")));
+        lines.extend(unsigned.iter().map(|one| format!("    {}", change(one))));
+    }
     lines
 }
 
@@ -152,6 +164,10 @@ fn fate_words(fate: Fate) -> (&'static str, &'static str) {
         Fate::Undone => ("undone", "undone"),
         Fate::BuiltOn => ("built-on", "someone has changed it since; look at its history"),
         Fate::InDoubt => ("in-doubt", "dated before the loss, but first seen here after it"),
+        Fate::Unsigned => (
+            "unsigned",
+            "in a colleague's name, but only by the lost admin's word; ask, or look at its history",
+        ),
         Fate::Permanent => ("permanent", "the earlier version is no longer kept"),
     }
 }

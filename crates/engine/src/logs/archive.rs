@@ -67,7 +67,7 @@ impl Space {
                 true => Err(Error::Missing),
                 false => tokio::select! {
                     biased;
-                    read = self.read_pages(&closing) => read,
+                    read = self.read_pages(hash, &closing) => read,
                     () = self.until_rewritten(hash, &closing) => Err(Error::Missing),
                 },
             };
@@ -156,7 +156,7 @@ impl Space {
     }
 
     /// Reads the pages that are new or in doubt. One that shows up a fork puts others in doubt.
-    async fn read_pages(&self, closing: &Closing) -> Result<Comparison> {
+    async fn read_pages(&self, hash: Hash, closing: &Closing) -> Result<Comparison> {
         let forks = || self.with(|state| state.chains.forks());
         let mut first = None;
         loop {
@@ -172,23 +172,23 @@ impl Space {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while let Some((layer, pages)) = layers.next().await {
                 if pages.is_err() {
-                    self.apply_pages(&mut batch)?;
+                    self.apply_pages(hash, &mut batch)?;
                 }
                 for page in pages? {
                     self.reach.rare("caught up from an archive page");
                     let records: Vec<Record> = decode(&page)
-                        .or_else(|it| self.apply_pages(&mut batch).and(Err(it.into())))?;
+                        .or_else(|it| self.apply_pages(hash, &mut batch).and(Err(it.into())))?;
                     records.iter().for_each(|record| comparison.observe(record));
                     batch.push(records);
                     bytes += page.len();
                     if bytes >= PAGE_BYTES || batch.len() == PAGES_AT_ONCE || latest.contains(layer)
                     {
-                        self.apply_pages(&mut batch)?;
+                        self.apply_pages(hash, &mut batch)?;
                         bytes = 0;
                     }
                 }
             }
-            self.apply_pages(&mut batch)?;
+            self.apply_pages(hash, &mut batch)?;
             // Only the first pass began from this device's own heads.
             let comparison = first.take().unwrap_or(comparison);
             if forks() == forks_before {
@@ -199,9 +199,10 @@ impl Space {
     }
 
     /// Applies pages in one transaction, and takes them off the list.
-    fn apply_pages(&self, pages: &mut Vec<Vec<Record>>) -> Result<()> {
+    fn apply_pages(&self, closing: Hash, pages: &mut Vec<Vec<Record>>) -> Result<()> {
         self.update(|state, update| {
-            pages.drain(..).flatten().try_for_each(|record| state.apply_record(update, &record))
+            pages.drain(..).flatten().try_for_each(|record| state.apply_record(update, &record))?;
+            state.note_unsigned(update, closing)
         })
     }
 

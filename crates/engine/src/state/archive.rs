@@ -159,6 +159,11 @@ impl State {
         self.standing.open.contains(&epoch) && !self.archive.unread.values().any(closes)
     }
 
+    /// Whether this device has yet to read what came before its entry.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.me == self.standing.top.settings.kit.0.id() || !self.local.floor.is_empty()
+    }
+
     /// Applies one archived manifest.
     pub fn apply_record(&mut self, update: &mut Update, record: &Record) -> Result<()> {
         let Record { author, head, time, seen_at, .. } = *record;
@@ -186,9 +191,8 @@ impl State {
         let mut vouched = vouched.filter(|fact| !fact.is_membership() && fact.is_valid());
         // Only a newcomer takes the archive's word for when a device was enrolled. A stolen admin
         // could backdate its accomplice, and so have it spared by a revocation.
-        let is_kit = self.me == self.standing.top.settings.kit.0.id();
-        let is_newcomer = is_kit || !self.local.floor.is_empty();
-        let recent = if is_newcomer { origin } else { Origin { seen_at: update.wall, ..origin } };
+        let recent =
+            if self.is_newcomer() { origin } else { Origin { seen_at: update.wall, ..origin } };
         self.note_stray_uploads(update, &record.facts)?;
         let known = self.extent(update);
         if let Some(Manifest { facts, epoch, .. }) = &proven {

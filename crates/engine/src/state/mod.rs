@@ -44,6 +44,7 @@ pub(crate) mod store_terms;
 mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
+pub(crate) mod unsigned;
 pub(crate) mod uploads;
 pub(crate) mod vaults;
 mod wardens;

@@ -67,8 +67,8 @@ impl Rewrite {
     }
 
     /// Takes out the logs that would return alone to a database that has other rows by now, or has
-    /// gone, and gives their paths. [`Self::with_logs`] would bring their main files back too.
-    pub(crate) fn spare_databases(space: &Space, all: &mut Vec<Self>) -> Result<Vec<DocPath>> {
+    /// gone. [`Self::with_logs`] would bring their main files back too.
+    pub(crate) fn spare_databases(space: &Space, all: &mut Vec<Self>) -> Result<()> {
         let paths: HashSet<_> = all.iter().map(|one| &one.path).collect();
         let alone = Vec::from_iter(all.iter().filter(|one| !paths.contains(&one.knot())));
         let kept = kept_beside(space, alone.iter().flat_map(|one| &one.like))?;
@@ -88,7 +88,7 @@ impl Rewrite {
             spared.extend((!is_as_then).then(|| one.path.clone()));
         }
         all.retain(|one| !spared.contains(&one.path));
-        Ok(spared)
+        Ok(())
     }
 
     fn replacing(space: &Space, path: DocPath, like: Option<Revision>) -> Result<Self> {

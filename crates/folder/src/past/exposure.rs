@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Revision, Space};
+use cranny_engine::{Revision, Space, VersionRef};
 use cranny_format::{DeviceId, DocPath, manifest::Vector};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,8 @@ pub enum Fate {
     Permanent,
     /// It stands, and may be honest work from before the loss that this device saw late.
     InDoubt,
+    /// It is in another device's name, and only the lost admin's archive tells of it. That may be true.
+    Unsigned,
 }
 
 impl Folder {
@@ -129,7 +131,7 @@ impl Folder {
             exposure
                 .changed
                 .into_iter()
-                .filter(|one| matches!(one.fate, Fate::BuiltOn | Fate::InDoubt)),
+                .filter(|one| matches!(one.fate, Fate::BuiltOn | Fate::InDoubt | Fate::Unsigned)),
         );
         self.rewrite_by_rank(rewrites, done).await
     }
@@ -158,16 +160,21 @@ impl Suspects {
         let doubts = doubts.transpose()?;
         let is_suspect =
             |one: &Revision| may_be_suspect(one) && !doubts.iter().any(|it| it.cover(one));
-        let mut followed = BTreeSet::new();
+        let (mut followed, mut archived) = (BTreeSet::new(), BTreeSet::new());
         for device in enrolled.iter().chain([&self.device]) {
             followed.extend(space.held_by(*device)?);
+            archived.extend(space.read_from_archives_of(*device, since_here)?);
         }
+        let is_unsigned = |one: &Revision| {
+            let is_late = one.time >= self.since || !self.trust_its_clock;
+            archived.contains(&one.version) && is_late && !is_theirs(one)
+        };
         let places = match followed.contains(&None) {
             true => Selection::all(),
             false => Selection::only(followed.iter().flatten().cloned()),
         };
         let mut exposure = Exposure { followed: places.roots(), ..Exposure::default() };
-        let (mut rewrites, mut failure) = (Vec::new(), None);
+        let (mut runs, mut rewrites, mut failure) = (Vec::new(), Vec::new(), None);
         // A device that it let in and that is still there can read on.
         let horizon = furthest(space, enrolled.iter().copied().chain([self.device]))?;
         let could_read = |author: DeviceId, sequence: u64| {
@@ -197,19 +204,32 @@ impl Suspects {
             }
             match review(space, history, is_suspect, may_be_suspect) {
                 Ok((changed, undo)) => {
-                    exposure.changed.extend(changed);
+                    runs.extend(changed);
                     rewrites.extend(undo);
                 }
                 Err(error) => failure = Some(error),
             }
+            if history.iter().any(is_unsigned) {
+                match review(space, history, is_unsigned, is_unsigned) {
+                    Ok((changed, _)) => {
+                        let standing =
+                            changed.into_iter().filter(|(_, it)| it.fate != Fate::Undone);
+                        let named = standing.map(|(_, it)| Tampered { fate: Fate::Unsigned, ..it });
+                        exposure.changed.extend(named);
+                    }
+                    Err(error) => failure = Some(error),
+                }
+            }
         })?;
         failure.map_or(Ok(()), Err)?;
-        let mut spared = spare_successors(space, &mut rewrites, is_theirs)?;
-        spared.extend(Rewrite::spare_databases(space, &mut rewrites)?);
-        for one in exposure.changed.iter_mut().filter(|one| one.fate == Fate::Standing) {
-            if one.before.as_ref().is_some_and(|path| spared.contains(path)) {
+        spare_successors(space, &mut rewrites, is_theirs)?;
+        Rewrite::spare_databases(space, &mut rewrites)?;
+        let leaving = bases(&rewrites);
+        for (last, mut one) in runs {
+            if one.fate == Fate::Standing && !leaving.contains(&last) {
                 one.fate = Fate::BuiltOn;
             }
+            exposure.changed.push(one);
         }
         exposure.enrolled = enrolled.into_iter().collect();
         exposure.could_hold.sort();
@@ -221,17 +241,19 @@ impl Suspects {
     }
 }
 
-/// Takes out the rewrites whose paths someone else has given to another file, and gives those paths.
+fn bases(all: &[Rewrite]) -> BTreeSet<VersionRef> {
+    all.iter().flat_map(|one| one.base.iter().copied()).collect()
+}
+
+/// Takes out the rewrites that bring a file back to a path which someone else has since given to another.
 fn spare_successors(
     space: &Space,
     all: &mut Vec<Rewrite>,
     is_theirs: impl Fn(&Revision) -> bool,
-) -> Result<Vec<DocPath>> {
-    let mut spared = Vec::new();
+) -> Result<()> {
     // A file that is not moved back stays in the way of the next.
     loop {
-        let leaving = BTreeSet::from_iter(all.iter().flat_map(|one| one.base.iter().copied()));
-        let mut taken = BTreeSet::new();
+        let (leaving, mut taken) = (bases(all), BTreeSet::new());
         for one in all.iter() {
             let Some((like, entry)) = one.like.as_ref().zip(space.entry(&one.path)?) else {
                 continue;
@@ -245,16 +267,22 @@ fn spare_successors(
                 // A rival that was there all along is no successor, and nor is the lost device's file.
                 let is_successor = there.iter().all(|it| it.seen_at >= left.seen_at)
                     && !there.iter().all(&is_theirs);
-                taken.extend(is_successor.then(|| one.path.clone()));
+                taken.extend(is_successor.then(|| (one.path.clone(), *base)));
             }
         }
         if taken.is_empty() {
-            return Ok(spared);
+            return Ok(());
         }
-        // A database's logs stay with it.
-        spared.extend(
-            all.extract_if(.., |one| taken.contains(&one.knot()) || taken.contains(&one.path))
-                .map(|one| one.path),
-        );
+        // A database's logs stay with it, and with all its sides.
+        let mut whole = BTreeSet::from_iter(taken.iter().map(|(path, _)| path.clone()));
+        let logs = all.iter().filter(|one| one.knot() != one.path);
+        whole = &whole & &logs.flat_map(|one| [one.knot(), one.path.clone()]).collect();
+        // A change that ended a conflict has a rewrite for each side, and only the first has its base.
+        let mut change = None;
+        all.retain(|one| {
+            change = one.base.first().copied().or(change);
+            let is_taken = change.is_some_and(|it| taken.contains(&(one.path.clone(), it)));
+            !(is_taken || whole.contains(&one.knot()) || whole.contains(&one.path))
+        });
     }
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Revision, Space};
+use cranny_engine::{Revision, Space, VersionRef};
 use cranny_format::{DocPath, VersionId};
 
 use super::{
@@ -14,6 +14,9 @@ use super::{
 };
 use crate::Result;
 
+/// A change, with the version that ends it.
+pub(super) type Run = (VersionRef, Tampered);
+
 /// Describes each run of suspect versions, and says how to undo those that stand. What only
 /// `may_be_suspect` is named if it stands, or will after that.
 pub(super) fn review(
@@ -21,7 +24,7 @@ pub(super) fn review(
     history: &[Revision],
     is_suspect: impl Fn(&Revision) -> bool,
     may_be_suspect: impl Fn(&Revision) -> bool,
-) -> Result<(Vec<Tampered>, Vec<Rewrite>)> {
+) -> Result<(Vec<Run>, Vec<Rewrite>)> {
     let opened = without_circles(history, |it| is_suspect(it) || may_be_suspect(it));
     let history = opened.as_deref().unwrap_or(history);
     let (sure, doubted) = (tainted(history, is_suspect), tainted(history, may_be_suspect));
@@ -37,7 +40,7 @@ pub(super) fn review(
         if let Some(path) = parted_at(space, history, last)? {
             (tampered.after, tampered.fate) = (Some(path), Fate::BuiltOn);
         }
-        changed.push(tampered);
+        changed.push((last.version, tampered));
         rewrites.extend(undo);
     }
     let returns = |one: &Revision| rewrites.iter().any(|it| it.like.as_ref() == Some(one));
@@ -45,7 +48,9 @@ pub(super) fn review(
         if last.live || returns(last) {
             let (tampered, _) = judge(history, last, &is_doubted);
             let stands = tampered.fate != Fate::Undone;
-            changed.extend(stands.then_some(Tampered { fate: Fate::InDoubt, ..tampered }));
+            changed.extend(
+                stands.then_some((last.version, Tampered { fate: Fate::InDoubt, ..tampered })),
+            );
         }
     }
     Ok((changed, rewrites))

@@ -73,9 +73,11 @@ const loanWords = ({ path, at, is_fetched }) =>
   `${path}, ${moment(at)} (${is_fetched ? "fetched" : "perhaps fetched"})`;
 
 /** @type {(device: string, it: past.Exposed, reload: () => unknown) => import("../lib/dom.js").Child} */
-const changed = (device, { folder, since, changed }, reload) => {
+const changed = (device, { folder, since, changed, was_admin }, reload) => {
   if (since === null) return null;
   const [hasStanding, hasDoubts] = ["Standing", "InDoubt"].map((fate) => changed.some((it) => it.fate === fate));
+  const unsigned = changed.filter((it) => it.fate === "Unsigned");
+  const own = changed.filter((it) => it.fate !== "Unsigned");
   const distrust = tick([
     "Also those that are dated before the loss, since a thief can set its clock back ",
     h("code", {}, "--distrust-its-clock"),
@@ -87,8 +89,16 @@ const changed = (device, { folder, since, changed }, reload) => {
     }).then(reload);
   };
   return [
-    p(`It changed ${count(changed.length, "file")} since ${moment(since)}.`),
-    bullets(changed.map(changeWords)),
+    p(`It changed ${count(own.length, "file")} since ${moment(since)}.`),
+    bullets(own.map(changeWords)),
+    unsigned.length > 0 && [
+      p(`It may also have changed ${count(unsigned.length, "file")}.`),
+      bullets(unsigned.map(changeWords)),
+    ],
+    was_admin &&
+      aside(
+        "As an admin it could also put changes in colleagues' names. Only a device that was in the space by then, and read them from it directly, names those. So look on every admin.",
+      ),
     hasDoubts && distrust.element,
     (hasStanding || hasDoubts) && actions(button("Take these back…", undo, { class: "danger" })),
   ];

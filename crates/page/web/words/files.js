@@ -13,6 +13,7 @@ const FATES = {
   Undone: "taken back",
   BuiltOn: "someone has changed it since; look at its history",
   InDoubt: "dated before the loss, but first seen here after it",
+  Unsigned: "in a colleague's name, but only by the lost admin's word; ask, or look at its history",
   Permanent: "the earlier version is no longer kept",
 };
 

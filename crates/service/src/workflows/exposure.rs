@@ -48,6 +48,7 @@ pub async fn run(args: Exposure, cx: &Context) -> Result<()> {
             lent: loans.map(|all| all.into_iter().map(loan).collect()),
             has_all_loans,
             had_vault_key,
+            was_admin: session.space.ever_was_admin(device.id),
             enrolled: exposure.enrolled.iter().map(|id| describe::name_in(&roster, *id)).collect(),
             since: args.since.map(|since| since.seconds(cx.now())),
             changed: exposure.changed.iter().map(change).collect(),
@@ -71,6 +72,7 @@ pub fn change(one: &Tampered) -> Change {
             Fate::Undone => past::Fate::Undone,
             Fate::BuiltOn => past::Fate::BuiltOn,
             Fate::InDoubt => past::Fate::InDoubt,
+            Fate::Unsigned => past::Fate::Unsigned,
             Fate::Permanent => past::Fate::Permanent,
         },
     }

@@ -460,8 +460,7 @@ fn undo_takes_back_an_edit_whose_name_a_colleagues_file_has_taken() {
 }
 
 #[test]
-#[should_panic(expected = "undo leaves")]
-fn limit_undo_leaves_an_edit_beside_a_deleted_side_whose_name_a_colleagues_file_has_taken() {
+fn undo_takes_back_an_edit_beside_a_deleted_side_whose_name_a_colleagues_file_has_taken() {
     let setup = Setup { history: secs(86_400), ..setup() };
     play(setup, async |cluster| undo_beside_a_successor(cluster, true).await);
 }

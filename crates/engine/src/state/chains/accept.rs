@@ -14,7 +14,7 @@ use super::{ManifestId, ManifestRow, Verified};
 use crate::{
     Result,
     logs::Seat,
-    state::{State, Update, archive::keep_proof, facts::Origin},
+    state::{State, Update, archive::keep_proof, facts::Origin, unsigned},
     tables::Table,
 };
 
@@ -351,6 +351,7 @@ impl State {
         let reaches = closing.below == manifest.epoch
             || self.epochs.ancestors(manifest.epoch).contains(&closing.below);
         if verified && reaches {
+            unsigned::note_closer(update, signed.hash(), manifest.author);
             self.archive.note(update, signed.hash(), closing)?;
         }
         Ok(())

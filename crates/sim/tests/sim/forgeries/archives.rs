@@ -1,7 +1,7 @@
 //! What a stolen admin keeps out of the archive is put back.
 
 use cranny_engine::{Stage, VersionRef};
-use cranny_folder::Suspects;
+use cranny_folder::{Fate, Suspects};
 use cranny_format::{
     DocId, Name, VersionId,
     checkpoint::{Closing, Head},
@@ -349,10 +349,9 @@ fn exposure_names_an_edit_that_a_thiefs_archive_says_was_seen_before_the_theft()
     });
 }
 
-/// A known issue: an archive's versions carry only the closer's signature.
+/// An archive's versions carry only the closer's signature.
 #[test]
-#[should_panic(expected = "the edit is not named")]
-fn limit_exposure_misses_an_edit_that_a_thiefs_archive_puts_in_a_colleagues_name() {
+fn exposure_names_an_edit_that_a_thiefs_archive_puts_in_a_colleagues_name() {
     theft(async |cluster| {
         let (admin, [stolen, colleague]) = team(cluster, [Admin, Writer]).await;
         stolen.write("note", "").await.unwrap();
@@ -371,7 +370,29 @@ fn limit_exposure_misses_an_edit_that_a_thiefs_archive_puts_in_a_colleagues_name
         assert_eq!(admin.entry("plan"), None);
         revoke_hider(&admin, &stolen).await;
         let suspects = Suspects { device: stolen.id(), since, trust_its_clock: false };
-        let changed = suspects.assess(&admin.space()).unwrap().0.changed;
-        assert!(changed.iter().any(|it| it.after.is_none()), "the edit is not named");
+        let (exposure, rewrites) = suspects.assess(&admin.space()).unwrap();
+        let named = exposure.changed.iter().map(|it| (it.before.clone(), &it.after, it.fate));
+        let forged = (Some("plan".parse().unwrap()), &None, Fate::Unsigned);
+        assert_eq!(Vec::from_iter(named), [forged], "the edit is not named");
+        assert!(rewrites.is_empty(), "it may be the colleague's");
+    });
+}
+
+#[test]
+fn exposure_names_no_edit_that_an_admins_archive_brought_before_its_loss() {
+    play(setup(), async |cluster| {
+        let (admin, [lost, colleague]) = team(cluster, [Admin, Writer]).await;
+        admin.crash();
+        let before = cluster.world().wall();
+        colleague.write("plan", "a source").await.unwrap();
+        revoke(&lost, &colleague).await;
+        admin.start();
+        sees(cluster, &admin, "plan").await;
+        cluster.world().sleep(secs(2)).await;
+        let named = |since| {
+            let suspects = Suspects { device: lost.id(), since, trust_its_clock: false };
+            suspects.assess(&admin.space()).unwrap().0.changed.len()
+        };
+        assert_eq!([before, cluster.world().wall()].map(named), [1, 0]);
     });
 }
