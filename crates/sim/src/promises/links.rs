@@ -143,27 +143,41 @@ async fn is_settled(cluster: &Cluster, witness: &Node, shared: &Sharing, link: &
     match witness.space().links().into_iter().find(|info| info.id == id).map(|it| it.stage) {
         Some(LinkStage::Ended) => true,
         Some(LinkStage::Ending) | None => false,
-        Some(LinkStage::Open) => match (due(witness, id, shared), cluster.open_link(link).await) {
-            (Some(files), Ok(bytes)) => files.iter().any(|file| **file == bytes),
-            // Only a thief wrote what it is to show.
-            (Some(files), Err(_)) => files.is_empty(),
-            (None, opened) => opened.is_err(),
-        },
+        Some(LinkStage::Open) => {
+            let (due, opened) = (due(witness, id, shared), cluster.open_link(link).await);
+            // With none due, only a thief wrote what it is to show.
+            due.is_empty() && opened.is_err()
+                || due.iter().any(|it| it.as_deref() == opened.as_ref().ok())
+        }
     }
 }
 
-/// The contents of which a link must come to show one, or `None` if it must show nothing.
-fn due(witness: &Node, id: LinkId, shared: &Sharing) -> Option<Vec<Arc<Vec<u8>>>> {
+/// The contents of which a link must come to show one. `None` stands for showing nothing.
+fn due(witness: &Node, id: LinkId, shared: &Sharing) -> Vec<Option<Arc<Vec<u8>>>> {
     let versions = match &shared.followed {
         Some(path) => {
             let entry = witness.entry(path.as_str());
-            vec![entry.filter(|it| it.file.is_some() && it.conflict_of.is_none())?.version]
+            let file = entry.filter(|it| it.file.is_some() && it.conflict_of.is_none());
+            vec![file.map(|it| it.version)]
         }
         None => {
-            let history = witness.space().history(shared.version.doc).unwrap_or_default();
-            history.iter().find(|it| it.live && it.file.is_some())?;
-            last_shared(&witness.history(), id, shared)
+            let mut files = witness.space().history(shared.version.doc).unwrap_or_default();
+            files.retain(|it| it.live && it.file.is_some());
+            let history = witness.history();
+            // The other side of a conflict does not keep a link open.
+            let lives_on = |version: &VersionRef| {
+                let is_another_side = |it: VersionRef| {
+                    history.writes.contains_key(&it)
+                        && history.writes.contains_key(version)
+                        && it != *version
+                        && !history.descendants(*version).contains(&it)
+                };
+                !files.iter().all(|it| is_another_side(it.version))
+            };
+            let last = last_shared(&history, id, shared).into_iter();
+            last.map(|it| Some(it).filter(lives_on)).collect()
         }
     };
-    Some(versions.into_iter().filter_map(|version| witness.bytes_of(version)).collect())
+    let bytes = |it: Option<VersionRef>| it.map_or(Some(None), |it| witness.bytes_of(it).map(Some));
+    versions.into_iter().filter_map(bytes).collect()
 }

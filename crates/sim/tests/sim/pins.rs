@@ -62,6 +62,23 @@ fn an_edit_of_an_earlier_version_does_not_reopen_a_link_whose_file_is_deleted() 
 }
 
 #[test]
+fn a_link_whose_side_is_deleted_stays_shut_while_the_other_side_lives() {
+    play(setup(), async |cluster| {
+        let (admin, []) = team(cluster, []).await;
+        admin.write(PATH, "first").await.unwrap();
+        let first = admin.entry(PATH).unwrap();
+        for text in ["second", "third"] {
+            admin.write(PATH, text).await.unwrap();
+        }
+        edit(&admin, &first, "the other side").await;
+        let link = admin.share(PATH).await.unwrap();
+        admin.delete(PATH).await.unwrap();
+        assert_eq!(admin.read(PATH).await.unwrap(), b"the other side");
+        assert_eq!(shown(cluster, &link).await, None);
+    });
+}
+
+#[test]
 fn the_later_share_counts_although_it_is_of_another_side_and_by_another_keeper() {
     play(setup(), async |cluster| {
         let (admin, [sharer]) = team(cluster, [Writer]).await;
