@@ -29,7 +29,8 @@ pub(crate) struct Misgivings {
     recovery: Option<KitsGrant>,
 }
 
-/// The first grant that a recovery gave the kit. One that it had not heard of has used the same name.
+/// The kit's own grant of the epoch that let a device in. A recovery that it had not heard of has used
+/// the same name.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct KitsGrant {
     name: Name,

@@ -185,7 +185,6 @@ impl Space {
         let homes = reach.existing(&top.stratum.homes).into_iter();
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
-        let grants = as_kit.with(|it| it.authority.roster().rotations().get(&it.me).copied());
         let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease);
         let anchor = as_kit.with_room(pickup).await?;
 
@@ -193,6 +192,9 @@ impl Space {
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
         // An admin that an earlier recovery let in on another side is known only after the reset.
         let knew_everyone = as_kit.with(|it| it.knows_everyone() && !it.authority.is_forked);
+        as_kit.with_room(|| as_kit.advance_until_in(&root, |_| true)).await?;
+        // Any lower number is one that the kit has heard of, such as that of a try which failed.
+        let number = as_kit.with(|it| it.authority.roster().rotations().get(&it.me).copied());
         as_kit.with_room(|| as_kit.let_in(&root)).await?;
         // The chain may have grown meanwhile.
         let knew_everyone = knew_everyone && as_kit.with(State::knows_everyone);
@@ -219,8 +221,8 @@ impl Space {
             }
             Ok(())
         })?;
-        if !out.is_empty() {
-            as_kit.remember_kits_grant(grants.unwrap_or(0) + 1, out)?;
+        if let Some(number) = number.filter(|_| !out.is_empty()) {
+            as_kit.remember_kits_grant(number, out)?;
         }
         // The new admin heeds what cards have left for the kit.
         let _ = as_kit.hear_pleas().await;
@@ -233,9 +235,13 @@ impl Space {
 
     /// Decides and publishes records until one chain stands, with the new admin in it.
     async fn let_in(&self, entrant: &Enrolment) -> Result<()> {
+        self.advance_until_in(entrant, |it| it.is_committed() && !it.authority.is_forked).await
+    }
+
+    /// The same, until the new admin is in and a condition holds.
+    async fn advance_until_in(&self, entrant: &Enrolment, holds: fn(&State) -> bool) -> Result<()> {
         let is_in = |state: &State| state.authority.roster().is_in(entrant.identity.id());
-        while !self.with(|state| is_in(state) && state.is_committed() && !state.authority.is_forked)
-        {
+        while !self.with(|state| is_in(state) && holds(state)) {
             let progress = |state: &State| (state.authority.place(), state.is_committed());
             let before = self.with(progress);
             self.advance_chain(Some(entrant)).await?;

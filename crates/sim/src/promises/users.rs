@@ -169,14 +169,14 @@ impl Cluster {
             let earlier = Warning::Obstacle(Obstacle::EarlierRecovery);
             let mut spaces = self.nodes().into_iter().filter_map(|node| node.try_space());
             let hears_every_home = spaces.any(|it| it.status().warnings.contains(&earlier));
-            let destroyed = self.stores_that_the_kit_must_ask_about();
+            let destroyed = self.stores_that_the_kit_must_ask_about(hears_every_home);
             self.recover_with(Recovery { hears_every_home, destroyed, ..Recovery::default() });
         }
     }
 
     /// Those that are gone for good, if only some of the others have the marker of the newest epoch that
-    /// has any. With two sound homes the kit must need no answer.
-    fn stores_that_the_kit_must_ask_about(&self) -> Vec<String> {
+    /// has any, or if it is to hear every home. Otherwise, with two sound homes, the kit must need no answer.
+    fn stores_that_the_kit_must_ask_about(&self, hears_every_home: bool) -> Vec<String> {
         let (gone, left): (Vec<_>, Vec<_>) =
             self.world().stores().into_iter().partition(|store| store.is_destroyed());
         let sources = self.history().sources();
@@ -186,7 +186,10 @@ impl Cluster {
             let mut homes = left.iter().filter(|store| newest.homes.contains(&store.spec().id));
             homes.any(|home| home.peek(newest.marker()).is_none())
         });
-        gone.iter().filter(|_| is_in_doubt).map(|store| store.spec().url).collect()
+        gone.iter()
+            .filter(|_| is_in_doubt || hears_every_home)
+            .map(|store| store.spec().url)
+            .collect()
     }
 
     /// Puts right what a stolen admin has said of the stores, and cancels the credentials that it made

@@ -503,6 +503,31 @@ fn a_second_recovery_that_missed_the_first_says_no_done_until_the_kit_has_joined
 }
 
 #[test]
+fn the_grant_of_a_try_that_failed_is_no_sign_of_an_earlier_recovery() {
+    play(setup(), async |cluster| {
+        let (founder, []) = team(cluster, []).await;
+        founder.go_away();
+        let kit = DeviceKeys::new(cluster.kit().secret);
+        let is_first = named([kit.pair(&kit.identity()).grant(kit.id(), kit.id(), 1)]);
+        let puts =
+            cluster.world().rule(Action::HoldReply, move |it| it.verb == Verb::Put && is_first(it));
+        let failed = cluster.recover();
+        caught(cluster, &puts, 3).await;
+        cluster.world().sleep(secs(1)).await;
+        failed.go_away();
+        puts.release();
+        cluster.world().sleep(2 * STALENESS).await;
+
+        let outage = cluster.world().rule(Action::Fail(Unreachable), |it| it.store == 0);
+        let heir = cluster.recover();
+        heir.opened().await.unwrap();
+        outage.release();
+        cluster.world().sleep(secs(300)).await;
+        heir.write("plan", "").await.unwrap();
+    });
+}
+
+#[test]
 fn an_admin_that_wakes_in_an_emptied_epoch_says_no_done_while_its_request_lies_there() {
     play(setup(), async |cluster| {
         let (admin, [laptop, sleeper]) = team(cluster, [Writer, Admin]).await;
