@@ -2,6 +2,7 @@
 
 A model traced the failures of Progress and Delivery in a sweep of new seeds at `1110c933`. Each was replayed at `cf04aa18` too. A change to the engine
 redraws the timings, so a seed that passes there does not show a regression. The probes below were temporary, and no checker was changed: all these seeds still fail.
+Several were [traced further and fixed](seeds-at-eeab0ac9.md) later.
 
 ## A removed store that is wiped or damaged
 

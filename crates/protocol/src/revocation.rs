@@ -381,7 +381,7 @@ impl fmt::Display for Blocker {
             Self::CutOff => "the device's keys to be gone from the stores",
             Self::AdminsWord => "an admin's device to confirm the cut-off, which may hold already",
             Self::Statement => "the stores to take the request, so no admin knows of it yet",
-            Self::Authority => "an admin to run `cranny revoke` too, because this device is no admin any more",
+            Self::Authority => "an admin to run `cranny revoke` too, because this device is no admin any more. If one has, `cranny devices` names those that it spared: have them revoked, or run `cranny devices --checked` if they belong",
             Self::Fork => "an admin's device to sync, because two admins changed the keys without knowing of each other; if the two have revoked each other, for a third admin's `cranny revoke` or the recovery kit",
             Self::NoAdmin => "the recovery kit, because no admin's device is left",
             Self::Rotation => "an admin's device to change the keys",

@@ -249,6 +249,10 @@ impl Space {
                         keepers = space.keepers().await?;
                         let is_purged = space.purge_earlier_from(&keepers).await?;
                         has_farewells = space.bid_farewell(&last.ticket).await;
+                        if !has_farewells {
+                            // A home may have gone out since the look. With no farewells, no later try could finish.
+                            space.reach_homes_of(&last.ticket).await?;
+                        }
                         Ok::<_, Error>(is_purged)
                     };
                     let purged = purged.await;

@@ -192,14 +192,15 @@ impl State {
         weighed.collect()
     }
 
-    /// Whether this device asked as an admin for more to go with another person's device than has gone, and
-    /// is no admin any more.
-    pub(super) fn has_lost_reach(&self, lost: DeviceId) -> bool {
+    /// The devices that this one asked to revoke as an admin, by naming another person's, and that are
+    /// still in although it is no admin any more.
+    pub(super) fn beyond_reach(&self, lost: DeviceId) -> BTreeSet<DeviceId> {
         let is_void = !self.roster.may_revoke(self.me, lost, &self.standing.top.stratum);
-        self.local.intents.get(&lost).filter(|_| is_void).is_some_and(|intent| {
-            let asked = self.roster.lineage().put_out(&[(lost, self.spared(lost, intent))].into());
-            !asked.is_subset(&self.standing.revoked)
-        })
+        let Some(intent) = self.local.intents.get(&lost).filter(|_| is_void) else {
+            return BTreeSet::new();
+        };
+        let asked = self.roster.lineage().put_out(&[(lost, self.spared(lost, intent))].into());
+        &asked - &self.standing.revoked
     }
 
     /// Whether this device is an admin whose word on some strangers is wanted.

@@ -70,12 +70,12 @@ impl State {
                 None => Part::Bystander,
             },
             word: self.word_of(lost, devices),
-            is_void: self.has_lost_reach(lost),
+            is_void: false,
             has_admin: self.acting_admins().next().is_some(),
             restored: self.restored_store(devices),
             suspect: self.suspect_store(devices),
             has_undecided: !self.undecided(lost).is_empty(),
-            has_strangers: !self.strangers(lost).is_empty() || self.has_lost_reach(lost),
+            has_strangers: !self.strangers(lost).is_empty(),
             has_undated: false,
             credential: self.outstanding_credentials(devices).first().map(Into::into),
             absent: self.absent_witnesses(devices, wall),
@@ -92,6 +92,8 @@ impl Space {
             target.keys.holds_resurfaced |= self.has_left_a_record_for(state, *id);
         }
         evidence.has_undated = !self.undated_of(state, device).is_empty();
+        evidence.is_void = self.has_lost_reach(state, device);
+        evidence.has_strangers |= evidence.is_void;
         let verdict = evidence.judge();
 
         let (mut cut_offs, mut duties) = (self.revoker.cut_off_troubles(), self.duties.troubles());

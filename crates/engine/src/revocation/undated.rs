@@ -2,6 +2,7 @@
 //!
 //! A device that came after a loss has the dates of earlier enrolments from an archive, into which a stolen
 //! admin can write any. Its accomplice then looks like an old device, and only a person can tell them apart.
+//! A person must also say whether those may stay that a demoted admin wanted out, and an admin has spared.
 
 use cranny_format::{DeviceId, enrolment::Role};
 
@@ -55,7 +56,19 @@ impl Space {
 
     pub(super) fn undated_of(&self, state: &State, lost: DeviceId) -> Vec<DeviceId> {
         let mut spared = state.spared_unseen(lost);
-        spared.retain(|id| tables::get(&*self.db, &key(*id)) != Ok(Some(true)));
+        if state.standing.revoked.contains(&lost) {
+            spared.extend(state.beyond_reach(lost));
+        }
+        spared.retain(|id| !self.is_known(*id));
         spared
+    }
+
+    /// Whether only an admin can do what this device asked for as one, and its user still wants.
+    pub(super) fn has_lost_reach(&self, state: &State, lost: DeviceId) -> bool {
+        state.beyond_reach(lost).into_iter().any(|id| id == lost || !self.is_known(id))
+    }
+
+    fn is_known(&self, device: DeviceId) -> bool {
+        tables::get(&*self.db, &key(device)) == Ok(Some(true))
     }
 }

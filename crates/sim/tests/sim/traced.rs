@@ -386,6 +386,69 @@ fn limit_a_traveller_cannot_finish_if_one_home_misses_its_farewell_and_another_l
     });
 }
 
+#[test]
+fn a_traveller_finishes_beside_a_dead_home_although_another_is_out_for_its_farewell() {
+    play(setup(), async |cluster| {
+        let (_, [laptop]) = team(cluster, [Writer]).await;
+        let (from, is_farewell) =
+            (laptop.machine().id(), named([anchor(&laptop).ticket.departure().name]));
+        let (world, mut is_out) = (cluster.world(), false);
+        world.rule(Action::Fail(Unreachable), move |it| it.from == from && it.store == 1);
+        let outage = world.rule(Action::Fail(Unreachable), move |it| {
+            is_out |= it.verb == Verb::Put && is_farewell(it);
+            is_out && it.from == from && it.store == 2
+        });
+        let comes_back = async {
+            caught(cluster, &outage, 1).await;
+            world.sleep(secs(30)).await;
+            outage.release();
+        };
+        let (left, ()) = tokio::join!(tokio::time::timeout(secs(600), laptop.travel()), comes_back);
+        left.expect("it never leaves").unwrap();
+    });
+}
+
+#[test]
+fn a_demoted_admin_says_done_once_its_user_knows_the_device_that_an_admin_has_spared() {
+    play(setup(), async |cluster| {
+        let (ana, [ben, laptop]) = team(cluster, [Admin, Writer]).await;
+        ana.machine().set_online(false);
+        ana.revoke(&laptop).await.unwrap();
+        ben.space().set_role(ana.id(), Writer).unwrap();
+        cluster.world().sleep(secs(120)).await;
+        let phone = cluster.join_mine(&laptop, Writer).await;
+        ana.machine().set_online(true);
+        cluster.world().sleep(secs(60)).await;
+        let blocker = || ana.space().revocation(laptop.id())?.waiting_for.map(|it| it.blocker);
+        assert_eq!((blocker(), ana.space().undated_devices()), (Some(Blocker::Authority), vec![]));
+
+        revoke(&ben, &laptop).await;
+        cluster.world().sleep(secs(60)).await;
+        assert_eq!(blocker(), Some(Blocker::Authority));
+        assert_eq!(ana.space().undated_devices(), [(phone.id(), laptop.id())]);
+        ana.space().know_device(phone.id()).unwrap();
+        ana.reach(&laptop, Stage::Done).await;
+    });
+}
+
+/// A known issue, which `journal/bugs/late-put-stays-after-done.md` describes.
+#[test]
+#[should_panic(expected = "the put is still there")]
+fn limit_a_later_done_does_not_look_for_a_put_that_landed_after_the_last() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop, phone]) = team(cluster, [Writer, Writer]).await;
+        let late = on(cluster, Action::Late, (&laptop, Verb::Put), is_content);
+        laptop.write("plan", "a source").await.unwrap_err();
+        laptop.crash();
+        revoke(&admin, &laptop).await;
+        late.release();
+        let name = late.caught()[0].name;
+        until(cluster, "it lands", || is_stored(cluster, name)).await;
+        revoke(&admin, &phone).await;
+        assert!(!is_stored(cluster, name), "the put is still there");
+    });
+}
+
 /// Removes a store, and may damage all that is left on it. Then the kit's device revokes the admin.
 async fn recover_beside_a_removed_store(cluster: &Cluster, is_damaged: bool) -> (Node, Node) {
     let (admin, []) = team(cluster, []).await;
