@@ -67,10 +67,9 @@ impl Space {
     /// Stands in for a restart with the latest [`newest_format`](crate::Env::newest_format), in a test.
     #[doc(hidden)]
     pub fn upgrade(&self) -> Result<()> {
-        self.update(|state, update| {
-            (state.authority.newest_format, update.standing_changed) = (Format::LATEST, true);
-            Ok(())
-        })
+        self.state.lock().authority.newest_format = Format::LATEST;
+        self.reach.wake_duties();
+        Ok(())
     }
 
     /// Has this admin raise the format with its next decision, if that is due and the stores have room.
