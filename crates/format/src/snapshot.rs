@@ -96,7 +96,7 @@ pub struct Inventory {
     pub marks: Vec<Mark>,
 }
 
-/// The start of a document's id, or of a content's hash.
+/// The start of the hash of a document's id, or of a content's hash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Mark([u8; 5]);
 
@@ -126,6 +126,11 @@ impl Inventory {
 impl Mark {
     /// That of a document.
     pub fn of_doc(doc: DocId) -> Self {
+        Self::of_content(Hash::of(&doc.0))
+    }
+
+    /// What earlier releases stored for a document. Those that were saved together all have the same.
+    pub fn formerly_of_doc(doc: DocId) -> Self {
         Self(std::array::from_fn(|at| doc.0[at]))
     }
 

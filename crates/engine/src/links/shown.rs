@@ -70,7 +70,8 @@ impl Space {
             BTreeSet::from_iter(said.flat_map(|it| it.value.marks))
         });
         if let Some(folder) = kept.snapshot.as_ref().filter(|it| it.is_folder) {
-            if marks.contains(&Mark::of_doc(doc)) || has_lain_at(&folder.path)? {
+            let own = [Mark::of_doc(doc), Mark::formerly_of_doc(doc)];
+            if own.iter().any(|it| marks.contains(it)) || has_lain_at(&folder.path)? {
                 return Ok(Some(Grounds::InFolder));
             }
         } else if let Some(path) = kept.followed() {
