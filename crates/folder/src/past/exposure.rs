@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Revision, Space, VersionRef};
+use cranny_engine::{Entry, FileInfo, Revision, Space, VersionRef};
 use cranny_format::{DeviceId, DocPath, manifest::Vector};
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,8 @@ pub struct Exposure {
     pub enrolled: Vec<DeviceId>,
     /// The files and folders that it said it followed or fetched. `None` is the whole space.
     pub followed: Vec<Option<DocPath>>,
-    /// The documents that it wrote or that were ever in those places, each with its latest size.
+    /// The documents that it wrote or that were ever in those places, and their conflict copies, each with its
+    /// latest size.
     pub could_hold: Vec<(DocPath, u64)>,
     /// How many more it could hold, deleted or perhaps moved, whose names then went with their history.
     #[serde(default)]
@@ -190,14 +191,17 @@ impl Suspects {
                 was_there && !history.iter().any(|it| it.path.is_some() && is_readable(it));
             let files = history.iter().filter(|one| stands_in || is_readable(one));
             let files = files.filter_map(|one| Some((one, one.path.as_ref()?, one.file?)));
-            exposure.within_reach += u64::from(files.clone().next().is_some());
+            let names = names_of(space, files.clone()).unwrap_or_else(|error| {
+                failure = Some(error);
+                Vec::new()
+            });
+            exposure.within_reach += names.len() as u64;
             if files.clone().any(|(one, path, _)| is_theirs(one) || places.contains(path))
                 || may_have_lain_in(space, history, &exposure.followed)
             {
                 exposure.could_hold_unnamed +=
                     u64::from(history.iter().all(|it| it.path.is_none()));
-                let latest = files.max_by_key(|(one, ..)| (one.live, one.seen_at));
-                exposure.could_hold.extend(latest.map(|(_, path, file)| (path.clone(), file.size)));
+                exposure.could_hold.extend(names);
             } else if began.is_empty() && !exposure.followed.is_empty() {
                 // This device has not seen where it lay at first.
                 exposure.could_hold_unnamed += u64::from(files.clone().next().is_some());
@@ -233,12 +237,29 @@ impl Suspects {
         }
         exposure.enrolled = enrolled.into_iter().collect();
         exposure.could_hold.sort();
+        exposure.could_hold.dedup();
         // A deletion is plain to see, and a quiet edit is not.
         exposure
             .changed
             .sort_by_key(|one| (one.after.is_none(), one.after.clone().or(one.before.clone())));
         Ok((exposure, rewrites))
     }
+}
+
+/// The names and sizes under which a folder shows these versions of one document: each side of a conflict, or
+/// else the last.
+fn names_of<'a>(
+    space: &Space,
+    files: impl Iterator<Item = (&'a Revision, &'a DocPath, FileInfo)> + Clone,
+) -> Result<Vec<(DocPath, u64)>> {
+    let mut names = BTreeSet::new();
+    for (one, path, file) in files.clone().filter(|(one, ..)| one.live) {
+        let shows = |it: &Entry| it.version == one.version || it.twins.contains(&one.version);
+        let entry = space.entries_at(path)?.into_iter().find(shows);
+        names.insert((entry.map_or_else(|| path.clone(), |it| it.path), file.size));
+    }
+    let last = files.max_by_key(|(one, ..)| one.seen_at).filter(|_| names.is_empty());
+    Ok(names.into_iter().chain(last.map(|(_, path, file)| (path.clone(), file.size))).collect())
 }
 
 fn bases(all: &[Rewrite]) -> BTreeSet<VersionRef> {
