@@ -7,11 +7,12 @@
 **Cause.** A trial that was left open counted as passed, and the last two made none.
 
 **Fix.** A device notes each neighbour on which a credential has passed. A card is told one only if it has passed on all, or the card has it already. `card new --store` tries the chosen
-credential on the device's stores of that server, and a joiner tries each home's on the other homes.
+credential on the device's stores of that server.
 
 **Cost.** While a neighbour has never answered, a card does without the other stores of its server, and `card new` may find none. `card new --store` waits for such a store.
 
-**Still open.** An invite names only the homes, so a joiner's first sheet is untried on the space's other stores. Withholding them would leave the card unable to
-destroy a joiner's keys. `joiners-card-holds-a-key-that-lists-a-store-for-content` is expected to fail.
+**A joiner.** An invite names only the homes, so trying them on each other missed a store for content. A first sheet now has no credential that is new to the card, and the command
+that enters the space tells the card once it has caught up. Until then the card cannot destroy the entry's keys. It said `pending` there anyway, since the disk holds the invite.
+An entry that never got in borrows the stores of a later one, or counts as left once the device has given it up. Otherwise the card would stay `pending` for good, which `card-works-after-a-join-that-never-ended` guards against.
 
-**Tests.** The case of this name, `card-is-given-a-login-whose-trial-stays-open` and `card-is-given-an-untried-key-by-a-join-or-its-owner`. All failed before the fix.
+**Tests.** The case of this name, `card-is-given-a-login-whose-trial-stays-open`, `joiners-card-holds-a-key-that-lists-a-store-for-content` and `card-is-given-an-untried-key-by-a-join-or-its-owner`. All failed before the fix.

@@ -35,7 +35,12 @@ def check() -> str:
 
         laptop.do("create", laptop.folder, "--store", f"{url}/own", "--staleness", "0s")
         card = laptop.field("card", "card", "new")
-        laptop.attempt("join", desk.field("invite", "invite", desk.folder), laptop.folder.with_name("leads"), "--timeout", "20s")
+        join = "join", desk.field("invite", "invite", desk.folder), laptop.folder.with_name("leads")
+        laptop.attempt(*join, "--timeout", "20s")
+        expect(editor.attempt("card", "check", card)[0] != 0, "the card claims to cover a join that has not ended")
+        desk.start()
+        laptop.do(*join)
+        desk.stop()
         editor.attempt("card", "use", card)
         figure = f"the key is printed: {is_printed}; the joiner's card has {sorted(used)}"
         expect("narrow" in used and (is_printed, "wide" in used) == (CONTROL, CONTROL), figure)

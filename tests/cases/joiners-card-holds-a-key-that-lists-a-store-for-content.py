@@ -1,6 +1,6 @@
 """A home store's key lists the space's store for content only, on the same server. An invite names only the home, so a joiner tells its card that key.
 
-Right: the card's holder does not get it (CD5). CONTROL=1: the key lists nothing.
+Right: the card's holder does not get it. CONTROL=1: the key lists nothing.
 """
 
 from rig import CONTROL, TOKEN, Answer, Headers, Rig, bar, expect
@@ -31,7 +31,12 @@ def check() -> str:
 
         laptop.do("create", laptop.folder, "--store", f"{url}/own", "--staleness", "0s")
         card = laptop.field("card", "card", "new")
-        laptop.attempt("join", desk.field("invite", "invite", desk.folder), laptop.folder.with_name("leads"), "--timeout", "20s")
+        join = "join", desk.field("invite", "invite", desk.folder), laptop.folder.with_name("leads")
+        laptop.attempt(*join, "--timeout", "20s")
+        expect(editor.attempt("card", "check", card)[0] != 0, "the card claims to cover a join that has not ended")
+        desk.start()
+        laptop.do(*join)
+        desk.stop()
         editor.attempt("card", "use", card)
         figure = f"the joiner's card has {sorted(used)}"
         expect(("wide" in used) == CONTROL, figure)

@@ -5,20 +5,13 @@ use std::{collections::BTreeMap, time::Duration};
 use cranny_format::{
     DeviceId, Format,
     card::{Flaw, Issued, Record, Stub, Trail, Withdrawn, credential_hint},
-    epoch::StoreState,
+    epoch::{StoreSpec, StoreState},
     keys::Identity,
     manifest::Fact,
     pickup::{Anchor, Ticket},
 };
-use futures::future::join_all;
 
-use super::{
-    Stubs, Wallet,
-    outside::Homes,
-    sheet,
-    vetting::withhold,
-    wallet::{hash_of, was_told},
-};
+use super::{Stubs, Wallet, outside::Homes, sheet, vetting::withhold, wallet::hash_of};
 use crate::{Env, Error, Result, Space, tasks::try_concurrently};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
@@ -39,18 +32,20 @@ pub enum CardGap {
     StoreRemoved,
 }
 
-/// Tells the card of a first pickup.
+/// Tells the card of a first pickup. It gets no new credential yet, since none can be tried on the space's
+/// other stores before those are known.
 pub(crate) async fn record_entry(env: &Env, anchor: &Anchor, device: Identity) -> Result<()> {
     let Some(wallet) = &env.wallet else { return Ok(()) };
     let Some(stub) = wallet.stubs()?.standing() else { return Ok(()) };
     let mut sheet = sheet::of_entry(env, anchor, device);
-    let untold = sheet.stores.iter().filter(|it| !was_told(&stub, anchor.space, it));
-    let trials = untold.map(async |it| {
-        (wallet.outside.opens_any(it, &anchor.homes).await != Ok(false)).then_some(it.id)
-    });
-    let unfit = Vec::from_iter(join_all(Vec::from_iter(trials)).await.into_iter().flatten());
-    if !unfit.is_empty() {
-        withhold(&mut sheet, &unfit);
+    let is_new = |it: &&StoreSpec| {
+        !it.credential.is_empty()
+            && !stub.has(stub.mark_of(it))
+            && stub.stores.iter().all(|printed| printed.credential != it.credential)
+    };
+    let untried = Vec::from_iter(sheet.stores.iter().filter(is_new).map(|it| it.id));
+    if !untried.is_empty() {
+        withhold(&mut sheet, &untried);
     }
     wallet.append(&stub.card, Record::Sheet(sheet.into())).await
 }

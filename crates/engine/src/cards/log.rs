@@ -3,13 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    card::{Card, Cursor, Mark, Record, Sheet, Tie, trace_of},
+    card::{Card, Cursor, Flaw, Mark, Record, Sheet, Tie, trace_of},
+    epoch::StoreSpec,
     keys::Identity,
 };
 
 use super::{
     Doubt,
     outside::{Homes, Outside},
+    vetting::withhold,
 };
 use crate::{Error, Result, tasks::try_concurrently};
 
@@ -52,6 +54,15 @@ impl CardLog {
         log.require_any().map(|()| log)
     }
 
+    /// Reads only the first record, which is all that [`Self::owner`] needs.
+    #[boxed]
+    pub async fn read_first(outside: &Outside, card: &Card) -> Result<Self> {
+        let (mut chain, place) = (Chain::new(None, card.log()), card.log().advance());
+        let first = outside.homes(&card.stores).read(&place).await?.pop();
+        chain.records.extend(first.map(|record| (0, record)));
+        Ok(Self { chains: vec![chain] })
+    }
+
     /// The names that the card's device gave: its owner's, and its own.
     pub fn owner(&self) -> Option<(&str, &str)> {
         match self.chains.first()?.records.get(&0)? {
@@ -84,7 +95,7 @@ impl CardLog {
         self.chains.iter().any(|it| it.records.contains_key(&position))
     }
 
-    /// Whether the device has destroyed an entry's pickups itself.
+    /// Whether the device has destroyed an entry's pickups itself, or has nothing that opens them.
     pub fn has_left(&self, entry: &Sheet) -> bool {
         // That word is about the entry that it had then.
         let mut has_left = false;
@@ -96,7 +107,16 @@ impl CardLog {
                 _ => {}
             }
         }
-        has_left
+        has_left || self.has_given_up(entry)
+    }
+
+    /// Whether the device has dropped an entry that never got in, and of whose stores the card was not told.
+    fn has_given_up(&self, entry: &Sheet) -> bool {
+        let given_up = Record::Left(Mark::Entering(trace_of(entry.space)).id());
+        let is_later = |it: &&Record| !matches!(it, Record::Sheet(it) if it.device == entry.device);
+        entry.audience.is_none()
+            && entry.flaw == Some(Flaw::Withheld)
+            && self.records().into_iter().rev().take_while(is_later).any(|it| *it == given_up)
     }
 
     /// The spaces where the device may have keys that no sheet names, by their traces.
@@ -120,6 +140,14 @@ impl CardLog {
             if let Some(newer) = latest.stores.iter().find(|it| it.id == store.id) {
                 store.clone_from(newer);
             }
+        }
+        // An entry that never got in had no way to try its homes' credentials, and a later one had.
+        if entry.audience.is_none() && entry.flaw == Some(Flaw::Withheld) {
+            let is_lacking = |it: &&StoreSpec| entry.stores.iter().all(|own| own.id != it.id);
+            let homes = latest.stores.iter().filter(|it| entry.homes.contains(&it.id));
+            sheet.stores.extend(homes.filter(is_lacking).cloned());
+            sheet.flaw = None;
+            withhold(&mut sheet, &[]);
         }
         sheet
     }
