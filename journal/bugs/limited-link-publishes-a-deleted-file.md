@@ -6,8 +6,6 @@
 
 **Cause.** `put_edition` never asks whether its version is still the one to show. That took as long as the line did, until links' copies began to heed the limit.
 
-**Fix.** A link's copy waits for no limit, as before.
-
-**Cost.** It can fill the line. Whoever limits it again must keep this case passing.
+**Fix.** A [wait for the limit](link-copy-ignores-the-limit-and-the-pause.md) ends when the file is deleted.
 
 **Test.** The case of this name, which failed before the fix.

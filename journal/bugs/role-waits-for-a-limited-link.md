@@ -6,8 +6,6 @@
 
 **Cause.** `role` tends the space, which sees every renewal of a link through. Those had begun to heed the limit.
 
-**Fix.** A link's copy waits for no limit, as before.
-
-**Cost.** It can fill the line. Whoever limits it again must keep this case passing.
+**Fix.** Tending a space waits for no copy that is [under a limit](link-copy-ignores-the-limit-and-the-pause.md).
 
 **Test.** The case of this name, which failed before the fix.

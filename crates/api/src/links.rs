@@ -87,6 +87,11 @@ pub enum Reply {
     ShareAgain(Vec<Text>),
     /// Links to these are on no other store than the one that is to go.
     EndWithStore(Vec<Text>),
+    /// Links to these end, or have ended, since a device that knew them is revoked or demoted.
+    Lost {
+        folder: LocalPath,
+        paths: Vec<Text>,
+    },
     /// That link is one that `sharer` made earlier, so all who hold it get the new version.
     Updated {
         sharer: Text,

@@ -70,6 +70,11 @@ pub fn show(reply: Reply, out: &mut Printer) {
             "The links to these end with that store. Share them again afterwards: {}.",
             super::shown(&paths).join(", ")
         )),
+        Reply::Lost { folder, paths } => out.warn(format!(
+            "In {folder}, these links END with the revocation or demotion of a device that knew them: {}. \
+             Share them again, and send the new links.",
+            super::shown(&paths).join(", ")
+        )),
         Reply::OneEnded(path) => out.explain(format!("That link to {path} has ended.")),
         Reply::HiddenLeftOut(paths) => out.warn(format!(
             "The link leaves out what is hidden: {}. To send one of those, share it by itself.",

@@ -114,6 +114,22 @@ impl Space {
                 .change(|flow| (flow.bytes_per_second, flow.paid_at) = (limit, Default::default()));
         }
     }
+
+    /// Whether the user limits what this device sends.
+    pub(crate) fn is_upload_limited(&self) -> bool {
+        self.freight.up.0.get().bytes_per_second.is_some()
+    }
+
+    /// Waits until the user's limit lets `cost` bytes go up that are no blob, as part of `total`.
+    pub(crate) async fn pay_for_upload(&self, total: u64, cost: u64) {
+        let line = &self.freight.up;
+        line.pay(self, (total.max(1).ilog2(), line.next_age()), cost, false).await;
+    }
+
+    /// Counts such bytes under the limit with no wait. What follows waits for them.
+    pub(crate) fn charge_for_upload(&self, cost: u64) {
+        self.freight.up.charge(self.now(), cost, false);
+    }
 }
 
 impl Lane {
@@ -143,12 +159,7 @@ impl Line {
     pub async fn admit(&self, space: &Space, lane: &Lane, bytes: u64, cost: u64) -> Pass {
         let _turn = lane.turn.lock().await;
         let total = lane.bytes.get().copied().unwrap_or(u64::MAX);
-        let age = lane.age.get_or_init(|| {
-            self.0.change(|flow| {
-                flow.lanes_opened += 1;
-                flow.lanes_opened
-            })
-        });
+        let age = lane.age.get_or_init(|| self.next_age());
         let (rank, is_prompt) = ((total.max(1).ilog2(), *age), lane.is_prompt());
         if cost > 0 && self.0.get().bytes_per_second.is_some() {
             self.pay(space, rank, cost, is_prompt).await;
@@ -166,6 +177,13 @@ impl Line {
         Pass { flow: self.0.clone(), bytes, power, queue, set_out_at, _lane: lane.passes.clone() }
     }
 
+    fn next_age(&self) -> u64 {
+        self.0.change(|flow| {
+            flow.lanes_opened += 1;
+            flow.lanes_opened
+        })
+    }
+
     /// A blob is paid for after it has set out. A prompt one waits only for others like it.
     async fn pay(&self, space: &Space, rank: Rank, cost: u64, is_prompt: bool) {
         let (waiting, own) = (Waiting::new(self, Wait::Limit, rank), usize::from(is_prompt));
@@ -177,10 +195,13 @@ impl Line {
             }
             space.clock().timeout(wait, self.0.wait_for(|flow| flow.paid_at[own] != due)).await;
         }
-        let now = space.now();
+        self.charge(space.now(), cost, is_prompt);
+    }
+
+    fn charge(&self, now: Duration, cost: u64, is_prompt: bool) {
         self.0.change(|flow| {
             let seconds = flow.bytes_per_second.map_or(0.0, |rate| cost as f64 / rate.get() as f64);
-            for paid_at in &mut flow.paid_at[..=own] {
+            for paid_at in &mut flow.paid_at[..=usize::from(is_prompt)] {
                 *paid_at = now.max(*paid_at) + Duration::from_secs_f64(seconds);
             }
         });

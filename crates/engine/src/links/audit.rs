@@ -36,9 +36,7 @@ impl Space {
     /// Notes that a put of a link failed or was cut short, which starts its readings afresh.
     pub(super) fn doubt_link(&self, id: LinkId) -> Result<()> {
         self.keeper.audits.lock().remove(&id);
-        self.edit_link(id, |row| row.doubted = true)?;
-        self.reach.wake_duties();
-        Ok(())
+        self.edit_link(id, |row| row.doubted = true)
     }
 
     /// Reads back the doubted links that are due, and has those that do not open put again.
@@ -64,7 +62,6 @@ impl Space {
             self.edit_link(kept.id, |row| {
                 (row.doubted, row.unswept) = (goes_on, row.unswept || is_spoiled);
             })?;
-            self.reach.wake_duties();
             return Ok(Next::Again);
         }
         Ok(waits.into_iter().min().map_or(Next::Idle, Next::After))
@@ -83,7 +80,6 @@ impl Space {
             if is_spoiled {
                 self.edit_link(kept.id, |row| row.unswept = true)?;
                 drop(alone);
-                self.reach.wake_duties();
                 let _ = tokio::join!(biased; self.keep_links(), self.keep_large_links());
                 // The duty may have come first.
                 self.keeper.turns.take(kept.id).await;

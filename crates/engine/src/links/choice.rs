@@ -170,7 +170,7 @@ impl Space {
     }
 
     /// Where a link's file is or last was, and what the link shows of it.
-    fn compare_with_file(&self, kept: &Kept) -> Result<(Option<DocPath>, Showing)> {
+    pub(super) fn compare_with_file(&self, kept: &Kept) -> Result<(Option<DocPath>, Showing)> {
         let shared_as = kept.shared_as();
         if kept.snapshot.as_ref().is_some_and(|it| it.is_folder) {
             return Ok((shared_as, Showing::Unknown));

@@ -123,9 +123,10 @@ impl Space {
         self.edit_link(id, |row| row.unswept = true)?;
 
         self.clear_removed_stores(ticket).await?;
-        let (mut hashes, mut pending) = (Vec::new(), BytesMut::new());
+        let (mut hashes, mut pending, mut has_waited) = (Vec::new(), BytesMut::new(), false);
         let chunks = content.as_ref().map_or(&[][..], |content| &content.chunks);
         let size = content.as_ref().map_or(0, Content::size);
+        let is_taken_down = || renews.map_or(Ok(false), |kept| self.is_taken_down(kept, size));
         let mut batches = chunks.chunks(CHUNKS_AT_ONCE).peekable();
         while let Some(batch) = batches.next() {
             let offset = (hashes.len() * LINK_PART_BYTES + pending.len()) as u64;
@@ -133,15 +134,22 @@ impl Space {
             let is_last = batches.peek().is_none();
             while pending.len() >= LINK_PART_BYTES || is_last && !pending.is_empty() {
                 let part = pending.split_to(pending.len().min(LINK_PART_BYTES));
+                if self.pace_part(ticket, (part.len(), size), &is_taken_down).await? {
+                    self.require_not_overtaken(ticket, number, version).await?;
+                    if is_taken_down()? {
+                        return Ok(());
+                    }
+                    has_waited = true;
+                }
                 let place = key.part(number, hashes.len());
                 hashes.push(Hash::of(&part));
                 self.put_for_link(id, ticket, place.name, place.seal_bytes(&part, &mut self.rng()))
                     .await?;
-                if !is_first {
+                if !is_first || has_waited {
                     self.require_not_overtaken(ticket, number, version).await?;
                 }
                 // Only between puts: one that is cut short could land after the next edition's sweep.
-                if renews.map_or(Ok(false), |kept| self.is_taken_down(kept, size))? {
+                if is_taken_down()? {
                     return Ok(());
                 }
             }
@@ -306,7 +314,7 @@ impl Space {
         results.into_iter().take(write_quorum(stores.len())).collect()
     }
 
-    fn is_link_open(&self, id: LinkId) -> bool {
+    pub(super) fn is_link_open(&self, id: LinkId) -> bool {
         self.with(|state| state.links.all.get(&id).map(|row| state.link_stage(row)))
             == Some(LinkStage::Open)
     }

@@ -122,8 +122,8 @@ impl Space {
         });
         let removed = concurrently(LINKS_AT_ONCE, removals).await;
         let newly = removed.iter().flatten().flatten().filter(|kept| !kept.is_reported);
-        let facts: Vec<_> =
-            newly.map(|kept| Fact::Unshare { link: kept.id, finished: true }).collect();
+        let ends = newly.clone().map(|kept| Fact::Unshare { link: kept.id, finished: true });
+        let facts = Vec::from_iter(ends.chain(newly.filter_map(|it| self.word_on_exposure(it))));
         if removed.iter().flatten().any(Option::is_some) {
             self.reach.announce_change();
         }

@@ -8,9 +8,11 @@ mod audit;
 mod choice;
 mod edition;
 mod end;
+mod exposed;
 mod for_good;
 mod leftovers;
 mod open;
+mod pacing;
 mod packing;
 mod page;
 mod share;
@@ -306,7 +308,7 @@ impl Space {
         self.keeper.noticed.lock().retain(|id, _| ids.contains(id));
         for kept in owed {
             let since = *self.keeper.noticed.lock().entry(kept.id).or_insert(now);
-            if self.bytes_to_copy(&kept)?.is_some_and(|bytes| bytes > SMALL_BYTES_MAX) == large {
+            if self.is_large(&kept)? == large {
                 let wait = (since + self.turn_to_keep(&kept)).saturating_sub(now);
                 found.push((kept, wait));
             }
@@ -336,6 +338,10 @@ impl Space {
         Ok(due.filter_map(|(kept, _)| turns.remove(&kept.id).map(|turn| (kept, turn))).unzip())
     }
 
+    fn is_large(&self, kept: &Kept) -> Result<bool> {
+        Ok(self.bytes_to_copy(kept)?.is_some_and(|bytes| bytes > SMALL_BYTES_MAX))
+    }
+
     /// The size of the file that a link's renewal would copy, if any.
     fn bytes_to_copy(&self, kept: &Kept) -> Result<Option<u64>> {
         let is_put = kept.stage == LinkStage::Open
@@ -349,13 +355,16 @@ impl Space {
         Ok(size.filter(|size| *size <= Edition::FILE_BYTES_MAX))
     }
 
-    /// Whether [`Self::keep_links`] has anything to do.
+    /// Whether a link needs anything but a copy that waits for the user's limit.
     pub(crate) fn owes_links(&self) -> Result<bool> {
+        for kept in self.links_owed()? {
+            if !self.is_limited(&kept)? {
+                return Ok(true);
+            }
+        }
         let asked =
             |state: &State| !state.local.unshares.is_empty() && state.require_writer().is_ok();
-        Ok(self.with(asked)
-            || !self.links_owed()?.is_empty()
-            || self.untidy_links()?.iter().any(|(_, wait)| wait.is_zero()))
+        Ok(self.with(asked) || self.untidy_links()?.iter().any(|(_, wait)| wait.is_zero()))
     }
 
     fn links_owed(&self) -> Result<Vec<Kept>> {
@@ -454,11 +463,14 @@ impl Space {
             .collect()
     }
 
+    /// Wakes the duties too, since the next step for a link may be another's than the last.
     fn edit_link(&self, id: LinkId, edit: impl FnOnce(&mut LinkRow)) -> Result<()> {
         self.update(|state, update| {
             state.links.edit(update, id, edit);
             Ok(())
-        })
+        })?;
+        self.reach.wake_duties();
+        Ok(())
     }
 }
 

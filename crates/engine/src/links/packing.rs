@@ -38,6 +38,10 @@ impl Selection {
         self.files.len()
     }
 
+    pub(super) fn size(&self) -> u64 {
+        self.files.iter().map(|(.., file)| file.size).sum()
+    }
+
     /// The facts that tell other devices what it has.
     pub(super) fn inventories(&self, link: LinkId, is_presigned: bool) -> Vec<Fact> {
         let docs = self.files.iter().map(|(_, version, _)| &version.doc).chain(&self.offshoots);

@@ -25,6 +25,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub(super) struct Parts<'a> {
     space: &'a Space,
     ticket: &'a Ticket,
+    /// About how many bytes it will get.
+    total: u64,
     pending: Mutex<BytesMut>,
     /// The hash and size of each that is stored.
     stored: Mutex<Vec<(Hash, u64)>>,
@@ -61,7 +63,6 @@ impl Space {
         let (key, signer) = (ticket.link_key(), ticket.link_signer().identity());
         // The duty ends the link unless its head is put first.
         self.edit_link(signer.id(), |row| row.unswept = true)?;
-        self.reach.wake_duties();
         self.confirm_link_recorded(signer.id()).await?;
         self.publish(vec![
             self.with(|state| state.made_with(Handout::Link(signer.id()), &[store])),
@@ -79,7 +80,7 @@ impl Space {
         permit: &(dyn Fn(Name) -> Permit + Sync),
     ) -> Result<()> {
         let (key, (pending, stored)) = (ticket.link_key(), Default::default());
-        let parts = Parts { space: self, ticket, pending, stored };
+        let parts = Parts { space: self, ticket, total: selection.size(), pending, stored };
         let files = self.pack(selection, &parts).await?;
         parts.put_while_at_least(1).await?;
         let (hashes, sizes): (Vec<Hash>, Vec<u64>) = parts.stored.lock().iter().copied().unzip();
@@ -125,6 +126,7 @@ impl Parts<'_> {
             (size >= bytes).then(|| pending.split_to(size))
         };
         while let Some(part) = next() {
+            self.space.pace_part(self.ticket, (part.len(), self.total), &|| Ok(false)).await?;
             let place = self.ticket.link_key().part(EDITION, self.stored.lock().len());
             self.put(place.name, place.seal_bytes(&part, &mut self.space.rng())).await?;
             self.stored.lock().push((Hash::of(&part), part.len() as u64));

@@ -25,7 +25,6 @@ impl Space {
             } else if self.is_behind(kept, &ticket, store).await? {
                 self.reach.rare("a link went back to an earlier edition");
                 self.edit_link(kept.id, |row| row.unswept = true)?;
-                self.reach.wake_duties();
             }
         }
         Ok(())

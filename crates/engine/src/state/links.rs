@@ -191,7 +191,7 @@ impl State {
         since.any(|it| self.roster.role(device, it) == Some(Role::Admin))
     }
 
-    fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {
+    pub fn could_know(&self, device: DeviceId, row: &LinkRow) -> bool {
         row.shared.as_ref().is_some_and(|(sharer, shared)| {
             // The list is the sharer's word, so it cannot clear the sharer itself.
             device == *sharer

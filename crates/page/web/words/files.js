@@ -1,6 +1,6 @@
 // Files, their past and their links.
 
-import { count, moment } from "../lib/format.js";
+import { baseName, count, moment } from "../lib/format.js";
 import { aside, bullets, note, p, prose, stack, warning } from "../parts/blocks.js";
 import { codeToSend } from "../parts/code.js";
 
@@ -84,6 +84,10 @@ export const links = {
   EndWithStore: (paths) =>
     warning(`The links to these end with that store. Share them again afterwards: ${paths.join(", ")}.`),
   InnerLinksStay: () => warning("Other links, to what lies in it, stay."),
+  Lost: ({ folder, paths }) =>
+    warning(
+      `In ${baseName(folder)}, these links end with the revocation or demotion of a device that knew them: ${paths.join(", ")}. Share them again, and send the new links.`,
+    ),
   NoLink: ({ path }) => `${path} has no link.`,
   OneEnded: (path) => `That link to ${path} has ended.`,
   Opened: ({ outfile }) => `Fetched ${outfile}.`,

@@ -43,6 +43,9 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
         cx.reply(Reply::Status(report));
     }
     super::mount::report(&slots, cx)?;
+    for session in slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
+        super::unshare::name_lost(&session, &session.space.links_lost_lately(), cx);
+    }
     // An open space has this among its notices.
     let closed = slots.iter().filter(|slot| cx.device().open_session(slot.id).is_none());
     for slot in closed.filter(|it| it.anchor().is_some() && cx.device().has_old_copies(it.id)) {

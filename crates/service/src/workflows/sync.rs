@@ -2,7 +2,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use cranny_api::{
-    Text,
+    Progress, Text,
     cards::Health,
     status::{Reply, SyncOnce},
 };
@@ -82,9 +82,12 @@ async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
         for path in outgrown_links(&session.space).difference(&changed) {
             cx.reply(Reply::LinkOutgrown(Text::of(path)));
         }
-        files.map(|files| (session, files))
+        let files = files?;
+        let copied = cx.retry_in(Some(slot), || session.space.finish_limited_links());
+        cx.showing(|| Progress::CopyingForLink, copied).await?;
+        Ok((session, files))
     };
-    let synced = synced.await;
+    let synced: Result<_, Failure> = synced.await;
     let report = match (cx.device().open_session(slot.id), &synced) {
         (_, Ok((session, files))) => {
             // The pass has looked at everything. Any later look is the daemon's.

@@ -174,6 +174,14 @@ pub fn name_those_that_end_with(session: &Session, store: &StoreSpec, cx: &Conte
     }
 }
 
+/// Says which links a revocation or a demotion ends.
+pub fn name_lost(session: &Session, paths: &BTreeSet<DocPath>, cx: &Context) {
+    if !paths.is_empty() {
+        let paths = paths.iter().map(Text::of).collect();
+        cx.reply_once(Reply::Lost { folder: session.root().into(), paths });
+    }
+}
+
 /// Whether `path` was shared as a folder, and every link to it or to anything in it has ended.
 fn is_unshared_folder(space: &Space, path: &DocPath) -> bool {
     let (ended, others): (Vec<_>, Vec<_>) =

@@ -17,7 +17,7 @@ use crate::{
     describe,
     failure::{Failure, Kind},
     witnesses, words,
-    workflows::store::instructions,
+    workflows::{store::instructions, unshare::name_lost},
 };
 
 /// How soon a step that failed is taken again.
@@ -213,6 +213,7 @@ impl<'a> Job<'a> {
                         if let Err(error) = session.space.look_again_before_done(&targets).await {
                             return error.into();
                         }
+                        name_lost(&session, &session.space.links_lost_with(&targets), cx);
                         let mut known = self.known.lock();
                         (known.complete, known.trouble) = (true, None);
                         known.left_out = refused.map(Into::into);
