@@ -6,6 +6,7 @@
 
 **Cause.** The [bookmark](card-misses-a-space-after-a-restore-since-the-theft.md) goes only to spaces that are open, and `join` opens no other. `create` does, and so does a running device.
 
-**Open.** No fix was tried. `join` could open the other spaces, but would then wait for their stores.
+**Fix.** Each command that enters a space opens the others for a few seconds, if their homes are not the card's, and leaves the bookmark. `join` does so while it waits to be let in, and again
+at its end. It names each space whose stores did not answer.
 
-**Test.** The case of this name, which is expected to fail.
+**Tests.** The case of this name and `join-says-that-its-card-could-miss-a-restore`. Both failed before the fix.

@@ -104,7 +104,10 @@ pub struct Deleted {
 pub struct Previewed {
     pub version: String,
     pub size: u64,
+    /// When it was saved to the space, in seconds from 1970.
     pub time: u64,
+    /// When it was last edited, which may be long before.
+    pub modified: u64,
     pub author: Text,
     /// `None` if it is large, or no UTF-8 text.
     pub text: Option<Text>,

@@ -28,6 +28,9 @@ pub struct UseCard {
     pub which: Which,
     /// When they went missing.
     pub since: Option<When>,
+    /// Whether to name the device of a [`Which::Code`] first, and ask. A held card is always asked for.
+    #[serde(default)]
+    pub asks_first: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +62,8 @@ pub enum Reply {
     /// It is never shown again. It holds the credentials of these stores.
     Made {
         card: String,
+        /// The one that it cuts off.
+        device: Text,
         stores: Vec<Text>,
         /// The page on which it can be used.
         page: Option<Text>,
@@ -82,6 +87,19 @@ pub enum Reply {
     For {
         device: Text,
     },
+    /// The card that is being checked has been used.
+    UsedBefore,
+    /// A card begins on this many spaces.
+    Cutting {
+        device: Option<Text>,
+        spaces: usize,
+    },
+    /// One of those. It is not cut off until an outcome with this id says so.
+    Awaited {
+        device: Option<Text>,
+        space: Text,
+        id: String,
+    },
     /// A space that a card knows, and why it would stay pending.
     Covers {
         space: Text,
@@ -96,7 +114,7 @@ pub enum Reply {
         doubt: Option<Text>,
         told: Told,
     },
-    /// No more outcomes follow.
+    /// There was an outcome, and no more follow.
     Used,
     Held(Vec<Held>),
     /// The words are never shown again.

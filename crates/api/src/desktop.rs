@@ -22,7 +22,7 @@ pub enum Reply {
     Page {
         url: Option<String>,
     },
-    About(About),
+    About(Box<About>),
     Subfolders(Vec<LocalPath>),
 }
 
@@ -33,6 +33,8 @@ pub struct About {
     pub has_passphrase: bool,
     /// Whether `cranny run` is keeping the spaces in step.
     pub is_running: bool,
+    /// The spaces that are known to have unsaved changes. Unlike a status, this waits for no store.
+    pub unsaved: Vec<LocalPath>,
     pub user_home: Option<LocalPath>,
     pub release: String,
     /// The proxy variables of the process that answers.

@@ -91,6 +91,8 @@ pub enum SpaceEvent {
 pub enum FileEvent {
     Queued,
     Saved,
+    /// The stores have this device's deletion of it.
+    Deleted,
     Fetched,
     Merged,
     Removed,

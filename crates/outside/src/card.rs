@@ -1,21 +1,29 @@
 //! Checking a card, and telling what its use has done.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use cranny_api::{
     Failure, Kind, Text, When,
     cards::{self, Reply},
 };
-use cranny_engine::{CardLog, CardOutcome, CardUse, Doubt, Outside, Told};
-use cranny_format::card::Card;
+use cranny_engine::{CardLog, CardOutcome, Doubt, Outside, Told};
+use cranny_format::card::{Card, Mark};
 use futures::future::join_all;
 
 /// How far ahead `--since` may lie, since a minute's name stands for all of it.
 const CLOCK_SLACK: Duration = Duration::from_secs(60);
 
+/// A card works with one of its two stores silent, and so must its check.
+const NOTICE_PATIENCE: Duration = Duration::from_secs(5);
+
 /// The next step after any use that falls short.
-pub const ASK_AN_ADMIN: &str =
+const ASK_AN_ADMIN: &str =
     "Using the card again is harmless. Also ask an admin to run `cranny revoke`.";
+
+/// The device whose card it is, by its own account.
+pub fn owner(log: &CardLog) -> Option<Text> {
+    log.owner().map(|(member, device)| Text(format!("{member}/{device}")))
+}
 
 /// Fails if a card can say `cut off` nowhere.
 pub fn require_sound(log: &CardLog) -> Result<(), Failure> {
@@ -31,8 +39,11 @@ pub async fn check(
     log: &CardLog,
     reply: impl Fn(Reply),
 ) -> Result<(), Failure> {
-    if let Some((member, device)) = log.owner() {
-        reply(Reply::For { device: Text(format!("{member}/{device}")) });
+    owner(log).into_iter().for_each(|device| reply(Reply::For { device }));
+    let tie = card.tie();
+    let is_used = outside.runtime.timeout(NOTICE_PATIENCE, outside.is_used(&card.stores, &tie));
+    if is_used.await == Some(Ok(true)) {
+        reply(Reply::UsedBefore);
     }
     require_sound(log)?;
     let trials = log.entries().into_iter().map(|entry| async move {
@@ -83,6 +94,25 @@ pub fn since(when: When, now: u64) -> Result<u64, Failure> {
     Ok(since)
 }
 
+/// What a card is about to do. `device` is the name under which it is held, if any.
+pub fn announce(device: &Option<Text>, log: &CardLog, reply: impl Fn(Reply)) {
+    let known = log.entries().into_iter().map(|it| (it.space, &*it.folder));
+    let unknown =
+        log.unknown_spaces().into_iter().map(|(it, name)| (Mark::Unreached(it).id(), name));
+    // An outcome has the name of a space's first entry.
+    let spaces = BTreeMap::from_iter(known.rev().chain(unknown));
+    if !spaces.is_empty() {
+        reply(Reply::Cutting { device: device.clone().or(owner(log)), spaces: spaces.len() });
+    }
+    for (id, space) in spaces {
+        reply(Reply::Awaited {
+            device: device.clone(),
+            space: Text::of(space),
+            id: id.to_string(),
+        });
+    }
+}
+
 /// What a card has done in one space.
 pub fn describe(device: Option<Text>, outcome: &CardOutcome) -> Reply {
     Reply::Outcome {
@@ -98,16 +128,23 @@ pub fn describe(device: Option<Text>, outcome: &CardOutcome) -> Reply {
     }
 }
 
-/// Fails unless the device is cut off from every space.
-pub fn verdict(using: &CardUse) -> Result<(), Failure> {
-    match using.outcomes().iter().filter(|outcome| outcome.doubt.is_some()).count() {
-        0 => Ok(()),
-        count => {
-            let why = format!(
-                "the device may NOT be cut off from {}",
-                cranny_words::count(count, "space")
-            );
-            Err(Failure::unfinished(why).hint(ASK_AN_ADMIN))
-        }
-    }
+/// Fails unless the device is cut off from every space, and the `attempts` have succeeded.
+pub fn verdict(outcomes: &[CardOutcome], attempts: Result<(), Failure>) -> Result<(), Failure> {
+    let pending = outcomes.iter().filter(|outcome| outcome.doubt.is_some()).count();
+    let spaces = cranny_words::count(pending, "space");
+    let doubt = format!("the device may NOT be cut off from {spaces}");
+    let failure = match attempts {
+        Ok(()) if pending == 0 => return Ok(()),
+        Ok(()) => Failure::unfinished(doubt),
+        Err(failure) if outcomes.is_empty() => return Err(not_begun(failure)),
+        Err(failure) if pending == 0 => failure,
+        Err(failure) => Failure { message: format!("{doubt}: {}", failure.message), ..failure },
+    };
+    Err(failure.hint(ASK_AN_ADMIN))
+}
+
+/// The failure of a card that has reached none of its spaces.
+pub fn not_begun(failure: Failure) -> Failure {
+    let message = format!("the device is NOT cut off: {}", failure.message);
+    Failure { message, cure: None, ..failure }.hint(ASK_AN_ADMIN)
 }

@@ -146,6 +146,14 @@ pub async fn check_card(text: String, reply: Function) -> Result<(), Thrown> {
     Ok(card::check(&outside, &card, &log, |it| call(&reply, &to_js(&it))).await?)
 }
 
+/// The device that a card is about to cut off, if its stores still say.
+#[wasm_bindgen(js_name = cardOwner)]
+pub async fn card_owner(text: String) -> Result<Option<String>, Thrown> {
+    let (outside, card) = (outside(), text.parse()?);
+    let log = retry(&*outside.runtime, || CardLog::read_first(&outside, &card)).await;
+    Ok(card::owner(&log.map_err(failure).map_err(card::not_begun)?).map(|it| it.0))
+}
+
 /// As `cranny card use`. `since` is a `When` in JSON.
 #[wasm_bindgen(js_name = useCard)]
 pub async fn use_card(text: String, since: String, reply: Function) -> Result<(), Thrown> {
@@ -154,9 +162,12 @@ pub async fn use_card(text: String, since: String, reply: Function) -> Result<()
     let since = card::since(since, outside.runtime.wall().as_secs())?;
     let using = CardUse::new(outside.clone(), text.parse()?, Some(since));
     let tell = |outcome: &CardOutcome| call(&reply, &to_js(&card::describe(None, outcome)));
-    let attempts = retry(&*outside.runtime, || using.attempt(&tell)).await;
-    using.outcomes().iter().for_each(tell);
-    call(&reply, &to_js(&Reply::Used));
-    attempts.map_err(|error| failure(error).hint(card::ASK_AN_ADMIN))?;
-    Ok(card::verdict(&using)?)
+    let begin = |log: &CardLog| card::announce(&None, log, |it| call(&reply, &to_js(&it)));
+    let attempts = retry(&*outside.runtime, || using.attempt_openly(&begin, &tell)).await;
+    let outcomes = using.outcomes();
+    outcomes.iter().for_each(tell);
+    if !outcomes.is_empty() {
+        call(&reply, &to_js(&Reply::Used));
+    }
+    Ok(card::verdict(&outcomes, attempts.map_err(failure))?)
 }

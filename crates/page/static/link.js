@@ -13,11 +13,18 @@ const PROGRESS_EVERY_MS = 200;
 /** @type {(text: string, terms: Terms) => void} */
 export const link = (text, { expires, store }) => {
   const state = outlet();
-  const open = () => perform(state, spinner("Opening"), async () => void list(await Link.open(text)));
+  const life = aside(`The link ${expires > now() ? "lasts" : "lasted"} until ${moment(expires)}.`);
+  /** @type {(failure: import("#api").Failure) => never} */
+  const fail = (failure) => {
+    // It may have been ended early.
+    life.hidden = failure.kind === "Error" && expires > now();
+    throw failure;
+  };
+  const open = () => perform(state, spinner("Opening"), async () => void list(await Link.open(text).catch(fail)));
   screen(
     "Someone has shared this with you",
     aside(`It comes encrypted from ${store}, and is decrypted in this browser.`),
-    aside(`The link ${expires > now() ? "lasts" : "lasted"} until ${moment(expires)}.`),
+    life,
     actions(button("Open", open, { class: "primary" })),
     state,
   );

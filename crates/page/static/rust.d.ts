@@ -10,6 +10,7 @@ declare module "cranny-outside" {
   export function recognise(text: string): "Card" | { Link: Terms };
   export function bytesReceived(): number;
   export function checkCard(text: string, reply: (reply: cards.Reply) => void): Promise<void>;
+  export function cardOwner(text: string): Promise<string | undefined>;
   /** `since` is a {@link When} in JSON. */
   export function useCard(text: string, since: string, reply: (reply: cards.Reply) => void): Promise<void>;
 

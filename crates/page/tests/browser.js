@@ -50,6 +50,7 @@ export class Tab {
    */
   constructor(page, origins) {
     this.page = page;
+    this.origins = origins;
     page.setDefaultTimeout(PATIENCE_MS);
     page.on("pageerror", (error) => this.faults.push(`${error.stack}`));
     page.on("console", (it) => it.text().includes("Content Security Policy") && this.faults.push(it.text()));

@@ -12,6 +12,9 @@ test("a card is made, held with check-ins, and used from a borrowed computer", a
   await laptop.press("Cards");
   await laptop.press("Make a card");
   const card = await laptop.code();
+  await laptop.page.emulateMedia({ media: "print" });
+  await laptop.sees(laptop.front.getByText("ben/laptop"));
+  await laptop.page.emulateMedia({ media: "screen" });
   await laptop.enter({ "I have printed": true });
   await laptop.press("OK");
   await laptop.sees("This device’s card works");
@@ -34,9 +37,12 @@ test("a card is made, held with check-ins, and used from a borrowed computer", a
   await borrowed.press("Use a card…");
   await borrowed.enter({ Card: card, "When did it go missing?": "Just now" });
   await borrowed.press("Cut it off");
+  await borrowed.sees(borrowed.front.getByText("ben/laptop"));
+  await ben.json("sync");
+  await borrowed.press("Revoke for good");
   await borrowed.sees(": cut off.");
   await borrowed.sees("Spaces that are not listed");
-  assert.doesNotMatch(await borrowed.front.innerText(), /pending/);
+  assert.doesNotMatch(await borrowed.front.innerText(), /pending|not cut off yet/);
   await borrowed.inspect("card-used");
   await desk.press("A device was taken");
   await desk.sees(desk.page.locator("[aria-current=step]").getByText("Done"));

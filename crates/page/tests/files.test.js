@@ -143,3 +143,52 @@ test("a difference holds both texts whole, and marks as little as it can", () =>
     assert.equal(all.flatMap((it) => (it.isSame ? it.left : [])).join(""), shared);
   }
 });
+
+test("Share offers only the terms that its link gets", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  const offered = () =>
+    Promise.all(["It lasts", "Show later edits too"].map((it) => tab.front.getByLabel(it).isVisible()));
+  await tab.press("Files");
+  await tab.press("Share: leads.txt");
+  assert.deepEqual(await offered(), [false, true]);
+  await tab.sees("lasts until you end it");
+  await tab.press("Dismiss");
+
+  await ana.json("page", "http://127.0.0.1:9/cranny.html");
+  await tab.press("Links");
+  await tab.sees("Links and cards open on");
+  await tab.press("Files");
+  await tab.press("Share: leads.txt");
+  assert.deepEqual(await offered(), [true, false]);
+  await tab.enter({ "It opens in": "The Cranny program" });
+  assert.deepEqual(await offered(), [false, true]);
+});
+
+test("each side of a conflict is dated by its edit, however late that was synced", async (t) => {
+  const { ana } = await newsroom(t, { "story.docx": "\0one" });
+  const ben = await admit(t, ana, "ben", "laptop");
+  ben.write({ "story.docx": "\0ben's" });
+  const edited = new Date("2021-03-04T12:00");
+  fs.utimesSync(`${ben.space}/story.docx`, edited, edited);
+  ana.write({ "story.docx": "\0ana's" });
+  for (const one of [ana, ben, ana]) await one.json("sync");
+  const tab = await open(t, await ana.url());
+  await tab.press("Compare…");
+  await tab.sees(tab.front.locator(".sides .heading", { hasText: "ben/laptop" }));
+  assert.match(await tab.front.locator(".sides .heading", { hasText: "ben/laptop" }).innerText(), /4 Mar 2021/);
+});
+
+test("a deleted file leaves the results of a search, and is not called saved", async (t) => {
+  const { ana } = await newsroom(t, { "harbour.txt": "one\n", "mayor.txt": "two\n" });
+  const tab = await open(t, await ana.url());
+  await tab.press("Files");
+  await tab.sees("mayor.txt");
+  await tab.enter({ "Search this space": "harbour" });
+  await tab.explained(tab.page.getByText("mayor.txt").waitFor({ state: "detached" }));
+  ana.remove("harbour.txt");
+  await tab.sees("Nothing found");
+  await tab.press("Overview");
+  await tab.sees("harbour.txt");
+  assert.match(await tab.front.innerText(), /harbour\.txt\s+Deleted just now/);
+});

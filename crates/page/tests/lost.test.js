@@ -197,3 +197,38 @@ test("the words of a check-in outlast a lock, and the names beside them do not",
   await tab.sees(words);
   assert.doesNotMatch(await tab.page.content(), /ben\/laptop/);
 });
+
+test("of two laptops with one name, the question names the chosen one, which is then no choice", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  await admit(t, ana, "ben", "laptop");
+  await admit(t, ana, "ben", "laptop");
+  const [lost, kept] = (await active(ana, "laptop")).map((id) => `${id}`.slice(0, 8));
+  const tab = await open(t, await ana.url());
+  await tab.press("A device was taken");
+  await tab.enter({ [lost]: true, "When did it go missing?": "Just now" });
+  await tab.press("Cut it off");
+  await tab.sees("This cannot be undone");
+  const question = await tab.front.innerText();
+  assert.deepEqual([question.includes(lost), question.includes(kept)], [true, false]);
+  await tab.press("Revoke for good");
+  await tab.press("Stop waiting");
+  await until("only the other is offered", async () => (await tab.page.getByRole("radio").count()) === 1);
+  assert.equal(await tab.page.getByRole("radio").isChecked(), false);
+  assert.equal(await tab.page.getByLabel("Which device?").inputValue(), "");
+});
+
+test("a revocation names the links that it ends", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  await admit(t, ana, "ana", "laptop", "--mine");
+  await ana.json("share", `${ana.space}/leads.txt`);
+  const tab = await open(t, await ana.url());
+  await tab.press("A device was taken");
+  await tab.enter({ "ana/laptop": true });
+  await cutOff(tab);
+  await reaches(tab, "Done");
+  await tab.sees(tab.front.getByText(/these links end .*: leads\.txt/));
+  await tab.press("OK");
+  await tab.page.getByRole("link", { name: /^Newsroom/ }).click();
+  await tab.press("Links");
+  await tab.sees(/these links end .*: leads\.txt/);
+});

@@ -183,3 +183,20 @@ test("an answer covers only the held changes that were shown", async (t) => {
   await tab.press("I meant it, for everyone");
   await until("all are deleted", async () => (await ana.json("ls", ana.space)).length === 1);
 });
+
+test("a change is not called saved while a status waits for a silent store", async (t) => {
+  const { ana, store } = await newsroom(t, { "leads.txt": "one\n" });
+  const tab = await open(t, await ana.url());
+  await tab.isIn("in-sync");
+  // No later status ever ends.
+  await tab.page.evaluate(() => {
+    const send = WebSocket.prototype.send;
+    WebSocket.prototype.send = function (message) {
+      if (!`${message}`.includes('"Status"')) send.call(this, message);
+    };
+  });
+  store.setFaults('--trouble={"manner": "silent"}');
+  ana.write({ "new.txt": "two\n" });
+  await tab.isIn("queued");
+  assert.doesNotMatch(await tab.front.innerText(), /All your work is saved|Safe/);
+});

@@ -6,10 +6,16 @@ import test from "node:test";
 import { asRoot, hosted, listen, startMinio, startServe, startWebDav, visit } from "./outside.js";
 import { admit, until } from "./programs.js";
 
+/** @type {(phone: import("./browser.js").Tab) => Promise<void>} */
+const begin = async (phone) => {
+  await phone.enter({ "When did it go missing?": "Just now" });
+  await phone.press("Cut it off…");
+  await phone.explained(phone.front.getByRole("button", { name: /^Cut .* off now$/ }).click());
+};
+
 /** @type {(phone: import("./browser.js").Tab) => Promise<string>} */
 const cutOff = async (phone) => {
-  await phone.enter({ "When did it go missing?": "Just now" });
-  await phone.press("Cut it off");
+  await begin(phone);
   await phone.sees("Spaces that are not listed");
   return phone.front.innerText();
 };
@@ -79,4 +85,60 @@ test("a card outlasts a store that is busy", async (t) => {
   await phone.page.route(`${store.origin}/**`, (route) => (asked++ < 2 ? route.fulfill(busy) : route.continue()));
   const crash = new Promise((resolve) => phone.page.once("pageerror", (error) => resolve(error.message)));
   assert.match(await Promise.race([cutOff(phone), crash]), /Newsroom: cut off\./);
+});
+
+test("a card that reaches no store says first that the device is not cut off", async (t) => {
+  const store = await startServe(t);
+  const { ana, phone, page } = await hosted(t, store, { "leads.txt": "one" });
+  const [{ card }] = await ana.json("card", "new");
+  await visit(phone, `${page}#${card}`);
+  await phone.enter({ "When did it go missing?": "Just now" });
+  // The connection goes between the two steps, and is still gone at the next try.
+  await phone.press("Cut it off…");
+  await phone.sees("This is the card of ana/desk");
+  await phone.page.route(`${store.origin}/**`, (route) => route.abort());
+  for (const button of ["Cut ana/desk off now", "Cut it off…"]) {
+    await phone.press(button);
+    await phone.sees("Using the card again is harmless");
+    const said = (await phone.page.getByRole("status").allInnerTexts()).join("").trim();
+    assert.match(said, /^The device is NOT cut off: /);
+    assert.doesNotMatch(said, /revocation is done/);
+  }
+  await phone.inspect("card-offline");
+  await ana.json("sync");
+});
+
+test("a card names its device before it acts, lists a silent space at once, and is then known to be used", async (t) => {
+  const [store, other] = [await startServe(t), await startServe(t)];
+  const { ana, phone, page } = await hosted(t, store, { "leads.txt": "one" });
+  phone.origins.push(other.origin);
+  const [{ card }] = await ana.json("card", "new");
+  await ana.json("create", "Archive", "--store", other.url, "--staleness", "0s");
+  await visit(phone, `${page}#${card}`);
+  await phone.press("Only test it");
+  await phone.sees("Archive is covered");
+  assert.doesNotMatch(await phone.front.innerText(), /has been used/);
+
+  await phone.enter({ "When did it go missing?": "Just now" });
+  await phone.press("Cut it off…");
+  await phone.sees("This is the card of ana/desk. Nothing has been done yet.");
+  await phone.inspect("card-named");
+  await ana.json("sync");
+
+  let answer = () => {};
+  const silence = new Promise((resolve) => {
+    answer = () => resolve(null);
+  });
+  await phone.page.route(`${other.origin}/**`, (route) => silence.then(() => route.continue()));
+  await phone.press("Cut ana/desk off now");
+  await phone.sees("Newsroom: cut off.");
+  assert.match(await phone.front.innerText(), /Cutting ana\/desk off from 2 spaces.*Archive: not cut off yet/s);
+  await phone.inspect("card-waiting");
+  answer();
+  await phone.sees("Spaces that are not listed");
+  assert.match(await phone.front.innerText(), /Archive: cut off/);
+  assert.doesNotMatch(await phone.front.innerText(), /not cut off yet/);
+
+  await phone.press("Only test it");
+  await phone.sees("This card has been used");
 });

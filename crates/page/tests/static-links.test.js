@@ -112,6 +112,7 @@ for (const [name, start] of Object.entries({ MinIO: startMinio, "cranny serve": 
     for (const ended of [folder, bens]) {
       await follow(phone, ended);
       await phone.sees("This link has ended.");
+      assert.doesNotMatch(await phone.front.innerText(), /lasts until/);
     }
 
     await ana.kill();

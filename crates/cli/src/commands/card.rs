@@ -77,7 +77,7 @@ impl Args {
             Action::New { stores, revoked } => Request::NewCard(NewCard { stores, revoked }),
             Action::Use { card, member, since } => {
                 let which = member.map_or(Which::Code(card.unwrap_or_default()), Which::Held);
-                Request::UseCard(UseCard { which, since })
+                Request::UseCard(UseCard { which, since, asks_first: false })
             }
             Action::Check { card } => Request::CheckCard(CheckCard { card }),
             Action::Cancel => Request::CancelCard,

@@ -6,8 +6,8 @@ use crate::{codes, terminal, words};
 
 pub fn show(reply: Reply, out: &mut Printer) {
     match reply {
-        Reply::Made { card, stores, page } => {
-            out.explain("This card cuts this device off from all its spaces, and opens no file:\n");
+        Reply::Made { card, device, stores, page } => {
+            out.explain(format!("This card cuts {device} off from all its spaces, and opens no file:\n"));
             let address = page.as_ref().map(|page| format!("{page}#")).unwrap_or_default();
             let code = codes::as_shown_after(&address, &card, terminal::columns());
             out.say(json!({"card": card, "stores": stores, "page": page}), code);
@@ -51,6 +51,12 @@ pub fn show(reply: Reply, out: &mut Printer) {
             format!("This device's card may NOT COVER {folder}: {why}."),
         ),
         Reply::For { device } => out.explain(format!("This is the card of {device}.")),
+        Reply::UsedBefore => out.warn("This CARD HAS BEEN USED. Using it again is harmless, and shows the outcome."),
+        Reply::Cutting { device, spaces } => {
+            let device = device.map_or("the device".to_owned(), |it| it.to_string());
+            out.explain(format!("Cutting {device} off from {}.", words::count(spaces, "space")));
+        }
+        Reply::Awaited { .. } => {}
         Reply::Covers { space, doubt, admins } => {
             let text = match (&doubt, admins) {
                 (Some(why), _) => format!("NOT COVERED: {why}."),

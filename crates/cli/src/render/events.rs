@@ -88,7 +88,7 @@ fn parts(event: SpaceEvent, shows_names: bool) -> (&'static str, Option<Text>, O
 fn file_event(event: FileEvent) -> &'static str {
     match event {
         FileEvent::Queued => "queued",
-        FileEvent::Saved => "saved",
+        FileEvent::Saved | FileEvent::Deleted => "saved",
         FileEvent::Fetched => "fetched",
         FileEvent::Merged => "merged",
         FileEvent::Removed => "removed",

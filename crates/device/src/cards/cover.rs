@@ -46,7 +46,7 @@ impl Device {
         let (own, earlier) = futures::join!(self.tell_own_card(), self.tell_earlier_cards());
         let sessions = self.open_sessions();
         let marked = join_all(Vec::from_iter(sessions.iter().map(|it| it.space.leave_bookmark())));
-        own.and(earlier).and(marked.await.into_iter().try_for_each(|it| Ok(it?)))
+        own.and(earlier).and(marked.await.into_iter().try_for_each(|it| Ok(it.map(drop)?)))
     }
 
     async fn tell_earlier_cards(&self) -> Result<()> {

@@ -10,25 +10,28 @@ use super::{CardLog, Doubt, Outside, outside::Homes};
 use crate::{Result, Space, credentials::holders::RETRIAL_PATIENCE, tables::Table};
 
 impl Space {
-    /// Tells the homes how long the card's log is, unless they all keep that. The next call repeats a put that fails.
+    /// Tells the homes how long the card's log is, unless they all keep that, and says whether they know.
+    /// The next call repeats a put that fails.
     #[boxed]
-    pub async fn leave_bookmark(&self) -> Result<()> {
-        let stub = self.stubs()?.standing().filter(|it| it.unsent.is_none());
-        let Some(stub) = stub else { return Ok(()) };
+    pub async fn leave_bookmark(&self) -> Result<bool> {
+        let Some(stub) = self.stubs()?.standing() else { return Ok(true) };
+        if stub.unsent.is_some() {
+            return Ok(false);
+        }
         let (homes, place) = (self.top().stratum.homes.clone(), stub.tie.bookmark());
         let (key, last) = (Table::Pleas.key(place.name).0, stub.next.position - 1);
         let note = encode(&(last, &homes));
         if homes.iter().all(|home| stub.stores.iter().any(|it| it.url == self.reach.url(*home)))
             || self.db.get(&key)?.is_some_and(|it| *it == *note)
         {
-            return Ok(());
+            return Ok(true);
         }
         let homes = Homes::new(&self.reach, &homes);
-        if self.clock().timeout(RETRIAL_PATIENCE, homes.write(&place, &last)).await == Some(Ok(()))
-        {
+        let put = self.clock().timeout(RETRIAL_PATIENCE, homes.write(&place, &last)).await;
+        if put == Some(Ok(())) {
             self.db.write([(key, Some(note))].into(), false)?;
         }
-        Ok(())
+        Ok(put == Some(Ok(())))
     }
 }
 

@@ -4,10 +4,11 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     Hash,
-    card::{Mark, Record, Stub},
+    card::{Mark, Record, Stub, Tie},
+    epoch::StoreSpec,
 };
 
-use super::{Wallet, log::RECORDS_MAX, outside::Homes, wallet::RECORDS_AT_ONCE};
+use super::{Outside, Wallet, log::RECORDS_MAX, outside::Homes, wallet::RECORDS_AT_ONCE};
 use crate::{Result, Traffic, reach::Need, tasks::try_concurrently};
 
 /// What a card's stores say of it.
@@ -21,6 +22,17 @@ pub enum CardHealth {
     Broken,
     /// It was cancelled, and this disk is from before that.
     Cancelled,
+}
+
+impl Outside {
+    /// Whether a card has been used. One with two stores needs only one of them, so this asks both.
+    #[boxed]
+    pub async fn is_used(&self, stores: &[StoreSpec], tie: &Tie) -> Result<bool> {
+        let (Homes { reach, ids }, place) = (self.homes(stores), tie.notice());
+        let need = if ids.len() == 2 { Need::All } else { Need::Quorum };
+        let open = |bytes| place.open::<()>(bytes).ok();
+        Ok(!reach.find(&ids, place.name, need, Traffic::Control, open).await?.values.is_empty())
+    }
 }
 
 impl Wallet {
@@ -55,12 +67,8 @@ impl Wallet {
         })
     }
 
-    /// A card with two stores needs only one of them, so its device asks both.
     pub(super) async fn is_used(&self, stub: &Stub) -> Result<bool> {
-        let (Homes { reach, ids }, place) = (self.outside.homes(&stub.stores), stub.tie.notice());
-        let need = if ids.len() == 2 { Need::All } else { Need::Quorum };
-        let open = |bytes| place.open::<()>(bytes).ok();
-        Ok(!reach.find(&ids, place.name, need, Traffic::Control, open).await?.values.is_empty())
+        self.outside.is_used(&stub.stores, &stub.tie).await
     }
 
     /// Puts every receipt again, since it cannot name the records, and has each space send its sheet anew.

@@ -72,12 +72,22 @@ impl CardUse {
 
     /// Does what is left to do, and tells each space's outcome as soon as it has one. It succeeds once
     /// the device can enter no other space, and no further attempt would change an outcome.
-    #[boxed]
     pub async fn attempt(&self, tell: &(dyn Fn(&CardOutcome) + Sync)) -> Result<()> {
+        self.attempt_openly(&|_| {}, tell).await
+    }
+
+    /// The same. It shows `begin` each reading of the log, before it acts on that.
+    #[boxed]
+    pub async fn attempt_openly(
+        &self,
+        begin: &(dyn Fn(&CardLog) + Sync),
+        tell: &(dyn Fn(&CardOutcome) + Sync),
+    ) -> Result<()> {
         Urgency::CutOff
             .over(async {
                 let notice = self.give_notice().boxed().shared();
-                let (noticed, rounds) = futures::join!(notice.clone(), self.rounds(notice, tell));
+                let (noticed, rounds) =
+                    futures::join!(notice.clone(), self.rounds(notice, begin, tell));
                 rounds.and(noticed)?;
                 self.outcomes().iter().find_map(CardOutcome::trouble).map_or(Ok(()), Err)
             })
@@ -99,11 +109,13 @@ impl CardUse {
     async fn rounds(
         &self,
         notice: impl Future<Output = Result<()>> + Clone + Send + Sync,
+        begin: &(dyn Fn(&CardLog) + Sync),
         tell: &(dyn Fn(&CardOutcome) + Sync),
     ) -> Result<()> {
         let mut log = CardLog::default();
         log.read_on(&self.homes, &self.card).await?;
         loop {
+            begin(&log);
             let (mut later, notice) = (log.clone(), notice.clone());
             let later = async move {
                 let _ = notice.await;

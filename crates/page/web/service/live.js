@@ -1,6 +1,6 @@
 // What the service last said of this device.
 //
-// Every state here is the answer to `Status`, as `cranny status` gets it. An event is only a reason to ask
+// Every state here is the answer to `Status`, as `cranny status` gets it, unless a change has come since. An event is only a reason to ask
 // again, and an answer that may be out of date is dropped.
 
 import { fill, h } from "../lib/dom.js";
@@ -9,11 +9,13 @@ import { only } from "../lib/variants.js";
 import { BROKEN_OFF, call } from "./call.js";
 import { stayConnected } from "./connection.js";
 
-/** @import { Failure, cards, desktop, events, status } from "#api" */
+/** @import { Failure, cards, desktop, events, links, status } from "#api" */
 /** @import { Child } from "../lib/dom.js" */
 /** @typedef {{ folder: string, event: events.FileEvent, path: string, time: number }} Happening */
 
 const POLL_MS = 5000;
+/** How often it asks for unsaved changes while it says that there are none. A status can hang with the stores. */
+const GLANCE_MS = 500;
 const REST_MS_MIN = 250;
 /** A status looks at every file, so the page rests this many times as long as the last one took. */
 const REST_FACTOR = 4;
@@ -27,6 +29,8 @@ const nothing = () => ({
   status: [],
   /** @type {cards.Reply[]} */
   cards: [],
+  /** @type {links.Reply[]} */
+  links: [],
   /** @type {Failure | null} */
   failure: null,
   /** @type {Happening[]} */
@@ -38,7 +42,7 @@ export const live = { link: /** @type {import("./connection.js").Link} */ ("conn
 /** @type {Set<() => void>} */
 const observers = new Set();
 let [asked, answered, answeredAt] = [0, 0, 0];
-let [hasNews, isAsking, restUntil] = [false, false, 0];
+let [hasNews, isAsking, isGlancing, restUntil] = [false, false, false, 0];
 
 /** @type {(observer: () => void) => void} */
 export const observe = (observer) => void observers.add(observer);
@@ -93,7 +97,17 @@ export const isBackUnlocked = () =>
 export const spaces = () => thisDevice()?.spaces ?? [];
 
 /** @type {(folder: string) => status.Report | undefined} */
-export const reportOf = (folder) => only(live.status, "Status").find((it) => it.folder === folder);
+export const reportOf = (folder) => {
+  const report = only(live.status, "Status").find((it) => it.folder === folder);
+  return report && isOvertaken(report) ? { ...report, state: "queued", queued: null } : report;
+};
+
+/** @type {(report: status.Report) => boolean} */
+const saysSaved = ({ state, queued }) =>
+  ["in-sync", "fetching", "needs-attention"].includes(state) || (state === "offline" && queued === 0);
+
+/** @type {(report: status.Report) => boolean} */
+const isOvertaken = (report) => saysSaved(report) && Boolean(live.about?.unsaved.includes(report.folder));
 
 /** @type {(folder: string) => status.Details | undefined} */
 export const detailsOf = (folder) => reportOf(folder)?.open ?? undefined;
@@ -110,6 +124,7 @@ export const refresh = async () => {
 /** @type {() => void} */
 export const start = () => {
   setInterval(poll, REST_MS_MIN);
+  setInterval(glance, GLANCE_MS);
   document.addEventListener("visibilitychange", poll);
   stayConnected((link) => {
     change({ ...nothing(), link });
@@ -129,7 +144,7 @@ const change = (news) => {
 const poll = async () => {
   const began = Date.now();
   const age = Math.abs(began - answeredAt);
-  if (age > AGE_MS_MAX && live.status.length > 0) change({ status: [], cards: [] });
+  if (age > AGE_MS_MAX && live.status.length > 0) change({ status: [], cards: [], links: [] });
   if (isAsking || performance.now() < restUntil || (!hasNews && age < POLL_MS)) return;
   if (document.hidden && live.about) return;
   [hasNews, isAsking] = [false, true];
@@ -138,10 +153,20 @@ const poll = async () => {
   [isAsking, restUntil] = [false, performance.now() + Math.min(REST_FACTOR * (Date.now() - began), POLL_MS)];
 };
 
+const glance = async () => {
+  if (isGlancing || document.hidden || !only(live.status, "Status").some(saysSaved)) return;
+  isGlancing = true;
+  await askAbout();
+  isGlancing = false;
+  hasNews ||= only(live.status, "Status").some(isOvertaken);
+};
+
 const askAbout = async () => {
   const { replies, failure } = await call("About");
   if (failure === BROKEN_OFF) return;
-  change(failure ? { failure } : { about: only(only(replies, "Desktop"), "About")[0] });
+  const [about] = only(only(replies, "Desktop"), "About");
+  if (failure) change({ failure });
+  else if (JSON.stringify(about) !== JSON.stringify(live.about)) change({ about });
 };
 
 const askStatus = async () => {
@@ -154,6 +179,7 @@ const askStatus = async () => {
   change({
     status: only(replies, "Status"),
     cards: only(replies, "Cards"),
+    links: only(replies, "Links"),
     failure: failure?.kind === "Revoked" ? null : failure,
   });
 };

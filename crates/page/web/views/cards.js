@@ -122,7 +122,7 @@ const use = (title, fields, which) => {
     title,
     [fields, since.element],
     "Cut it off",
-    () => task("Cutting it off", { UseCard: { which: which(), since: since.value() } }),
+    () => task("Cutting it off", { UseCard: { which: which(), since: since.value(), asks_first: true } }),
     "danger",
   );
 };

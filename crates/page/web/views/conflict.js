@@ -40,7 +40,7 @@ const showSides = async (paths, body, close) => {
         "div",
         {},
         h("h3", {}, it.author),
-        aside(`${moment(it.time)} · ${size(it.size)}`),
+        aside(`Edited ${moment(it.modified)} · ${size(it.size)}`),
         aside(baseName(paths[index])),
       ),
       button("Keep this one", () => keep(index === 1), { class: "primary" }),

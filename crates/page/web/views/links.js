@@ -1,11 +1,13 @@
 // Links to files and folders, for people outside a space.
 
 import { baseName, duration, join, moment } from "../lib/format.js";
+import { only } from "../lib/variants.js";
 import { aside, badge, button, empty, longList, p, prose, row, section, stack, warning } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
 import { field, folded, input, select, tick } from "../parts/form.js";
 import { task } from "../parts/task.js";
-import { detailsOf, watch } from "../service/live.js";
+import { detailsOf, live, watch } from "../service/live.js";
+import { showReply } from "../words/replies.js";
 
 /** @import * as api from "#api" */
 
@@ -20,7 +22,10 @@ export const share = (folder, path, shown) => {
     tick("Let it hold a store’s key, if no store can do without"),
   ];
   const forWeb = stack(field("It lasts", days), folded("More", withKey.element));
-  const forProgram = stack(follow.element);
+  const forProgram = stack(
+    aside("It opens in the Cranny program, and lasts until you end it under Links."),
+    follow.element,
+  );
   const choose = () => {
     forWeb.hidden = opener.value !== "web";
     forProgram.hidden = !forWeb.hidden;
@@ -52,6 +57,10 @@ export const share = (folder, path, shown) => {
 /** @type {(folder: string) => HTMLElement} */
 export const links = (folder) =>
   stack(
+    watch(
+      () => only(live.links, "Lost").filter((it) => it.folder === folder),
+      (all) => all.map((it) => showReply({ Links: { Lost: it } })),
+    ),
     openLinks(folder),
     section(
       "The page for browsers",

@@ -24,6 +24,7 @@ const RECENT_MAX = 6;
 const EVENTS = {
   Queued: ["Queued", "clock"],
   Saved: ["Saved", "up"],
+  Deleted: ["Deleted", "close"],
   Fetched: ["Fetched", "down"],
   Merged: ["Merged", "check"],
   Removed: ["Removed", "close"],

@@ -55,6 +55,8 @@ const lossForm = () => {
   let all = [];
   /** @type {Candidate | undefined} */
   let chosen;
+  /** @type {(it: Candidate) => boolean} */
+  const isChosen = (it) => JSON.stringify(chosen?.picks) === JSON.stringify(it.picks);
   const choices = h("div", { class: "options", role: "group", "aria-label": "Devices" });
   /** @type {(it: Candidate) => HTMLElement} */
   const option = (it) => {
@@ -66,7 +68,7 @@ const lossForm = () => {
     return tick([it.name, it.isMine && badge("Yours", "good"), about], {
       type: "radio",
       name: "device",
-      checked: JSON.stringify(chosen?.picks) === JSON.stringify(it.picks),
+      checked: isChosen(it),
       change,
     }).element;
   };
@@ -88,12 +90,19 @@ const lossForm = () => {
     () => ({ Devices: { folder: null, checked: false, shown: null } }),
     (replies) => {
       all = candidates(only(only(replies, "People"), "Roster"));
+      if (chosen && !all.some(isChosen)) [chosen, typed.value] = [undefined, ""];
       draw();
       return choices;
     },
   );
-  // The stores may have been out.
-  whileShown(rosters.element, () => all.length > 0 || rosters.freshen());
+  const revoked = () => `${spaces().flatMap((it) => detailsOf(it)?.revocations.map(({ id }) => id) ?? [])}`;
+  let revokedThen = revoked();
+  whileShown(rosters.element, () => {
+    if (revokedThen !== revoked()) rosters.reload();
+    // The stores may have been out.
+    else if (all.length === 0) rosters.freshen();
+    revokedThen = revoked();
+  });
   const since = momentField(
     "When did it go missing?",
     "Devices that it has let in since then go too. If in doubt, choose earlier.",

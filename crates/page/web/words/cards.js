@@ -41,12 +41,14 @@ export const cards = {
       tick("The owner has these words", { required: true }).element,
     );
   },
-  Made: ({ card, stores, page }) =>
+  Made: ({ card, device, stores, page }) =>
     codeToKeep(
       page ? `${page}#${card}` : card,
       "card",
       p(
-        "It cuts this device off from all its spaces, and opens no file. Give it to someone whom you can call, and ",
+        "It cuts this device",
+        named(`, ${device},`),
+        " off from all its spaces, and opens no file. Give it to someone whom you can call, and ",
         h("strong", {}, "never keep it with this device."),
         " It is not shown again.",
       ),

@@ -61,7 +61,7 @@ export const showGoing = ({ leavers, unread, takes_unknown }) =>
 /** @type {(leaver: api.revoke.Leaver) => string} */
 const leaverWords = ({ device, folder, let_in_by }) => {
   const why = let_in_by ? `let in by ${let_in_by} ${enrolled(device)}` : `last seen ${lastSeen(device)}`;
-  return `${deviceName(device)} (${roleName(device.role)}, ${why}) in ${baseName(folder)}`;
+  return `${deviceName(device)} (${device.id.slice(0, 8)}, ${roleName(device.role)}, ${why}) in ${baseName(folder)}`;
 };
 
 /** @type {(it: api.steps.Cancellation) => string} */

@@ -3,7 +3,7 @@ use cranny_api::{
     LocalPath, Text,
     desktop::{About, LocalFolder, Reply, Standing, Ui},
 };
-use cranny_device::Error;
+use cranny_device::{Error, Session};
 use cranny_platform::desktop;
 
 use crate::{context::Context, failure::Failure, words};
@@ -40,14 +40,22 @@ pub async fn about(cx: &Context) -> Result<()> {
             leftovers: cx.device().leftovers()?.iter().map(|it| it.folder().into()).collect(),
         },
     };
-    cx.reply(Reply::About(About {
+    let has_unsaved = |session: &Session| {
+        let files = session.mount.add_to(session.folder.status());
+        files.queued > files.unsaved_deletions()
+    };
+    let slots =
+        if matches!(standing, Standing::Ready { .. }) { cx.slots(None)? } else { Vec::new() };
+    let unsaved = slots.iter().filter_map(|it| cx.device().open_session(it.id)).filter(has_unsaved);
+    cx.reply(Reply::About(Box::new(About {
+        unsaved: unsaved.map(|session| session.root().into()).collect(),
         has_passphrase: standing != Standing::Unnamed && cx.device().home().has_passphrase()?,
         standing,
         is_running: cx.is_running(),
         user_home: cx.env("HOME").map(|home| cx.path(home.as_ref()).into()),
         release: env!("CARGO_PKG_VERSION").into(),
         proxies: cranny_store::proxy_settings().into_iter().collect(),
-    }));
+    })));
     Ok(())
 }
 

@@ -32,7 +32,9 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
         slot.anchor().is_none_or(|anchor| anchor.unsent.is_none()) || cx.now() <= invite.expires;
     let admitted = async { if has_asked { cx.within(device.admitted(&slot)).await } else { None } };
     let waiting = || Progress::AwaitingInviter;
-    let session = cx.showing(waiting, admitted).await.ok_or_else(|| {
+    let bookmarks = super::card::own::leave_bookmarks(slot.folder(), cx);
+    let (admitted, _) = futures::join!(cx.showing(waiting, admitted), bookmarks);
+    let session = admitted.ok_or_else(|| {
         let failure = Failure::unfinished("this device has not been let in yet");
         if cx.now() > invite.expires {
             return failure.hint(
@@ -54,6 +56,7 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     super::store::check_logins(&session, cx).await?;
     // Files are fetched only once this is saved. If it fails here, the first fetch does it.
     let _ = cx.within(session.space.publish_holdings()).await;
+    super::card::own::cover(&session, cx).await;
     let role = describe::role(session.space.status().role);
     cx.reply(Reply::Joined { folder: session.root().into(), role });
     let namesakes = cranny_device::namesakes(&session.space.devices());

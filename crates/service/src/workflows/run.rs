@@ -156,6 +156,7 @@ fn of_folder(event: cranny_folder::Event) -> Option<SpaceEvent> {
     let file = SpaceEvent::File;
     Some(match event {
         Event::Queued(item) => file(FileEvent::Queued, Text::of(item.path)),
+        Event::Saved(item) if item.deleted => file(FileEvent::Deleted, Text::of(item.path)),
         Event::Saved(item) => file(FileEvent::Saved, Text::of(item.path)),
         Event::Fetched(item) => file(FileEvent::Fetched, Text::of(item.path)),
         Event::Merged(item) => file(FileEvent::Merged, Text::of(item.path)),

@@ -5,6 +5,7 @@ use cranny_api::{
     Text,
     browse::{Preview, Previewed, Reply, Settle},
 };
+use cranny_engine::FileInfo;
 
 use crate::{context::Context, describe, passes::progress};
 
@@ -21,8 +22,8 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
         }
         None => space.entry(&path)?.map(|it| space.revision(it.version)).transpose()?.flatten(),
     };
-    let (size, revision) =
-        revision.and_then(|it| Some((it.file?.size, it))).with_context(|| match args.version {
+    let (FileInfo { size, attributes, .. }, revision) =
+        revision.and_then(|it| Some((it.file?, it))).with_context(|| match args.version {
             Some(_) => format!("that version of {path} is not kept"),
             None => format!("{path} is a folder, or has been moved or deleted"),
         })?;
@@ -37,6 +38,7 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
         version: revision.version.id.to_string(),
         size,
         time: revision.time,
+        modified: super::modified(attributes),
         author: describe::name_in(&space.devices(), revision.author),
         text,
     }));

@@ -104,9 +104,14 @@ fn bare(text: &str) -> String {
 fn describe_entry(session: &Session, entry: cranny_engine::Entry) -> Result<Entry> {
     let file = entry.file.map(|file| File {
         size: file.size,
-        modified: (file.attributes.modified_ns / 1_000_000_000).try_into().unwrap_or(0),
+        modified: modified(file.attributes),
         is_conflict_copy: entry.conflict_of.is_some(),
         version: entry.version.id.to_string(),
     });
     Ok(Entry { is_here: session.folder.holds(&entry.path)?, path: Text::of(entry.path), file })
+}
+
+/// When a file was last edited, in seconds from 1970.
+fn modified(attributes: cranny_format::document::Attributes) -> u64 {
+    (attributes.modified_ns / 1_000_000_000).try_into().unwrap_or(0)
 }

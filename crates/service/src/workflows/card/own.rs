@@ -1,6 +1,6 @@
 //! Making and cancelling this device's card, and saying what it covers.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, path::Path, time::Duration};
 
 use anyhow::Result;
 use cranny_api::{
@@ -16,7 +16,7 @@ use cranny_format::{
     limits::HOMES_MAX,
 };
 use cranny_store::probe;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 
 use crate::{
     context::Context,
@@ -66,9 +66,10 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
             .await
             .map(|stub| (card, stub))
     };
-    let (card, stub) = cx.retry(begin).await?;
+    let (card, stub) = while_kept(&stores, async { Ok(cx.retry(begin).await?) }, cx).await?;
     cx.reply(Reply::Made {
         card: card.to_string(),
+        device: Text(format!("{}/{}", owner.member, owner.device)),
         stores: stores.iter().map(|it| Text::of(&it.url)).collect(),
         page: crate::workflows::page::agreed(&sessions).filter(|_| are_all_open),
     });
@@ -77,7 +78,7 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     if device.replace_card(Some(stub)).await? {
         cx.reply(Reply::Cancelled);
     }
-    tell_spaces(cx).await?;
+    while_kept(&stores, tell_spaces(cx), cx).await?;
     // From here on, a use finds every record at its first look.
     cx.within(tokio::time::sleep(stores.iter().map(|it| it.staleness).max().unwrap_or_default()))
         .await;
@@ -90,6 +91,36 @@ pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Gives `work` up if one of a new card's stores is declared destroyed meanwhile. It reads the news for
+/// that, which also ends a wait for any other such store.
+async fn while_kept<T>(
+    stores: &[StoreSpec],
+    work: impl Future<Output = Result<T>>,
+    cx: &Context,
+) -> Result<T> {
+    let given_up = async |slot: &Slot| loop {
+        tokio::time::sleep(LOOK_PATIENCE).await;
+        let Some(session) = cx.device().open_session(slot.id) else { continue };
+        let _ = session.space.refresh().await;
+        let is_lost = |it: &StoreSpec| {
+            it.state == StoreState::Destroyed && stores.iter().any(|own| own.id == it.id)
+        };
+        if let Some(store) = session.space.stores().into_iter().find(is_lost) {
+            return store.url;
+        }
+    };
+    let slots = cx.slots(None)?;
+    let mut looks = FuturesUnordered::from_iter(slots.iter().map(given_up));
+    tokio::select! {
+        biased;
+        ended = work => ended,
+        Some(url) = looks.next() => {
+            let why = format!("the new card is of no use, since its store {url} has just been declared destroyed");
+            Err(Failure::error(why).hint("Run `cranny card new` again.").into())
+        }
+    }
 }
 
 pub async fn cancel(cx: &Context) -> Result<()> {
@@ -229,6 +260,31 @@ pub async fn cover(session: &Session, cx: &Context) {
     cx.within(session.space.keep_card_briefly()).await;
     tell_of_gap(session, cx);
     let _ = tell_of_unreached(cx).await;
+    let _ = leave_bookmarks(session.root(), cx).await;
+}
+
+/// Tells the other spaces' stores that the card has heard of the space in `entered`, so that it notices if
+/// its own stores forget that.
+pub async fn leave_bookmarks(entered: &Path, cx: &Context) -> Result<()> {
+    let Some(stub) = cx.device().wallet().stubs()?.standing() else { return Ok(()) };
+    let is_elsewhere = |home: &StoreSpec| stub.stores.iter().all(|it| it.url != home.url);
+    let mut slots = cx.slots(None)?;
+    slots.retain(|slot| slot.is_in_use() && slot.folder() != entered);
+    slots.retain(|slot| slot.anchor().is_some_and(|it| it.homes.iter().any(is_elsewhere)));
+    let leave = async |slot: &Slot| match cx.glance(slot, LOOK_PATIENCE).await {
+        Ok(session) => cx.within(session.space.leave_bookmark()).await == Some(Ok(true)),
+        Err(failure) => failure.kind == Kind::Revoked,
+    };
+    let left = cx.showing(|| Progress::TellingOthers, join_all(slots.iter().map(leave))).await;
+    for (slot, _) in slots.iter().zip(left).filter(|(_, is_left)| !is_left) {
+        let why = format!(
+            "if its stores go back to a backup, it would not notice that it has forgotten this space, since \
+             those of {} did not answer; run `cranny sync` when they do",
+            crate::words::path(slot.folder())
+        );
+        cx.reply_once(Reply::Uncovered { folder: entered.into(), why: Text(why) });
+    }
+    Ok(())
 }
 
 /// Says all that is wrong with this device's card, given its [`health`], and lets the card know too.

@@ -7,7 +7,7 @@ use cranny_api::{
 };
 use cranny_engine::{CardLog, CardOutcome, CardUse};
 use cranny_format::card::Card;
-use cranny_outside::card::{self, ASK_AN_ADMIN};
+use cranny_outside::card;
 use futures::future::join_all;
 
 use crate::{context::Context, failure::Failure};
@@ -35,7 +35,13 @@ pub async fn run(args: UseCard, cx: &Context) -> Result<()> {
     cx.check_proxy()?;
     let since = args.since.map(|when| card::since(when, cx.now())).transpose().map_err(Failure)?;
     let cards = match args.which {
-        Which::Code(typed) => vec![(None, cx.read_code(typed, "card").await?)],
+        Which::Code(typed) => {
+            let card = cx.read_code(typed, "card").await?;
+            if args.asks_first {
+                confirm_owner(&card, cx).await?;
+            }
+            vec![(None, card)]
+        }
         Which::Held(name) => {
             if cx.is_locked() {
                 cx.unlock().await?;
@@ -48,8 +54,21 @@ pub async fn run(args: UseCard, cx: &Context) -> Result<()> {
     };
     let uses = join_all(cards.into_iter().map(|(device, card)| use_one(device, card, since, cx)));
     let uses = cx.showing(|| Progress::UsingCard, uses).await;
-    cx.reply(Reply::Used);
-    Ok(Failure::unless_all(uses)?)
+    if uses.iter().any(|(outcomes, _)| !outcomes.is_empty()) {
+        cx.reply(Reply::Used);
+    }
+    let verdicts = uses.into_iter().map(|(outcomes, attempts)| {
+        card::verdict(&outcomes, attempts.map_err(|failure| failure.0)).map_err(Failure)
+    });
+    Ok(Failure::unless_all(verdicts)?)
+}
+
+async fn confirm_owner(card: &Card, cx: &Context) -> Result<()> {
+    let outside = cx.device().options().outside();
+    let read = cx.retry(|| CardLog::read_first(&outside, card));
+    let log = cx.showing(|| Progress::TryingStores, read).await;
+    let owner = card::owner(&log.map_err(|failure| Failure(card::not_begun(failure.0)))?);
+    cx.confirm(Confirmation::UseCards(vec![owner.unwrap_or(Text::of("the card's device"))])).await
 }
 
 async fn use_one(
@@ -57,11 +76,11 @@ async fn use_one(
     card: Card,
     since: Option<u64>,
     cx: &Context,
-) -> Result<(), Failure> {
+) -> (Vec<CardOutcome>, Result<(), Failure>) {
     let using = CardUse::new(cx.device().options().outside(), card, since);
     let tell = |outcome: &CardOutcome| cx.reply_once(card::describe(device.clone(), outcome));
-    let attempts = cx.retry(|| using.attempt(&tell)).await;
+    let begin = |log: &CardLog| card::announce(&device, log, |it| cx.reply_once(it));
+    let attempts = cx.retry(|| using.attempt_openly(&begin, &tell)).await;
     using.outcomes().iter().for_each(tell);
-    attempts.map_err(|failure| failure.hint(ASK_AN_ADMIN))?;
-    card::verdict(&using).map_err(Failure)
+    (using.outcomes(), attempts)
 }
