@@ -8,22 +8,14 @@ use std::time::Duration;
 use cranny_format::pickup::Ticket;
 
 use super::{Kept, SMALL_BYTES_MAX};
-use crate::{Error, Obstacle, Result, Space, upkeep::Duty};
+use crate::{Result, Space};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 impl Space {
-    /// Sees through the copies that [`Self::tend`] leaves, since they wait for the limit.
-    #[boxed]
-    pub async fn finish_limited_links(&self) -> Result<()> {
-        let is_owed = || {
-            let trouble = self.duties.troubles().remove(&Duty::LargeLinks);
-            Ok(self.is_upload_limited()
-                && !trouble
-                    .is_some_and(|it| it == Obstacle::NoLender.error() || it == Error::Missing)
-                && !self.links_to_keep(true)?.is_empty())
-        };
-        if is_owed()? { self.work_while(is_owed).await } else { Ok(()) }
+    /// Whether a link needs a copy that waits for the limit.
+    pub(crate) fn owes_limited_links(&self) -> Result<bool> {
+        Ok(self.is_upload_limited() && !self.links_to_keep(true)?.is_empty())
     }
 
     pub(super) fn is_limited(&self, kept: &Kept) -> Result<bool> {

@@ -371,6 +371,15 @@ impl Space {
         self.vacate_stores().await.and(admitted.map(drop))
     }
 
+    /// Sees through the copies for links that [`Self::tend`] leaves, since they wait for the user's limit.
+    /// Returns whether there were any.
+    #[boxed]
+    pub async fn finish_limited_links(&self) -> Result<bool> {
+        let is_stuck = || self.duties.troubles().iter().any(|(duty, it)| lacks_content(*duty, it));
+        let is_owed = || Ok(self.owes_limited_links()? && !is_stuck());
+        if is_owed()? { self.work_while(is_owed).await.map(|()| true) } else { Ok(false) }
+    }
+
     /// Has an admin that is not running make the change of keys that saves are waiting for, if any.
     #[boxed]
     pub async fn unblock_saves(&self) -> Result<()> {

@@ -82,9 +82,12 @@ async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
         for path in outgrown_links(&session.space).difference(&changed) {
             cx.reply(Reply::LinkOutgrown(Text::of(path)));
         }
-        let files = files?;
+        let mut files = files?;
         let copied = cx.retry_in(Some(slot), || session.space.finish_limited_links());
-        cx.showing(|| Progress::CopyingForLink, copied).await?;
+        if cx.showing(|| Progress::CopyingForLink, copied).await? {
+            // That can take hours, and the report must be of the folder as it is now.
+            files = pass(cx, &session).await?;
+        }
         Ok((session, files))
     };
     let synced: Result<_, Failure> = synced.await;
