@@ -41,6 +41,8 @@ pub struct Connector {
     accounts: Mutex<HashMap<(String, String), Arc<Allowance>>>,
     /// By URL.
     signs: Mutex<HashMap<String, Arc<Signs>>>,
+    /// The server of each URL that has been asked about, if it can be parsed.
+    servers: Mutex<HashMap<String, Option<Arc<str>>>>,
     /// What the requests to all stores may use at once.
     descriptors: Budget,
     /// From 1970.
@@ -137,6 +139,7 @@ impl Connector {
             clients: Mutex::default(),
             accounts: Mutex::default(),
             signs: Mutex::default(),
+            servers: Mutex::default(),
             descriptors: Budget::default(),
             made_at: usage::wall(),
         }
@@ -150,6 +153,15 @@ impl Connector {
             Entry::Occupied(known) => Ok(known.get().clone()),
             Entry::Vacant(place) => Ok(place.insert(self.new_client(spec)?).clone()),
         }
+    }
+
+    fn server_of(&self, url: &str) -> Option<Arc<str>> {
+        let mut servers = self.servers.lock();
+        if let Some(known) = servers.get(url) {
+            return known.clone();
+        }
+        let server = Address::parse(url).ok().map(|address| address.location.server().into());
+        servers.entry(url.to_owned()).or_insert(server).clone()
     }
 
     fn new_client(&self, spec: &StoreSpec) -> Result<Arc<Client>, StoreError> {
@@ -185,8 +197,7 @@ impl cranny_env::Connector for Connector {
     }
 
     fn share_logins(&self, one: &StoreSpec, other: &StoreSpec) -> bool {
-        let server = |spec: &StoreSpec| Some(Address::parse(&spec.url).ok()?.location.server());
-        server(one).is_some_and(|it| Some(it) == server(other))
+        self.server_of(&one.url).is_some_and(|it| Some(it) == self.server_of(&other.url))
     }
 
     fn directory_of(&self, spec: &StoreSpec) -> Option<PathBuf> {
