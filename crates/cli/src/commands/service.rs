@@ -4,16 +4,21 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use cranny_store::is_withheld_from_rclone;
 
 use crate::Globals;
 
-/// Names the certificates to trust in place of the system's.
-const TRUST_ROOTS: &str = "SSL_CERT_FILE";
+/// The variables that name the certificates to trust, and rclone's settings.
+const PLACES: [&str; 3] = ["SSL_CERT_FILE", "SSL_CERT_DIR", "RCLONE_CONFIG"];
+
+/// Those by which rclone, and the password of its settings, are found.
+const PROGRAMS: [&str; 2] = ["PATH", "RCLONE_PASSWORD_COMMAND"];
 
 /// Print a systemd unit that keeps `cranny run` running
 ///
 /// Save it as ~/.config/systemd/user/cranny.service, then run `systemctl --user enable --now cranny`.
-/// It includes your proxy settings and SSL_CERT_FILE, which a service would not inherit.
+/// It includes what a service would not inherit: your proxy settings, PATH, SSL_CERT_FILE,
+/// SSL_CERT_DIR, RCLONE_CONFIG and RCLONE_PASSWORD_COMMAND.
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -23,12 +28,36 @@ pub fn run(_: Args, globals: &Globals) -> Result<()> {
     let home = std::path::absolute(globals.home()?)?;
     let [program, home] = [program, home].map(|path| quote(&path.to_string_lossy()));
     let mut settings = cranny_store::proxy_settings();
-    settings.extend(env::var(TRUST_ROOTS).map(|file| (TRUST_ROOTS.to_owned(), file)));
+    settings.extend(PLACES.into_iter().filter_map(|name| Some((name.into(), full_paths(name)?))));
+    settings.extend(PROGRAMS.into_iter().filter_map(|it| Some((it.into(), env::var(it).ok()?))));
+    warn_of_left_out(|name| settings.contains_key(name));
     let set = |(name, value)| format!("Environment={}\n", quote(&format!("{name}={value}")));
     let unit = template
         .replace("@ENVIRONMENT@\n", &settings.into_iter().map(set).collect::<String>())
         .replace("@CRANNY@", &format!("{program} --home {}", home.replace('$', "$$")));
     Ok(io::stdout().write_all(unit.as_bytes())?)
+}
+
+/// A variable's paths, as they would be found from any directory.
+fn full_paths(name: &str) -> Option<String> {
+    let value = env::var_os(name)?;
+    let full = env::split_paths(&value).map(|path| std::path::absolute(&path).unwrap_or(path));
+    env::join_paths(full).ok()?.into_string().ok()
+}
+
+/// rclone's other variables may hold passwords, which do not belong in a unit.
+fn warn_of_left_out(is_included: impl Fn(&str) -> bool) {
+    let mut names = Vec::from_iter(env::vars_os().filter_map(|(name, _)| name.into_string().ok()));
+    names
+        .retain(|it| it.starts_with("RCLONE_") && !is_included(it) && !is_withheld_from_rclone(it));
+    names.sort();
+    if !names.is_empty() {
+        eprintln!(
+            "Warning: The unit leaves out {}, which may be secret. If a store needs one, put that \
+             setting in `rclone config`, or add it with `systemctl --user edit cranny`.",
+            names.join(", ").escape_debug()
+        );
+    }
 }
 
 /// One word of a systemd command line.

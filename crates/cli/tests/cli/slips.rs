@@ -81,6 +81,22 @@ fn a_new_store_is_never_reached_around_the_users_proxy() {
 }
 
 #[test]
+fn a_service_is_told_where_certificates_and_rclones_settings_are_and_no_password() {
+    let world = World::new();
+    let mut desk = world.device("ana/desk");
+    let kept =
+        [("PATH", "/bin"), ("SSL_CERT_DIR", "/a:/b"), ("RCLONE_PASSWORD_COMMAND", "pass rclone")];
+    desk.env =
+        [&kept[..], &[("RCLONE_CONFIG", "my.conf"), ("RCLONE_CONFIG_PASS", "hush")]].concat();
+    let said = desk.exits(0, "service");
+    for (name, value) in kept {
+        assert!(said.out.contains(&format!("\nEnvironment=\"{name}={value}\"\n")), "{}", said.out);
+    }
+    assert!(said.out.contains("\"RCLONE_CONFIG=/"));
+    assert!(said.err.contains("RCLONE_CONFIG_PASS") && !(said.out + &said.err).contains("hush"));
+}
+
+#[test]
 fn a_file_with_the_kits_of_two_spaces_recovers_neither() {
     let world = World::new();
     let (desk, spare) = (world.device("ana/desk"), world.device("ana/spare"));
