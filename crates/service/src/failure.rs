@@ -89,6 +89,7 @@ impl From<&EngineError> for Failure {
                      `cranny store add` and `cranny store remove`.").cure(Cure::Room),
                 StoreErrorKind::Refused => failure.hint("Nothing is lost. If that store's credential has changed, put the new one in the \
                      environment and run `cranny store login URL`.").cure(Cure::Login(url.clone())),
+                StoreErrorKind::Rejected => failure.hint("Have whoever runs that store mend this, and try again."),
                 _ => failure.hint("Nothing is lost. Check the connection and try again."),
             },
             EngineError::Revoked => Self::new(Kind::Revoked, error)

@@ -99,7 +99,10 @@ impl Space {
             // Nothing is deleted on this finding, and a repair may wait for it. So where no trial can be put,
             // the start of a piece counts: it is a full store that cuts objects short. Users are told of the doubt.
             Err(Error::Unavailable { cause, .. })
-                if matches!(cause.kind, StoreErrorKind::Full | StoreErrorKind::Refused) =>
+                if matches!(
+                    cause.kind,
+                    StoreErrorKind::Full | StoreErrorKind::Refused | StoreErrorKind::Rejected
+                ) =>
             {
                 let (answer, length) = (
                     self.best_answer(&layout, rank).await?,

@@ -63,7 +63,7 @@ pub async fn run(args: Check, cx: &Context) -> Result<()> {
         Failure::error("some copies are bad, though every document is whole")
             .hint("Run this again with --repair.")
     } else if found.unchecked > 0 {
-        Failure::unfinished("some copies are on stores that did not answer, or wait to be moved")
+        Failure::unfinished("some copies are on stores that did not answer or would not serve them, or wait to be moved")
             .hint("`cranny status` names the stores or the move. Run this again afterwards.")
     } else if found.bad_copies > found.repaired {
         Failure::unfinished("some copies could not be put back")
