@@ -227,6 +227,10 @@ pub(super) async fn require_refusal(store: &dyn Web, reply: &Reply) -> Result<()
     if reply.status.as_u16() == 401 || names(reply).is_empty() && !is_page(&reply.headers) {
         return Ok(());
     }
+    // A browser hides that name, and also any answer that lacks the store's CORS headers.
+    if cfg!(target_family = "wasm") {
+        return Ok(());
+    }
     let get = store.request_for(&random_key(), &Verb::Get { limit: 0 })?;
     let usual = store.client().send(get, Terms::GLANCE).await?;
     let is_absent =

@@ -214,7 +214,7 @@ async fn a_listing_is_tried_wherever_the_bucket_may_begin() {
     let stray = || reply(200, "last-modified: Sun, 09 Sep 2001 01:10:00 GMT\r\n", "probe");
     let (listed, broken) = (|| reply(200, "", "<ListBucketResult/>"), || reply(502, "", ""));
     type Answer = fn() -> Say;
-    let servers: [(_, Answer, Answer, _); 7] = [
+    let servers: [(_, Answer, Answer, _); 8] = [
         (URL, missing, listed, Some(true)),
         (URL, denied, listed, Some(true)),
         (URL, missing, denied, Some(false)),
@@ -222,6 +222,7 @@ async fn a_listing_is_tried_wherever_the_bucket_may_begin() {
         (URL, missing, broken, None),
         // That path is the server's own.
         (URL, denied, broken, Some(false)),
+        (URL, denied, || Say::HangUp, Some(false)),
         ("s3://real?endpoint=http://HOST", denied, missing, None),
     ];
     for (number, (url, inner, outer, expected)) in servers.into_iter().enumerate() {
@@ -233,7 +234,7 @@ async fn a_listing_is_tried_wherever_the_bucket_may_begin() {
             "{number}"
         );
         let stores_an_object = |(_, head): &(_, String)| head.starts_with("PUT /real/a/?");
-        assert!(matches!(number, 1 | 5) || !server.requests().iter().any(stores_an_object));
+        assert!(matches!(number, 1 | 5 | 6) || !server.requests().iter().any(stores_an_object));
     }
 }
 

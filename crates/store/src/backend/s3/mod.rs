@@ -183,7 +183,7 @@ impl Backend for S3 {
     }
 
     async fn unfitness(&self) -> Option<&'static str> {
-        (self.roots().len() > 1 && self.is_object(self.bucket.base_url()).await.ok()?).then_some(
+        (self.bucket_level().await.ok()? > 0).then_some(
             "its endpoint already leads into a bucket. Give the server's address alone, as in \
              s3://BUCKET/PREFIX?endpoint=https://HOST",
         )

@@ -53,7 +53,7 @@ impl S3 {
 
     /// Where the bucket may begin, from the place that the URL names upwards. An endpoint can lead into
     /// a bucket by its path or by its host name, and what the URL calls the bucket is then a folder.
-    pub(super) fn roots(&self) -> Vec<Url> {
+    fn roots(&self) -> Vec<Url> {
         let named = self.bucket.base_url();
         let may_be_host = named.domain().is_some_and(|host| host.contains('.'));
         let ends = named.path().rmatch_indices('/').map(|(at, _)| at + 1);
@@ -66,13 +66,20 @@ impl S3 {
         }))
     }
 
-    /// Whether the store takes a listing of `root` for the get of an object.
-    pub(super) async fn is_object(&self, root: &Url) -> Result<bool, Failure> {
-        let reply = self.request(root, &GET, &[("max-keys", "1")], Terms::GLANCE).await?;
-        match is_throttling(&reply) || reply.status.is_server_error() {
-            true if reply.status.as_u16() != 501 => Err(failure(&reply)),
-            _ => Ok(is_about_object(&reply)),
+    /// The first of those at which the store does not take a listing for the get of an object.
+    pub(super) async fn bucket_level(&self) -> Result<usize, Failure> {
+        let roots = self.roots();
+        for (level, root) in roots[..roots.len() - 1].iter().enumerate() {
+            let reply = self.request(root, &GET, &[("max-keys", "1")], Terms::GLANCE).await?;
+            let is_out = reply.status.is_server_error() && !web::is_refusal(&reply);
+            if is_out || is_throttling(&reply) {
+                return Err(failure(&reply));
+            }
+            if !is_about_object(&reply) {
+                return Ok(level);
+            }
         }
+        Ok(roots.len() - 1)
     }
 
     /// Whether one form of listing is granted at one of the [`Self::roots`], to the key or to anyone.
@@ -82,33 +89,35 @@ impl S3 {
         level: usize,
         listing: &[(&str, String)],
     ) -> Result<bool, Failure> {
-        let (roots, parameters) =
-            (self.roots(), Vec::from_iter(listing.iter().map(|(name, it)| (*name, it.as_str()))));
-        let reply = match power {
-            Power::List => self.request(&roots[level], &GET, &parameters, Terms::GLANCE).await?,
-            _ => self.ask_openly(&roots[level], &parameters).await?,
-        };
-        if is_listing(&reply) {
-            return Ok(true);
-        }
-        let refused = match power {
-            _ if is_about_object(&reply) && level + 1 < roots.len() => Ok(()),
-            _ if is_about_object(&reply) && power == Power::List => {
-                Err(Failure::last(unreachable("it takes a listing for the get of an object")))
+        let roots = self.roots();
+        let parameters = Vec::from_iter(listing.iter().map(|(name, it)| (*name, it.as_str())));
+        let outcome = async {
+            let reply = match power {
+                Power::List => {
+                    self.request(&roots[level], &GET, &parameters, Terms::GLANCE).await?
+                }
+                _ => self.ask_openly(&roots[level], &parameters).await?,
+            };
+            match power {
+                _ if is_listing(&reply) => Ok(true),
+                _ if is_about_object(&reply) && level + 1 < roots.len() => Ok(false),
+                Power::List if is_about_object(&reply) => {
+                    Err(Failure::last(unreachable("it takes a listing for the get of an object")))
+                }
+                Power::List => self.require_refusal(&reply).await.map(|()| false),
+                _ => self.require_open_refusal(&reply).await.map(|()| false),
             }
-            Power::List => self.require_refusal(&reply).await,
-            _ => self.require_open_refusal(&reply).await,
         };
-        match refused {
-            // Above the bucket, a server may answer anything.
-            Err(_)
+        match outcome.await {
+            // Above the bucket, a server may answer anything, or hang up.
+            Err(failure)
                 if level > 0
-                    && !is_throttling(&reply)
-                    && !self.is_object(&roots[level - 1]).await? =>
+                    && failure.error.kind != StoreErrorKind::Throttled
+                    && self.bucket_level().await? < level =>
             {
                 Ok(false)
             }
-            refused => refused.map(|()| false),
+            outcome => outcome,
         }
     }
 
@@ -136,13 +145,9 @@ impl S3 {
     /// Whether the key may set the bucket's policy, and so let itself list. SeaweedFS counts that as
     /// writing. What is sent is no policy, so nothing changes.
     async fn sets_policy(&self) -> Result<bool, Failure> {
-        let mut roots = self.roots();
         // Anywhere inside the bucket, it would be stored as an object.
-        while roots.len() > 1 && self.is_object(&roots[0]).await? {
-            roots.remove(0);
-        }
-        let reply =
-            self.request(&roots[0], &Verb::probe(), &[("policy", "")], Terms::GLANCE).await?;
+        let bucket = &self.roots()[self.bucket_level().await?];
+        let reply = self.request(bucket, &Verb::probe(), &[("policy", "")], Terms::GLANCE).await?;
         match code_of(&reply) {
             "MalformedPolicy" | "InvalidPolicyDocument" => Ok(true),
             // A server that knows no policies takes this for the making of a bucket that exists.
