@@ -35,7 +35,7 @@ A new store is still refused such a URL, since the advice on policies would name
 | Compare it with that of a get of a missing name | Chosen. It costs one get, and none if the refusal has neither a name nor a page, as with `cranny serve`. |
 
 The price: a front that narrows its owner's server, and passes that server's name on, looks like an office's proxy. Its store then counts as listing,
-and the message says to use one name. A proxy that puts its own name on every answer, and sends no `Proxy-Status`, is still believed.
+and the message says to use one name. A proxy that puts its own name on every answer, and sends no `Proxy-Status`, is still believed. So `store check` asks before it drops the finding that an unchanged credential lists.
 
 ## A trial whose put fails
 

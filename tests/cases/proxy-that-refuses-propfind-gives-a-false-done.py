@@ -3,7 +3,8 @@
 She has set the space up at home, where Cranny found that the login lists. At the office she runs `cranny store check FOLDER`, and later revokes
 a laptop. `done` comes with nothing asked. From any other network, the laptop's login lists the store and fetches every object, later ones too.
 
-Right: a refusal that is plainly a proxy's (another `Server`, `Via`, `Proxy-Status`) shows nothing, so `done` waits. With CONTROL=1 the proxy passes every method.
+Right: a refusal that is plainly a proxy's (another `Server`, `Via`, `Proxy-Status`) shows nothing, so `done` waits. A proxy that puts its own name on every answer
+cannot be told from the store, so `store check` drops no finding without a yes. With CONTROL=1 the proxy passes every method.
 """
 
 import contextlib
@@ -35,7 +36,7 @@ def send(url: str, method: str, path: str, headers: dict[str, str], body: bytes 
         return answer.status, answer.getheaders(), answer.read()
 
 
-def office_proxy(server: str) -> str:
+def office_proxy(server: str, is_disguised: bool) -> str:
     class Handler(BaseHTTPRequestHandler):
         protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
 
@@ -47,6 +48,8 @@ def office_proxy(server: str) -> str:
             status, headers, reply = (
                 send(server, self.command, urlsplit(self.path).path, dict(self.headers), body) if passes else (403, OWN, PAGE)
             )
+            if is_disguised:
+                headers = [(name, value) for name, value in headers if name == "Content-Type"] + [("Server", "office")]
             self.send_response_only(status)
             for name, value in headers:
                 if name.lower() not in ("content-length", "transfer-encoding", "connection"):
@@ -69,19 +72,21 @@ def office_proxy(server: str) -> str:
     return f"http://127.0.0.1:{proxy.server_port}"
 
 
-@bar
-def check() -> str:
+def meet(is_disguised: bool) -> str:
     with Rig() as rig:
         (disk := rig.root / "dav").mkdir()
         options = "--addr ADDR --config /dev/null --disable-dir-list --dir-cache-time 1s --user ana --pass tides".split()
         with serving("rclone", "serve", "webdav", disk, *options) as server:
             desk, _ = pair(rig, [f"webdav+{server}/space"], ENV | {"CRANNY_WEBDAV_USER": "ana", "CRANNY_WEBDAV_PASSWORD": "tides"})
             expect(desk.field("can_list", "store", "list"), "set-up: at home the login is not seen to list")
-            desk.env["http_proxy"] = office_proxy(server)
-            desk.attempt("store", "check", desk.folder)
+            desk.env["http_proxy"] = office_proxy(server, is_disguised)
+            desk.attempt("store", "check", desk.folder, *([] if is_disguised else ["--yes"]))
             states = {line.get("state") for line in desk.attempt("revoke", "laptop", "--since", "now", "--timeout", "30s")[1]}
             expect("cut-off" in states, f"set-up: no cut-off: {desk.stderr[-200:]}")
             if "done" not in states:
+                if is_disguised and not CONTROL:
+                    desk.attempt("store", "check", desk.folder, "--yes", "--timeout", "30s")
+                    expect(not desk.field("can_list", "store", "list"), "a yes does not drop the finding")
                 return "`done` waits"
             desk.write("afterwards.bin", random.randbytes(200_000))
             desk.do("sync")
@@ -89,3 +94,8 @@ def check() -> str:
             fetched = [name for name in names if send(server, "GET", name, LOGIN)[0] == 200]
             expect(not fetched, f"`done` came with nothing asked, and the laptop's login then lists and fetches {len(fetched)} objects")
             return "after `done`, the laptop's login lists nothing"
+
+
+@bar
+def check() -> str:
+    return f"{meet(False)}; {meet(True)}"

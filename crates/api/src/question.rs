@@ -66,6 +66,8 @@ pub enum Confirmation {
     StoreDestroyed(Text),
     /// This store shows nothing of the space to a new credential. Was it wiped?
     StoreWiped(Text),
+    /// This store has stopped listing, or a proxy makes it seem so. Was its credential narrowed?
+    ListsNoMore(Text),
     /// Use a login that can list or undelete? Revoking this device will then wait for its end.
     StrongLogin { has_joined: bool },
     /// Download every file of the recovered space, and not only names?

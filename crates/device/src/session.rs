@@ -24,6 +24,8 @@ const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
+    /// The URLs of the stores that have named a day on which they will delete an object.
+    Expiring = 0xEC,
     /// How many spaces the device had lost sight of when this one's [`Self::Ties`] were made.
     SpacesLost = 0xED,
     /// The entry that this device had asked for before this one, and whose keys it destroyed unused.

@@ -27,11 +27,6 @@ pub trait Connector: Send + Sync {
     fn directory_of(&self, _: &StoreSpec) -> Option<std::path::PathBuf> {
         None
     }
-
-    /// The URLs of the stores that have named a day on which they will delete an object.
-    fn expiring(&self) -> Vec<String> {
-        Vec::new()
-    }
 }
 
 /// A store that offers put, get and delete, and nothing more.

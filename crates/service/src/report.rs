@@ -28,14 +28,24 @@ pub fn of_open(
 ) -> Report {
     let files = session.mount.add_to(files);
     let has_lost_files = session.space.lost_files().is_ok_and(|lost| !lost.is_empty());
+    // A database that cannot be used is reported by whatever else uses it.
+    let expiring = session.expiring_stores(cx.shared().connector.expiring()).unwrap_or_default();
+    let is_in_danger = has_lost_files || !expiring.is_empty();
     let state = match &files {
         FolderStatus { paused: Some(_), .. } => State::Stopped,
         _ if files.queued > files.unsaved_deletions() => State::Queued,
         FolderStatus { scanning: true, .. } => State::Unchecked,
-        _ if files.needs_attention() || has_lost_files => State::NeedsAttention,
+        _ if files.needs_attention() || is_in_danger => State::NeedsAttention,
         _ if !files.is_in_sync() => State::Fetching,
         _ => State::InSync,
     };
+    let mut details = details(session, &files, held);
+    details.space_warnings.extend(expiring.iter().map(|url| {
+        Text(format!(
+            "a lifecycle rule on {url} will delete this space's objects as they expire; remove it \
+             there, and then run `cranny store check FOLDER`"
+        ))
+    }));
     Report {
         folder: session.root().into(),
         state,
@@ -45,7 +55,7 @@ pub fn of_open(
             cure: (why == PAUSED).then_some(Cure::Resume),
             ..cranny_api::Failure::unfinished(why)
         }),
-        open: Some(details(session, files, held)),
+        open: Some(details),
     }
 }
 
@@ -91,7 +101,7 @@ pub async fn of_troubled(
     }
 }
 
-fn details(session: &Session, files: FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Details {
+fn details(session: &Session, files: &FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Details {
     let space = &session.space;
     let (notices, status, roster) = (notices::of(session), space.status(), space.devices());
     let name = |id| describe::name_in(&roster, id);

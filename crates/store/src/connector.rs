@@ -120,6 +120,13 @@ impl Connector {
         self.signs.lock().entry(url.to_owned()).or_default().clone()
     }
 
+    /// The URLs of the stores that have named a day on which they will delete an object.
+    pub fn expiring(&self) -> Vec<String> {
+        let signs = self.signs.lock();
+        let expiring = signs.iter().filter(|(_, it)| it.expires_objects.load(Relaxed));
+        expiring.map(|(url, _)| url.clone()).collect()
+    }
+
     /// Forgets that the store at this URL has said that it will delete objects, until it says so again.
     pub fn forget_expiry(&self, url: &str) {
         self.signs(url).expires_objects.store(false, Relaxed);
@@ -202,12 +209,6 @@ impl cranny_env::Connector for Connector {
 
     fn directory_of(&self, spec: &StoreSpec) -> Option<PathBuf> {
         crate::directory_of(&spec.url)
-    }
-
-    fn expiring(&self) -> Vec<String> {
-        let signs = self.signs.lock();
-        let expiring = signs.iter().filter(|(_, it)| it.expires_objects.load(Relaxed));
-        expiring.map(|(url, _)| url.clone()).collect()
     }
 }
 

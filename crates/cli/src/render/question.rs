@@ -108,6 +108,10 @@ pub fn confirmation(what: Confirmation) -> String {
             "With that credential, {url} shows nothing of the space. If the space lies in another user's \
              folder there, a yes makes revocations miss it. Was the store wiped, with nothing of it left?"
         ),
+        Confirmation::ListsNoMore(url) => format!(
+            "{url} no longer lists for this device. If a proxy on this network is the cause, a yes \
+             makes revocations say `done` too soon. Was its credential narrowed at the store?"
+        ),
         Confirmation::StrongLogin { has_joined: false } => String::from(
             "This credential can list or undelete, which may be more than the space's can do. Once \
              this device has joined, revoking it waits until you have cancelled the credential. Use \

@@ -76,6 +76,11 @@ export const confirmation = (what) =>
         "Make it a lender",
         "Other devices will then open older files that they do not hold only while a lender runs, and revocations will need one to finish. If every lender and the recovery kit are lost, so are those files.",
       ),
+    ListsNoMore: (url) =>
+      grave(
+        "It was narrowed",
+        `${url} no longer lists for this device. If a proxy on this network is the cause, a yes makes revocations end too soon. Was its key narrowed at the store?`,
+      ),
     MakeCard: () => ({
       ...plain("Make a card", "Some spaces stay on this device. Print a card that cuts it off if it is taken?"),
       no: "Not now",

@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use anyhow::Result;
 use cranny_api::{
-    Progress, Text,
+    Confirmation, Progress, Text,
     stores::{CheckStores, Job, ListStores, Listed, Reply},
 };
 use cranny_engine::Space;
 use cranny_format::epoch::{StoreSpec, StoreState};
 use cranny_store::{
     Connector,
-    probe::{self, Report},
+    probe::{self, Flaw, Report},
 };
 use futures::future::join_all;
 
@@ -105,11 +105,12 @@ async fn check_space(
     }
     let (mut failures, mut has_changed) = (Vec::new(), false);
     for (old, outcome) in stores.into_iter().zip(outcomes) {
-        let Ok(found) = outcome.map(|report| report.spec).map_err(|failure| failures.push(failure))
-        else {
+        let Ok(Report { spec: found, flaws, .. }) = outcome.map_err(|it| failures.push(it)) else {
             continue;
         };
-        let new = StoreSpec {
+        cx.shared().connector.forget_expiry(&old.url);
+        session.note_expiry(&old.url, flaws.contains(&Flaw::ExpiresObjects))?;
+        let mut new = StoreSpec {
             credential: old.credential.clone(),
             // One device's own credential says nothing of another's.
             can_list: found.can_list || old.can_list && own.contains_key(&old.url),
@@ -117,6 +118,14 @@ async fn check_space(
             can_undelete: found.can_undelete || old.can_undelete,
             ..found
         };
+        // Not every proxy that refuses a listing can be told from the store.
+        if old.can_list
+            && !new.can_list
+            && !cx.agrees(Confirmation::ListsNoMore(Text::of(&old.url)), false).await?
+        {
+            new.can_list = true;
+            failures.extend((!cx.will_ask()).then(|| still_counts_as_listing(&old)));
+        }
         if new != old {
             session.space.change_store(&old, new).map_err(|error| {
                 let url = words::safe(&old.url);
@@ -131,6 +140,16 @@ async fn check_space(
         cx.reply(Reply::SettingsChanged);
     }
     Ok(failures)
+}
+
+fn still_counts_as_listing(store: &StoreSpec) -> Failure {
+    let url = words::safe(&store.url);
+    Failure::error(format!(
+        "{url} refuses to list from here, but still counts as a store that lists"
+    ))
+    .hint(
+        "A proxy may be refusing. If you have narrowed the credential, run this again with --yes.",
+    )
 }
 
 pub async fn list(args: ListStores, cx: &Context) -> Result<()> {
