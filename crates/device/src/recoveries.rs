@@ -1,19 +1,19 @@
 //! A recovery that is stopped may have enrolled an admin whose keys are gone. The next one revokes that.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use cranny_format::{SpaceId, card::trace_of};
 
-use crate::{Device, Error, Result, Session};
+use crate::{Care, Device, Error, Result, Session};
 
 impl Device {
     /// Notes that a space's recovery begins. If earlier ones never ended, returns when the first of those began.
     pub fn begin_recovery(&self, space: SpaceId) -> Result<Option<u64>> {
-        let mark = self.recovery_mark(space);
-        let earlier = fs::read_to_string(&mark).ok().and_then(|text| text.parse().ok());
+        let (files, mark) = (self.home().files(), self.recovery_mark(space));
+        let earlier = files.read(&mark).ok().and_then(|it| str::from_utf8(&it).ok()?.parse().ok());
         if earlier.is_none() {
-            let now = self.options().runtime.wall().as_secs();
-            fs::write(&mark, now.to_string()).map_err(Error::at(&mark))?;
+            let now = self.options().runtime.wall().as_secs().to_string();
+            files.replace(&mark, now.as_bytes(), Care::Lazy).map_err(Error::at(&mark))?;
         }
         Ok(earlier)
     }
@@ -34,7 +34,7 @@ impl Device {
             space.revoke(&Vec::from_iter(left.iter().map(|it| it.id)), None)?;
         }
         // Another recovery may have removed it.
-        let _ = fs::remove_file(self.recovery_mark(space.id()));
+        let _ = self.home().files().remove(&self.recovery_mark(space.id()));
         Ok(!left.is_empty())
     }
 

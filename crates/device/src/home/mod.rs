@@ -6,17 +6,16 @@
 //! | `spaces/SLOT.db` | each space's [`Database`] |
 //! | `lock` | nothing: the holding process locks it |
 
-use std::{
-    fs::{self, File, TryLockError},
-    io::{self, Write},
-    path::{Path, PathBuf},
-};
+mod files;
+mod on_disk;
 
-use cranny_format::{DeviceTag, Hash, encode, enrolment::Profile, keys::Secret};
-use cranny_platform::{clock::boot_id, directory::Node, files};
+use std::path::{Path, PathBuf};
+
+use cranny_format::{DeviceTag, enrolment::Profile, keys::Secret};
 use parking_lot::Mutex;
 use rand::RngExt;
 
+pub use self::files::{Care, HomeFiles};
 use crate::{
     Database, DeviceFile, Error, Result, SlotId,
     device_file::{PassphraseKey, Stored},
@@ -33,9 +32,8 @@ pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
 
 /// A home directory, held by this process.
 pub struct Home {
-    dir: PathBuf,
     contents: Mutex<Contents>,
-    lock: File,
+    files: Box<dyn HomeFiles>,
 }
 
 /// What memory holds of the device file.
@@ -50,22 +48,19 @@ impl Home {
     /// Takes hold of a home directory, creating it if need be. It starts locked if its device file
     /// has a passphrase.
     pub fn open(dir: &Path) -> Result<Self> {
-        files::create_private_dir(dir).map_err(Error::at(dir))?;
-        let dir = dir.canonicalize().map_err(Error::at(dir))?;
-        let path = dir.join("lock");
-        let lock = files::private_file().open(&path).map_err(Error::at(&path))?;
-        lock.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => Error::Busy,
-            TryLockError::Error(cause) => Error::Io { path, cause },
-        })?;
-        let contents = match Stored::read(&dir).and_then(|stored| stored.open(None)) {
+        Self::open_in(Box::new(on_disk::OnDisk::open(dir)?))
+    }
+
+    /// [`Self::open`], for files that are kept in any way.
+    pub fn open_in(files: Box<dyn HomeFiles>) -> Result<Self> {
+        let contents = match Stored::read(&*files).and_then(|stored| stored.open(None)) {
             Ok((file, key)) => Contents::Open(file.into(), key),
             Err(Error::Unnamed) => Contents::Unnamed,
             Err(Error::Damaged(path)) => Contents::Damaged(path),
             Err(Error::Locked) => Contents::Locked,
             Err(error) => return Err(error),
         };
-        let home = Self { dir, contents: Mutex::new(contents), lock };
+        let home = Self { contents: Mutex::new(contents), files };
         if let Contents::Open(file, key) = &*home.contents.lock() {
             home.move_in(file, key.as_ref());
         }
@@ -74,14 +69,11 @@ impl Home {
 
     /// The directory, with no symbolic link in its path.
     pub fn dir(&self) -> &Path {
-        &self.dir
+        self.files.dir()
     }
 
-    /// Differs once this home has been copied or restored, or moved to another disk. It also differs
-    /// after each boot, since an image of the whole disk shows in nothing else.
-    pub(crate) fn whereabouts(&self) -> Hash {
-        let lock = Node::of(&self.lock).ok().map(|node| (node.inode, node.born_ns));
-        Hash::of(&encode(&(boot_id(), lock)))
+    pub(crate) fn files(&self) -> &dyn HomeFiles {
+        &*self.files
     }
 
     /// Names the device. Its spaces know it by that name, so it can change only while it has none.
@@ -158,7 +150,7 @@ impl Home {
 
     /// Whether the device file needs a passphrase.
     pub fn has_passphrase(&self) -> Result<bool> {
-        Ok(Stored::read(&self.dir)?.salt().is_some())
+        Ok(Stored::read(self.files())?.salt().is_some())
     }
 
     /// Seals the device file under a new passphrase, or under none. Earlier copies of the file open its
@@ -210,7 +202,7 @@ impl Home {
     ) -> Result<()> {
         let mut contents = self.contents.lock();
         if let Contents::Locked = *contents {
-            let (file, key) = open(Stored::read(&self.dir)?)?;
+            let (file, key) = open(Stored::read(self.files())?)?;
             self.move_in(&file, key.as_ref());
             *contents = Contents::Open(file.into(), key);
         }
@@ -224,52 +216,42 @@ impl Home {
     }
 
     pub(crate) fn remove_database(&self, slot: SlotId) -> Result<()> {
-        let path = database_path(&self.dir, slot);
-        Database::remove(&path).map_err(Error::at(&path))?;
+        let path = database_path(self.dir(), slot);
+        Database::remove(self.files(), &path).map_err(Error::at(&path))?;
         // No key on this device opens what cannot be removed.
         let _ = self.mount_places(slot).clear();
-        crate::Charge::ALL.iter().for_each(|it| _ = fs::remove_file(it.note(self, slot)));
+        crate::Charge::ALL.iter().for_each(|it| _ = self.files.remove(&it.note(self, slot)));
         Ok(())
     }
 
     /// Tidies a home whose device file has just been read, and keeps earlier releases out of it.
     fn move_in(&self, file: &DeviceFile, key: Option<&PassphraseKey>) {
-        remove_stray_databases(&self.dir, file);
-        if Stored::is_outdated(&self.dir) {
+        remove_stray_databases(self.files(), file);
+        if Stored::is_outdated(self.files()) {
             // A full disk must not keep a device from being cleared. The next start tries again.
             let _ = self.write(file, key);
         }
     }
 
     fn write(&self, file: &DeviceFile, key: Option<&PassphraseKey>) -> Result<()> {
-        let path = Stored::path(&self.dir);
-        self.replace(&path, &file.to_bytes(key)).map_err(Error::at(&path))
-    }
-
-    fn replace(&self, path: &Path, bytes: &[u8]) -> io::Result<()> {
-        let draft = path.with_extension("new");
-        let mut file = files::private_file().truncate(true).open(&draft)?;
-        file.write_all(bytes)?;
-        file.sync_all()?;
-        fs::rename(draft, path)?;
-        files::sync_dir(&self.dir)
+        let path = Stored::path(self.dir());
+        self.files.replace(&path, &file.to_bytes(key), Care::Atomic).map_err(Error::at(&path))
     }
 }
 
 /// Clears away what a crash left of a space that was being made or removed. No key opens it, so one
 /// that cannot be removed does no harm.
-fn remove_stray_databases(home: &Path, file: &DeviceFile) {
+fn remove_stray_databases(files: &dyn HomeFiles, file: &DeviceFile) {
     // The user may have chosen a home that holds other things too.
-    let is_database = |path: &Path| {
-        let stem = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".db"));
+    let is_database = |name: &&String| {
+        let stem = name.strip_suffix(".db");
         stem.is_some_and(|stem| stem.len() == 8 && u32::from_str_radix(stem, 16).is_ok())
     };
-    let wanted: Vec<_> = file.slots.keys().map(|slot| database_path(home, *slot)).collect();
-    for path in
-        fs::read_dir(home.join(DATABASES)).into_iter().flatten().flatten().map(|it| it.path())
-    {
-        if is_database(&path) && !wanted.contains(&path) {
-            let _ = Database::remove(&path);
+    let wanted: Vec<_> = file.slots.keys().map(|slot| database_path(files.dir(), *slot)).collect();
+    let dir = files.dir().join(DATABASES);
+    for path in files.list(&dir).iter().flatten().filter(is_database).map(|name| dir.join(name)) {
+        if !wanted.contains(&path) {
+            let _ = Database::remove(files, &path);
         }
     }
 }
