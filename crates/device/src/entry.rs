@@ -151,6 +151,9 @@ impl Device {
         folder: &Path,
         selection: Selection,
     ) -> Result<Slot> {
+        if !self.home().has_directories() && selection.rules().next().is_some() {
+            return Err(Error::Invalid("this device keeps no folders, so name no files".into()));
+        }
         if let Ok(slot) = self.slot_of(folder)
             && slot.invite == Some(fingerprint(&invite))
             && slot.anchor().is_some()
@@ -225,7 +228,9 @@ impl Device {
         selection: Selection,
     ) -> Result<(Slot, Option<DeviceId>)> {
         let (folder, mut withdrawn) = (resolve(folder)?, None);
-        cranny_folder::check_disk(&folder)?;
+        if self.home().has_directories() {
+            cranny_folder::check_disk(&folder)?;
+        }
         let slot = Slot::new(folder.clone(), selection, &mut self.rng());
         if let Some(old) = self.slot_to_replace(&folder, space)? {
             self.check_stranded(&old).await?;
@@ -234,8 +239,10 @@ impl Device {
             self.pass_requests_on(old.id, slot.id)?;
             self.give_up(&old).await?;
         }
-        cranny_platform::files::create_private_dir_if_absent(&folder)
-            .map_err(Error::at(&folder))?;
+        if self.home().has_directories() {
+            cranny_platform::files::create_private_dir_if_absent(&folder)
+                .map_err(Error::at(&folder))?;
+        }
         Ok((slot, withdrawn))
     }
 

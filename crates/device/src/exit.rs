@@ -15,6 +15,7 @@ impl Home {
     pub(crate) fn discard_hidden_if_revoked(&self, id: SlotId) {
         if let Ok(Some(slot)) = self.read(|file| file.slots.get(&id).cloned())
             && slot.anchor().is_none()
+            && self.has_directory(&slot)
         {
             let _ = Folder::discard_hidden(slot.folder());
         }
@@ -92,7 +93,8 @@ impl Device {
     #[boxed]
     pub(crate) async fn give_up(&self, slot: &Slot) -> Result<()> {
         self.close_slot(slot.id).await;
-        let leftover = self.describe_unverified(slot.folder());
+        let directory = self.home().has_directory(slot).then(|| slot.folder());
+        let leftover = directory.and_then(|it| self.describe_unverified(it));
         self.home().update(|file| {
             file.lose_sight_of(slot.id);
             let slot = file.slots.remove(&slot.id).filter(|it| !it.is_joining());
@@ -105,7 +107,8 @@ impl Device {
     async fn clear_away(&self, id: SlotId) -> Result<()> {
         let slot = self.slot(id);
         self.forget(id).await?;
-        if let Some(slot) = slot.ok().filter(|it| !it.is_joining()) {
+        if let Some(slot) = slot.ok().filter(|it| !it.is_joining() && self.home().has_directory(it))
+        {
             // The folder may be gone, or away.
             let _ = Folder::discard_hidden(slot.folder());
         }

@@ -185,7 +185,9 @@ impl Session {
             self.space.tend().await?;
         }
         self.space.abandon_uploads()?;
-        self.folder.discard_outdated_downloads()?;
+        if self.folder.has_directory() {
+            self.folder.discard_outdated_downloads()?;
+        }
         self.space.replenish().await?;
         self.save_lost_files().await?;
         self.space.publish_view().await?;
@@ -242,6 +244,9 @@ impl Session {
     /// Saves again the files whose content the stores have lost, if they are here.
     #[boxed]
     pub(crate) async fn save_lost_files(&self) -> Result<()> {
+        if !self.folder.has_directory() {
+            return Ok(());
+        }
         let damaged = self.space.lost_files()?;
         if !damaged.is_empty() {
             self.folder.note_losses()?;
@@ -261,7 +266,7 @@ impl Session {
         self.note_errands()?;
         self.note_charges()?;
         self.note_predecessors()?;
-        if files.paused.is_none() {
+        if files.paused.is_none() && self.folder.has_directory() {
             self.folder.discard_outdated_downloads()?;
         }
         cranny_platform::memory::release_freed();

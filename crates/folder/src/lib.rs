@@ -18,6 +18,7 @@ mod adoption;
 mod age;
 mod api;
 mod backup;
+mod bare;
 mod brake;
 mod bursts;
 mod carry;

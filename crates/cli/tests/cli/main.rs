@@ -1,6 +1,7 @@
 //! The `cranny` program as real processes, against stores on loopback.
 
 mod api;
+mod bare;
 mod bus;
 mod cards;
 mod demo;

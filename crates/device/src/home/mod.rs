@@ -5,6 +5,7 @@
 //! | `device` | the [`DeviceFile`] |
 //! | `spaces/SLOT.db` | each space's [`Database`] |
 //! | `lock` | nothing: the holding process locks it |
+//! | `no-directories` | nothing: if it is there, the device's spaces get no directories |
 
 mod files;
 mod on_disk;
@@ -17,13 +18,16 @@ use rand::RngExt;
 
 pub use self::files::{Care, HomeFiles};
 use crate::{
-    Database, DeviceFile, Error, Result, SlotId,
+    Database, DeviceFile, Error, Result, Slot, SlotId,
     device_file::{PassphraseKey, Stored},
     runtime::system_rng,
 };
 
 /// The directory of the spaces' databases, inside the home.
 const DATABASES: &str = "spaces";
+
+/// The empty file of a home whose spaces get no directories.
+pub const NO_DIRECTORIES: &str = "no-directories";
 
 /// Where a space's database lies.
 pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
@@ -34,6 +38,7 @@ pub fn database_path(home: &Path, slot: SlotId) -> PathBuf {
 pub struct Home {
     contents: Mutex<Contents>,
     files: Box<dyn HomeFiles>,
+    has_directories: bool,
 }
 
 /// What memory holds of the device file.
@@ -60,7 +65,8 @@ impl Home {
             Err(Error::Locked) => Contents::Locked,
             Err(error) => return Err(error),
         };
-        let home = Self { contents: Mutex::new(contents), files };
+        let has_directories = files.size(&files.dir().join(NO_DIRECTORIES)).is_none();
+        let home = Self { contents: Mutex::new(contents), files, has_directories };
         if let Contents::Open(file, key) = &*home.contents.lock() {
             home.move_in(file, key.as_ref());
         }
@@ -70,6 +76,16 @@ impl Home {
     /// The directory, with no symbolic link in its path.
     pub fn dir(&self) -> &Path {
         self.files.dir()
+    }
+
+    /// Whether a new space gets a directory. If not, its folder is only a name, as in a browser.
+    pub fn has_directories(&self) -> bool {
+        self.has_directories
+    }
+
+    /// Whether a space has one. A directory that was attached stays so, or its changes would go unseen.
+    pub(crate) fn has_directory(&self, slot: &Slot) -> bool {
+        self.has_directories || slot.first_selection.is_none()
     }
 
     pub(crate) fn files(&self) -> &dyn HomeFiles {

@@ -230,8 +230,10 @@ impl Device {
                 self.session(slot.id).await
             {
                 self.forget(slot.id).await?;
-                // It stays if the user has put anything there.
-                let _ = std::fs::remove_dir(slot.folder());
+                if self.home().has_directory(slot) {
+                    // It stays if the user has put anything there.
+                    let _ = std::fs::remove_dir(slot.folder());
+                }
             }
         }
         Ok(())

@@ -66,7 +66,7 @@ impl Context {
             // Anything can come to lie at the space's path.
             slot.space() == Some(space) && Folder::is_marked_for(slot.folder(), space)
         });
-        if !has_files || is_shared {
+        if !has_files || is_shared || !self.device().home().has_directories() {
             return Ok(());
         }
         self.confirm(Confirmation::Adopt(folder.into())).await

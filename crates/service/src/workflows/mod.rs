@@ -1,6 +1,7 @@
 //! One file for each request.
 
 mod attach;
+mod bare;
 mod browse;
 mod card;
 mod check;
@@ -52,6 +53,9 @@ use futures::{FutureExt, future::BoxFuture};
 use crate::context::Context;
 
 pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
+    if !cx.device().home().has_directories() {
+        return bare::serve(request, cx);
+    }
     match request {
         Request::About => desktop::about(cx).boxed(),
         Request::AccessCancelled(args) => store::credentials::cancelled(args, cx).boxed(),
