@@ -62,3 +62,16 @@ It now follows a change that the copy holds to the first change after the restor
 So a client that drops an unsaved file of a restored disk is caught, as `unsaved_write_that_a_restore_brings_back_is_lost_unless_its_user_replaces_it_again` shows.
 
 Both runs also had late sightings and slow revocations. Those stand.
+
+## `done` among failing lenders
+
+[One replay](replays-after-the-gates.md) of `lender-faults` with seed 410901 gave up on its last `done` after 146 s. It was replayed once on the real program, with `--settle 600s` and a load of about 50, and held.
+
+| asked | cut off | done |
+|---:|---:|---:|
+| 46 s | 53 s | 302 s |
+| 130 s | 137 s | 302 s |
+| 234 s | 240 s | 334 s |
+
+The trace takes a store or a lender out about every 13 s until 234 s, and the last `done` came 31 s after the others. So that run was probably only slow, which one replay cannot prove.
+The lender's own compaction then went on until 685 s. That was not traced.
