@@ -31,4 +31,4 @@ Now every refusal holds, at the top too, and `status` says how to end it. `sync`
 ## A colleague's file in a folder's place
 
 First the folder stayed, and her file was listed as skipped, as on a disk. Then one editor's backup kept her file out of reach, and `mount-never-saves-a-file-that-replaced-a-folder` failed.
-So the ignored files move to `NAME.local-1`. That would take them from under a rule such as `/site/mine.env`, so each remembers its old path, and the rules for both count.
+So the ignored files move to `NAME.local-1`. That would take them from under a rule such as `/site/mine.env`, so each remembers its old path, and the rules for both count. So does a file that a read-only device sets aside.

@@ -23,6 +23,11 @@ def check() -> str:
             ana.write(name, name.encode())
         ana.do("sync")
         ben, cleo = join_on(drive, ana, "ben"), world.device("cleo")
+        dan = world.device("dan")
+        dan.folder = drive.place / "dan"
+        ana.start()
+        dan.do("join", ana.field("invite", "invite", ana.folder), dan.folder)
+        ana.stop()
         ben.do("sync")
         drive.unmount()
         drive.mount(flags=FLAGS)
@@ -55,7 +60,9 @@ def check() -> str:
         expect_refused(cleo, "create", other, "--store", world.store.url)
         expect_refused(cleo, "join", invite, other)
         expect_refused(ana, "attach", other, "--from", ana.folder)
-        left = [it.name for it in drive.place.iterdir()]
+        dan.do("travel")
+        expect(not dan.tree(), f"`travel` leaves {dan.tree()}")
+        left = [it.name for it in drive.place.iterdir() if it != dan.folder]
         expect(left == ["newsroom"], f"the refused commands leave {left}")
 
         ben.attempt("evict", ben.folder / "his")

@@ -49,7 +49,7 @@ pub enum Key {
     Refusals,
     /// The [`Base`] of which the ignored file in a path's [`Record`] would be an edit.
     EditOf(DocPath),
-    /// Where the ignored file in a path's [`Record`] lay before it was set aside.
+    /// Where the file in a path's [`Record`] lay before it was set aside.
     KeptAs(DocPath),
 }
 

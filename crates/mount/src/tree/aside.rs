@@ -59,25 +59,14 @@ impl Tree {
     }
 
     fn move_ignored_aside(&mut self, folder: &DocPath) -> Result<()> {
-        let (aside, mut moves, mut kept) = (self.aside_path(folder)?, Vec::new(), Vec::new());
+        let (aside, mut moves) = (self.aside_path(folder)?, Vec::new());
         for (old, draft) in below(&self.drafts, Some(folder)) {
             if self.keeps_back(old) && !draft.only_deletes() && draft.lane.is_none() {
                 let new = join(Some(&aside), &old.as_str()[folder.as_str().len() + 1..])?;
-                let edit_of = draft.edit_of.as_ref().map(|_| Base::default());
-                kept.push((
-                    draft.kept_as.clone().or(Some(old.clone())),
-                    edit_of,
-                    draft.ruling.clone(),
-                ));
                 moves.push((old.clone(), new));
             }
         }
-        self.move_drafts(&moves)?;
-        for ((_, new), kept) in moves.iter().zip(kept) {
-            let draft = self.draft(new);
-            (draft.kept_as, draft.edit_of, draft.ruling) = kept;
-        }
-        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [old, new]))
+        self.move_drafts(&moves)
     }
 
     /// A free name beside a path.
@@ -100,21 +89,23 @@ impl Tree {
             let ending = database_of(old).filter(|_| at > 0).map_or("", |(_, ending)| ending);
             moves.push(((*old).clone(), DocPath::new(&format!("{main}{ending}"))?));
         }
-        self.move_drafts(&moves)?;
-        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [old, new]))
+        self.move_drafts(&moves)
     }
 
-    /// Makes new files of these drafts, at other paths. The caller notes that.
+    /// Makes new files of these drafts, at other paths. The rules for their old ones still count.
     fn move_drafts(&mut self, moves: &[(DocPath, DocPath)]) -> Result<()> {
         for (old, new) in moves {
-            self.drafts.remove(old);
+            let Some(former) = self.drafts.remove(old) else { continue };
             let Some(ino) = self.names.remove(old) else { continue };
             let node = self.node_mut(ino)?;
             (node.path, node.origin) = (Some(new.clone()), Base::default());
             node.file.iter_mut().for_each(|file| file.heritage = Default::default());
-            self.names.insert(new.clone(), ino).inspect(|former| self.forget(*former, 0));
-            self.draft(new);
+            self.names.insert(new.clone(), ino).inspect(|other| self.forget(*other, 0));
+            let draft = self.draft(new);
+            draft.kept_as = former.kept_as.or(Some(old.clone()));
+            (draft.edit_of, draft.ruling) =
+                (former.edit_of.map(|_| Base::default()), former.ruling);
         }
-        Ok(())
+        self.note(Note::default(), moves.iter().flat_map(|(old, new)| [old, new]))
     }
 }

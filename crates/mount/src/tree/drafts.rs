@@ -41,7 +41,7 @@ pub struct Draft {
     pub is_changed: bool,
     /// The saved version that its file only hides, since the rules keep an edit of that here.
     pub edit_of: Option<Base>,
-    /// Where its ignored file lay before it was set aside. The rules for that path still count.
+    /// Where its file lay before it was set aside. The rules for that path still count.
     pub kept_as: Option<DocPath>,
     /// What the ignore rules said when they were last asked.
     pub ruling: Option<Ruling>,
