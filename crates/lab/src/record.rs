@@ -123,6 +123,8 @@ pub enum Fact {
     Lends { device: DeviceNo },
     /// A user waited this long for a file that the device neither held nor followed.
     Waited { device: DeviceNo, wait: Micros },
+    /// A user asked for a file in order to read it, and got an error or gave up after this long.
+    NotOpened { device: DeviceNo, path: DocPath, wait: Micros },
     /// A device reported an error, or stopped by itself.
     Failed { device: DeviceNo, error: String },
     /// A device finished a compaction.

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cranny_engine::{Batch, Change, Event, InviteTerms, NewSpace, Space, Target};
 use cranny_format::{
     DeviceTag, DocPath,
+    code::Kit,
     enrolment::{Profile, Role},
     pickup::Anchor,
 };
@@ -114,6 +115,15 @@ pub(crate) async fn start(world: &World, conditions: Conditions) -> Vec<(Process
 
 /// Makes a space on new stores, and runs its first device.
 pub async fn found(world: &World, stores: usize, behaviour: StoreProfile) -> (Process, Space) {
+    found_with_kit(world, stores, behaviour).await.0
+}
+
+/// The same, with the space's recovery kit.
+pub async fn found_with_kit(
+    world: &World,
+    stores: usize,
+    behaviour: StoreProfile,
+) -> ((Process, Space), Kit) {
     let new = NewSpace {
         stores: (0..stores).map(|_| world.add_store(behaviour).spec()).collect(),
         lease: Duration::from_secs(2),
@@ -121,9 +131,9 @@ pub async fn found(world: &World, stores: usize, behaviour: StoreProfile) -> (Pr
     };
     let first = world.add_machine().boot();
     let created = first.run(Space::create(first.env(), profile(0), new)).await;
-    let (founder, _) = created.expect("nothing crashes yet").expect("the stores are up");
+    let (founder, kit) = created.expect("nothing crashes yet").expect("the stores are up");
     keep_running(&first, &founder);
-    (first, founder)
+    ((first, founder), kit)
 }
 
 /// Has a new machine join, and runs it.

@@ -13,7 +13,7 @@ use cranny_engine::{Batch, Change, Event, Space, Stage, Target};
 use cranny_format::{DocPath, enrolment::Role};
 use cranny_sim::{
     Exchange, Process, StoreProfile, World,
-    envelope::{ask_to_join, found, join, open_and_run},
+    envelope::{ask_to_join, found_with_kit, join, open_and_run},
     simulate,
 };
 use futures::future::join_all;
@@ -59,7 +59,13 @@ pub struct Args {
     /// How many of the devices are admins.
     #[arg(long, default_value_t = 3)]
     admins: usize,
-    /// How many of them save, a few far more often than the rest [default: a quarter].
+    /// How many of the first admins vault old content, and lend it.
+    #[arg(long, default_value_t = 0)]
+    lenders: usize,
+    /// The age from which they vault it.
+    #[arg(long, default_value = "2m", value_parser = parse_duration)]
+    vault_after: Duration,
+    /// How many of the devices save, a few far more often than the rest [default: a quarter].
     #[arg(long)]
     writers: Option<usize>,
     /// Saves a second, over all writers. With 0 the space is quiet.
@@ -86,6 +92,12 @@ pub struct Args {
     /// The most requests that one device can send in a second.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     device_rate: Option<u32>,
+    /// The most bytes of objects that one store passes in a second. The rest queue.
+    #[arg(long, value_name = "BYTES", value_parser = clap::value_parser!(u64).range(1..))]
+    byte_limit: Option<u64>,
+    /// The most requests that one store has under way. It hangs up on more.
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    connection_limit: Option<u32>,
     /// Saves that come first. The warm-up then begins after two changes of keys, each of which gets ten minutes.
     #[arg(long, default_value_t = 0)]
     loaded: u64,
@@ -163,6 +175,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         "--p99 must be at least --latency, which must be above 0"
     );
     ensure!((0.0..=1.0).contains(&args.failure_chance), "--failure-chance must be from 0 to 1");
+    ensure!(args.lenders <= args.admins, "--lenders must be at most --admins");
     ensure!(args.rate.is_finite() && args.rate >= 0.0, "--rate must be 0 or more");
     ensure!(
         args.admins + args.revocations as usize <= args.devices,
@@ -182,6 +195,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         for store in world.stores() {
             store.tune(|it| (it.failure_chance, it.lateness) = (run.args.failure_chance, LATENESS));
         }
+        world.limit_each_store(run.args.byte_limit, run.args.connection_limit);
         let start = world.now() + run.args.warm_up;
         let mut counts = Vec::new();
         let revocations = tokio::select! {
@@ -212,12 +226,23 @@ impl Run {
             staleness: args.stale,
             ..StoreProfile::default()
         };
-        let mut devices = vec![found(&world, args.stores, profile).await];
+        let (first, kit) = found_with_kit(&world, args.stores, profile).await;
+        let mut devices = vec![first];
         let founder = devices[0].1.clone();
         for (numbers, role) in
             [(1..args.admins, Role::Admin), (args.admins..args.devices, Role::Writer)]
         {
             devices.extend(join_all(numbers.map(|no| join(&world, &founder, no, role))).await);
+        }
+        for (process, space) in &devices[..args.lenders] {
+            let (space, kit, after) = (space.clone(), kit.clone(), args.vault_after);
+            let lend = async move {
+                while let Err(error) = space.start_lending(&kit, after).await {
+                    assert!(error.is_transient(), "an admin with the kit may lend: {error}");
+                    space.runtime().sleep(Duration::from_secs(1)).await;
+                }
+            };
+            process.run(lend).await.expect("nothing crashes yet");
         }
         let absent = args.devices..args.devices + args.absent;
         join_all(absent.map(|no| ask_to_join(&world, &founder, no, Role::Writer))).await;
@@ -419,6 +444,7 @@ impl Run {
         let mut report = json!({
             "saved": saved,
             "late": late,
+            "vaulted_bytes": devices[0].1.status().vault.vaulted_bytes,
             "saved_s": waits.spread(),
             "seen_attentive_s": saves.attentive.spread(),
             "seen_background_s": saves.background.spread(),

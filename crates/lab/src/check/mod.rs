@@ -9,6 +9,7 @@ mod files;
 mod history;
 mod links;
 mod loans;
+mod opens;
 mod report;
 mod revocations;
 mod sightings;
@@ -89,6 +90,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     chunks::check(entries, &timeline, &history, &mut report);
     revocations::check(entries, &timeline, &mut report);
     loans::measure(entries, &timeline, &mut report);
+    opens::check(entries, &timeline, &mut report);
     links::check(entries, &timeline, &history, &mut report);
     errands::check(entries, &timeline, &mut report);
     count_costs(entries, &timeline, &mut report);

@@ -37,6 +37,8 @@ pub enum Breach {
     FalseDone,
     /// `status` said that all work was saved, and some was not.
     FalseSafe,
+    /// A device could see a file, and did not fetch it in time for its user.
+    NotOpened,
     /// A write or a revocation never finished, though nothing stood in its way.
     Stuck,
 }
@@ -58,6 +60,7 @@ pub struct Report {
     pub false_safe: u64,
     pub stuck: u64,
     pub late_files: u64,
+    pub opens_failed: u64,
     pub requests_per_device_s: f64,
     pub bytes_moved: u64,
     pub seen_s: Spread,
@@ -187,6 +190,7 @@ impl Report {
             Breach::FetchedAfterRevoke => &mut self.fetched_after_revoke,
             Breach::FalseDone => &mut self.false_done,
             Breach::FalseSafe => &mut self.false_safe,
+            Breach::NotOpened => &mut self.opens_failed,
             Breach::Stuck => &mut self.stuck,
         } += 1;
         self.keep(Some(breach), example);

@@ -703,3 +703,20 @@ fn old_report_may_be_served_while_a_blank_one_replaces_it() {
     replaced(2000, Some(2000)).shows(&[Breach::FalseDone]);
     replaced(300, None).shows(&[Breach::FalseDone]);
 }
+
+#[test]
+fn a_file_that_a_device_can_see_and_reach_must_open() {
+    let failed = |device, seconds| Fact::NotOpened { device, path: path(), wait: seconds * SECOND };
+    honest().add(90, failed(1, 20)).shows(&[Breach::NotOpened]);
+    assert_eq!(honest().add(90, failed(1, 20)).add(91, failed(2, 0)).check().opens_failed, 2);
+    // It had not seen the file yet, was offline, or was being revoked.
+    for (second, device) in [(6, 1), (61, 2), (90, 3)] {
+        honest().add(second, failed(device, 2)).shows(&[]);
+    }
+    // It takes a lender that is up.
+    let lent = |lender| {
+        let mut story = honest();
+        story.add(0, Fact::Lends { device: lender }).add(50, failed(1, 20)).check().opens_failed
+    };
+    assert_eq!([lent(0), lent(2)], [1, 0]);
+}

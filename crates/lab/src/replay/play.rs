@@ -187,8 +187,12 @@ impl Player {
             let began = record::now();
             let got =
                 timeout(FETCH_PATIENCE, rig.call::<()>(device, Request::Get(path.clone()))).await;
+            let wait = record::now() - began;
             if !matches!(got, Ok(Err(_))) && !rig.trace.setup.follows(device, path) {
-                rig.record.add(Fact::Waited { device, wait: record::now() - began });
+                rig.record.add(Fact::Waited { device, wait });
+            }
+            if matches!(op, Op::Read { .. }) && !matches!(got, Ok(Ok(()))) {
+                rig.record.add(Fact::NotOpened { device, path: path.clone(), wait });
             }
         }
         self.act_on(device, path, op).await

@@ -49,6 +49,7 @@ impl Store {
             stale_chance: setup.stale_chance.unwrap_or(usual.stale_chance),
             late_put_chance: setup.late_put_chance,
             throttle_chance: setup.throttle_chance,
+            limits: setup.limits,
             write_gap: Duration::from_millis(setup.write_gap_ms.unwrap_or(0).into()),
             forbid_absent: setup.forbid_absent,
             seed: Some(number.into()),

@@ -1,6 +1,7 @@
 //! The built-in traces.
 
 use anyhow::{Result, ensure};
+use cranny_store::server::Limits;
 use rand::RngExt;
 
 use super::{
@@ -131,6 +132,9 @@ pub struct Scale {
     /// The share of requests that the stores answer with 503.
     #[arg(long, value_name = "P")]
     pub throttle_chance: Option<f64>,
+    /// The most that each store serves.
+    #[command(flatten, next_help_heading = "Limits of each store")]
+    pub limits: Limits,
 }
 
 const SMALL: Shape = Shape {
@@ -234,6 +238,7 @@ impl Name {
         let setup = &mut builder.setup;
         setup.late_put_chance = scale.late_put_chance.unwrap_or(setup.late_put_chance);
         setup.throttle_chance = scale.throttle_chance.unwrap_or(setup.throttle_chance);
+        setup.limits = scale.limits;
         let added = setup.devices..setup.devices.saturating_add(scale.bystanders);
         (setup.devices, setup.bystanders) = (added.end, scale.bystanders);
         setup.follow.extend(added.map(|device| (device, Vec::new())));

@@ -21,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 pub use builtin::{Args, Name, Scale};
 use cranny_format::DocPath;
+use cranny_store::server::Limits;
 pub use event::{Event, Op};
 pub(crate) use load::{WRITERS_SKEW, zipf};
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,9 @@ pub struct Setup {
     pub late_put_chance: f64,
     /// The share of requests that are throttled.
     pub throttle_chance: f64,
+    /// The most that each store serves.
+    #[serde(skip_serializing_if = "Limits::is_none")]
+    pub limits: Limits,
     /// The least time that the stores allow between two puts to one name, as R2 and Cloud Storage do.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub write_gap_ms: Option<u32>,
@@ -279,6 +283,7 @@ impl Setup {
         for folder in self.follow.values().flatten() {
             folder_path(folder)?;
         }
+        ensure!(self.limits.byte_limit != Some(0), "byte_limit must be at least 1");
         let [median, tail] = self.latency_ms;
         ensure!(median <= tail, "latency_ms is the median and then the 99th percentile");
         let lease = self.lease_s.unwrap_or_default();

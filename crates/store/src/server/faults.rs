@@ -7,7 +7,7 @@ use humantime::{format_duration, parse_duration};
 use rand::{Rng, RngExt};
 use serde_json::json;
 
-use super::{Manner, Trouble};
+use super::{Limits, Manner, Trouble};
 
 /// The 99th percentile of the standard normal distribution.
 const NORMAL_P99: f64 = 2.326;
@@ -46,6 +46,9 @@ pub struct Faults {
     /// Answer 429 past this many requests in a second
     #[arg(long, value_name = "N")]
     pub rate_limit: Option<u32>,
+    /// The most that it serves.
+    #[command(flatten)]
+    pub limits: Limits,
     /// Answer this share of requests with 503
     #[arg(long, value_name = "P", default_value_t = 0.0, value_parser = parse_chance)]
     pub throttle_chance: f64,
@@ -137,8 +140,10 @@ impl Faults {
             ("log-records", self.log_records),
             ("faults-on-stdin", self.faults_on_stdin),
         ];
-        let values =
-            values.into_iter().filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
+        let values = values
+            .into_iter()
+            .chain(self.limits.options())
+            .filter_map(|(flag, value)| Some(format!("--{flag}={}", value?)));
         let switches = switches.into_iter().filter(|(_, on)| *on);
         let distance =
             |(ip, delay): &(_, _)| format!("--distance={ip}={}", format_duration(*delay));
@@ -245,6 +250,12 @@ mod tests {
             stale: Duration::from_millis(1500),
             stale_kinds: vec![StaleKind::Deleted],
             rate_limit: Some(9),
+            limits: Limits {
+                get_limit: Some(1),
+                write_limit: Some(2),
+                byte_limit: Some(3),
+                connection_limit: Some(4),
+            },
             distances: vec![([10, 0, 0, 2].into(), Duration::from_millis(1080))],
             undelete: true,
             troubles: vec![Trouble { manner: Manner::Busy(9), who: ["d 1".into()].into() }],

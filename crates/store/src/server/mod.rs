@@ -1,6 +1,7 @@
 //! A server for the plain store protocol. With [`Faults`] it stands in for real providers.
 
 mod faults;
+mod limits;
 mod log;
 mod objects;
 mod service;
@@ -29,6 +30,7 @@ use tokio::{
 };
 
 pub use faults::{Faults, StaleKind};
+pub use limits::Limits;
 pub use log::{LogLine, Op};
 use service::Service;
 pub use trouble::{Manner, Trouble};
@@ -266,6 +268,10 @@ async fn accept(
             tokio::time::sleep(Duration::from_millis(20)).await;
             continue;
         };
+        // Each connection holds one count, and this loop another.
+        if !service.has_room_beside(Arc::strong_count(&open) - 1) {
+            continue;
+        }
         let _ = stream.set_nodelay(true);
         let (service, open) = (service.clone(), open.clone());
         let answer = service_fn(move |request| {

@@ -23,6 +23,7 @@ use rand::{RngExt, SeedableRng, rngs::SmallRng};
 
 use super::{
     Faults, LogLine, Manner, Op, Options, about,
+    limits::{Queue, Rate},
     log::{Log, now_us},
     objects::Objects,
 };
@@ -76,8 +77,10 @@ pub(super) struct Service {
     may_vouch: bool,
     rng: Mutex<SmallRng>,
     started: Instant,
-    /// The present second of uptime, and the requests in it.
-    rate: Mutex<(u64, u32)>,
+    requests: Rate,
+    gets: Rate,
+    writes: Rate,
+    queue: Queue,
 }
 
 /// A status and a body, or `None` to hang up.
@@ -96,7 +99,10 @@ impl Service {
             log: log.transpose()?,
             logs_every_get: !options.log_labelled_gets_only,
             started: Instant::now(),
-            rate: Mutex::default(),
+            requests: Rate::default(),
+            gets: Rate::default(),
+            writes: Rate::default(),
+            queue: Queue::default(),
         })
     }
 
@@ -106,6 +112,11 @@ impl Service {
 
     pub fn set_tokens(&self, tokens: Option<Vec<String>>) {
         *self.tokens.write() = tokens;
+    }
+
+    /// Whether it takes another connection while this many are open.
+    pub fn has_room_beside(&self, open: usize) -> bool {
+        self.faults.read().limits.connection_limit.is_none_or(|limit| open < limit as usize)
     }
 
     pub fn forget_expired(&self) {
@@ -134,6 +145,11 @@ impl Service {
         let is_fresh =
             self.may_vouch && faults.stale.is_zero() && faults.ignore_deletes_within.is_zero();
         let breakage = self.breakage(&line.who);
+        let byte_limit = faults.limits.byte_limit;
+        let passing = |bytes: &Bytes| match bytes.len() {
+            0 => Duration::ZERO,
+            length => self.queue.join(byte_limit, length, Instant::now()),
+        };
         // With no token, any website that this computer visits could fill the store.
         let is_from_page =
             head.headers.contains_key(header::ORIGIN) && self.tokens.read().is_some();
@@ -143,7 +159,7 @@ impl Service {
             bare(StatusCode::NO_CONTENT)
         } else {
             let body = self.admit(&head, body).await;
-            pause(delay).await;
+            pause(delay + body.as_ref().map_or(Duration::ZERO, passing)).await;
             match body {
                 Ok(_) if retry_after.is_some() => bare(StatusCode::SERVICE_UNAVAILABLE),
                 Ok(body) => self.carry_out(&head, body, faults, &mut line).await,
@@ -151,6 +167,7 @@ impl Service {
             }
         };
         line.status = answer.as_ref().map_or(0, |(status, _)| status.as_u16());
+        let delay = delay + answer.as_ref().map_or(Duration::ZERO, |(_, body)| passing(body));
         // The line is written first, so that a test's device is served nothing unrecorded. For anyone else,
         // a full disk must not stop the deletions that make room.
         self.record(&mut line, delay)
@@ -229,7 +246,7 @@ impl Service {
         faults: Arc<Faults>,
         line: &mut LogLine,
     ) -> Answer {
-        if let Some(status) = self.throttle(&faults, &line.who) {
+        if let Some(status) = self.throttle(&faults, line) {
             return bare(status);
         }
         let (this, key) = (self.clone(), line.name.clone());
@@ -269,19 +286,21 @@ impl Service {
         })
     }
 
-    fn throttle(&self, faults: &Faults, who: &str) -> Option<StatusCode> {
-        let rations = faults.manners(who).filter_map(|manner| match manner {
+    fn throttle(&self, faults: &Faults, line: &LogLine) -> Option<StatusCode> {
+        let rations = faults.manners(&line.who).filter_map(|manner| match manner {
             Manner::Rationed(limit) => Some(limit),
             _ => None,
         });
-        if let Some(limit) = rations.chain(faults.rate_limit).min() {
-            let (second, mut rate) = (self.started.elapsed().as_secs(), self.rate.lock());
-            *rate = (second, if rate.0 == second { rate.1.saturating_add(1) } else { 1 });
-            if rate.1 > limit {
-                return Some(StatusCode::TOO_MANY_REQUESTS);
-            }
+        let uptime = self.started.elapsed();
+        if self.requests.exceeds(rations.chain(faults.rate_limit).min(), uptime) {
+            return Some(StatusCode::TOO_MANY_REQUESTS);
         }
-        self.happens(faults.throttle_chance).then_some(StatusCode::SERVICE_UNAVAILABLE)
+        let is_too_many = match line.op {
+            Op::Get => self.gets.exceeds(faults.limits.get_limit, uptime),
+            _ => self.writes.exceeds(faults.limits.write_limit, uptime),
+        };
+        (is_too_many || self.happens(faults.throttle_chance))
+            .then_some(StatusCode::SERVICE_UNAVAILABLE)
     }
 
     async fn get(&self, faults: &Faults, line: &mut LogLine) -> io::Result<Answer> {

@@ -9,7 +9,7 @@ use cranny_env::{
 };
 use cranny_store::{
     Connector,
-    server::{Faults, Manner, Op, Options, Server, Trouble},
+    server::{Faults, Limits, Manner, Op, Options, Server, Trouble},
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -169,6 +169,33 @@ async fn outages_limits_and_a_full_disk_are_told_apart() {
         assert_eq!(store.client().put(NAME, "xy".into(), Control).await.unwrap_err().kind, kind);
         assert!(!store.folder().join(NAME.to_string()).exists());
     }
+}
+
+#[tokio::test]
+async fn gets_and_writes_have_limits_of_their_own() {
+    let none = Limits::default();
+    for (limits, statuses) in [
+        (Limits { get_limit: Some(0), ..none }, [503, 204, 204]),
+        (Limits { write_limit: Some(0), ..none }, [404, 503, 503]),
+    ] {
+        let store = StandIn::start(Faults { limits, ..Faults::default() }).await;
+        for (line, status) in ["GET /p/a", "PUT /p/a", "DELETE /p/a"].into_iter().zip(statuses) {
+            assert_eq!(ask(&store, line, "").await.0, status, "{line}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_idle_connection_counts_against_the_limit() {
+    let limits = Limits { connection_limit: Some(1), ..Limits::default() };
+    let store = StandIn::start(Faults { limits, ..Faults::default() }).await;
+    let mut idle = TcpStream::connect(store.server.address()).await.unwrap();
+    let mut refused = TcpStream::connect(store.server.address()).await.unwrap();
+    // The store may have hung up already.
+    let _ = refused.write_all(b"GET /p/a HTTP/1.1\r\n\r\n").await;
+    assert_eq!(refused.read(&mut [0]).await.unwrap_or(0), 0);
+    idle.write_all(b"GET /p/a HTTP/1.1\r\n\r\n").await.unwrap();
+    assert_eq!(idle.read(&mut [0]).await.unwrap(), 1);
 }
 
 #[tokio::test]
