@@ -3,15 +3,20 @@
 **Found by.** A comparison of 2fd7aa6e with 0.3.0 on a new seed, three runs each in turn, on a quiet machine of 32 cores.
 
 **How it showed.** Each run of the storm of 1,000 devices had late sightings: 90,208, 1,496 and 34,658. 0.3.0 had none. The last two revocations ended together,
-and the runs took twice the processor time. Nothing was lost, and no answer was false. [Performance](../../docs/performance.md#since-030) has the figures.
+and the runs took twice the processor time. Nothing was lost, and no answer was false.
 
-**Cause.** Not known. Earlier builds kept the promise on other seeds: 2ab312a1 on 662811, and bc73dba9 on 774093, with `done` in 34 to 37 s. Neither ran this seed, so it is open
-whether a later change is at fault, or whether this seed is the first for which reading each copy back overloads one machine.
+**Cause.** From 4ebaa4c0 on, one duty compared each pair of the 100 stores at every wake-up, and parsed both URLs each time. That was 47% of all processor time.
+A census of 150 devices showed no difference, since processor time is free on virtual time. The planned bisection was never needed: one profile named the function.
 
-On virtual time, where bytes and processor time cost nothing, cf04aa18 and 2fd7aa6e do not differ at 150 devices. Both make about 130,600 requests, say `done` in 15 and 17 to 18 s, and have nothing late:
+**Fix.** [The duty remembers which logins await a trial](../work-at-a-wake-up.md). These are seeds 640311 to 640313, in turn on a quiet machine, with that change alone:
 
-```sh
-cranny-lab census --seed 5 --devices 150 --rate 5 --revocations 2 --calm 10s
-```
+| | eeab0ac9 | 4b40359d |
+|---|---|---|
+| late sightings | 156,553; 326,019; 45 | 0; 0; 0 |
+| worst `done` | 132; 130; 82 s | 38; 34; 33 s |
+| the longest save | 125; 94; 35 s | 8; 8; 9 s |
+| processor time | 8,800; 8,240; 6,510 s | 3,680; 3,760; 3,590 s |
 
-**Open.** No fix was tried, and no test shows it: it needs a whole machine. The next step is to run this seed at cf04aa18.
+In the first two pairs the machine's processors waited 250 to 390 s in all for their host, and in the third under 25 s.
+
+**Test.** `crates/sim/tests/work.rs`.
