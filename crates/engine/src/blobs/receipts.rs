@@ -56,7 +56,7 @@ impl Receipts {
         }
         let (now, refusals_now) = (space.now(), space.refusals_of_sole_stores());
         let Tally { times, latest, doubted, refusals } = &mut *self.0.lock();
-        // The client sits out such an outage by itself, so no put fails.
+        // Such an outage is sat out further down, so no put fails here.
         if std::mem::replace(refusals, refusals_now) != refusals_now {
             doubted.extend(latest.drain(..));
         }
@@ -115,11 +115,13 @@ impl Receipts {
 }
 
 impl Space {
-    /// A store for content only refuses requests all the time, which is no sign of an outage.
+    /// With the puts that were repeated. A store for content only refuses requests all the time, which is no
+    /// sign of an outage.
     fn refusals_of_sole_stores(&self) -> u64 {
         let stores = Size::ALL.into_iter().filter_map(|size| self.sole_store_for(size));
-        let stores = stores.filter(|store| !self.reach.is_content_only(*store));
-        stores.map(|store| self.reach.refusals(store)).sum()
+        let refusals =
+            |it| if self.reach.is_content_only(it) { 0 } else { self.reach.refusals(it) };
+        stores.map(|store| refusals(store) + self.reach.repeated_puts(store)).sum()
     }
 
     /// Has the content of a manifest checked, if an outage may lie between their puts.

@@ -24,7 +24,7 @@ const FAILURES_IN_A_ROW_MAX: u32 = 4;
 
 /// What a request asks for. A store may serve one and fail another.
 #[derive(Clone, Copy)]
-pub(super) enum Verb {
+pub(crate) enum Verb {
     Get,
     Put,
     Delete,
@@ -53,6 +53,8 @@ pub(super) struct Health {
     pub given_up_at: Option<Duration>,
     /// When it last went out, or came back.
     pub turned_at: Option<Duration>,
+    /// How many puts have been sent again after a failure.
+    pub repeated_puts: u64,
     /// How many deletions have failed with no answer, or were given up.
     pub unanswered_deletions: u64,
 }

@@ -37,13 +37,14 @@ use tokio::sync::{OnceCell, Semaphore, SemaphorePermit, mpsc};
 
 pub(crate) use self::{
     cover::Cover,
+    health::Verb,
     object::{Named, Object},
     quorum::{Found, Rest},
     survey::Need,
     vacated::Needed,
 };
 use self::{
-    health::{Health, Latency, Verb},
+    health::{Health, Latency},
     thrift::Thrift,
 };
 use crate::{

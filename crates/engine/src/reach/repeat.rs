@@ -22,7 +22,7 @@ impl Reach {
     /// is out gets a few more at first, and then none until it serves one.
     ///
     /// A try that has failed may still take effect later, so that must do no harm.
-    pub(super) async fn persist<T, F: Future<Output = Result<T>>>(
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
         &self,
         (store, verb, traffic): (StoreId, Verb, Traffic),
         request: impl Fn() -> F,
@@ -52,6 +52,7 @@ impl Reach {
                 if !repeats && kind == Some(StoreErrorKind::Unreachable) {
                     health.given_up_at = Some(now);
                 }
+                health.repeated_puts += u64::from(repeats && matches!(verb, Verb::Put));
                 repeats
             });
             if !repeats {
@@ -60,6 +61,11 @@ impl Reach {
                 self.runtime().sleep(CLEAN_UP_TIME).await;
             }
         }
+    }
+
+    /// How many failed puts a store has had that their callers may never hear of.
+    pub fn repeated_puts(&self, store: StoreId) -> u64 {
+        self.with_health(store, |health| health.repeated_puts)
     }
 
     /// Whether one of these stores has been out since a moment, and so may be back with another disk.

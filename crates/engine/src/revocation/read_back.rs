@@ -19,7 +19,7 @@ use rand::RngExt;
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     blobs::Ground,
-    reach::{Cover, Named, Object, Reach, leeway::Leeway},
+    reach::{Cover, Named, Object, Reach, Verb, leeway::Leeway},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -239,13 +239,14 @@ impl Reach {
         // A thief needs a moment to put an object back, so each is asked for as soon as it is deleted.
         let (blobs, mut kept): (Copies, _) = again.iter().partition(|it| it.1.blob().is_some());
         kept.extend(self.never_absent(blobs, traffic).await?);
-        let mut rng = self.runtime().rng();
-        let names = Vec::from_iter((0..ANSWERS_MIN).map(|_| Name::random(&mut rng)));
-        let canaries: Copies = names.iter().map(|name| (store.id, (*name).into())).collect();
-        let (cover, bytes) = (Cover::READ_LEASE, Bytes::from_static(&[0]));
-        let puts =
-            names.iter().map(|name| self.put(&cover, store.id, *name, bytes.clone(), traffic));
-        try_concurrently(REQUESTS_AT_ONCE, puts).await?;
+        // Each try has a name of its own, since one that landed after its deletion would pass for a stale answer.
+        let put = || async {
+            let (name, bytes) = (Name::random(&mut self.runtime().rng()), Bytes::from_static(&[0]));
+            self.put(&Cover::READ_LEASE, store.id, name, bytes, traffic).await?;
+            Ok((store.id, name.into()))
+        };
+        let puts = (0..ANSWERS_MIN).map(|_| self.persist((store.id, Verb::Put, traffic), put));
+        let canaries: Copies = try_concurrently(REQUESTS_AT_ONCE, puts).await?;
         // Reading them also puts them in any cache that stands before the store.
         let shown = self.time_until_served(&store, &canaries, canaries.len(), traffic).await;
         let deletions = again

@@ -9,7 +9,8 @@ use super::{
     places::BLOBS_AT_ONCE,
 };
 use crate::{
-    Result, Space,
+    Result, Space, Traffic,
+    reach::Verb,
     state::{State, Update},
     tasks::concurrently,
 };
@@ -93,8 +94,10 @@ impl Space {
             // Until the store has a count, the guard's place may hold an earlier release's.
             let is_guarded =
                 marking == Marking::RaiseGuarded && self.with(|it| it.restores.has_count_on(store));
-            let guard = is_guarded.then(|| self.keys.vault_marker(vault.id));
-            let raised = self.raise_count(store, guard).await;
+            let raise =
+                || self.raise_count(store, is_guarded.then(|| self.keys.vault_marker(vault.id)));
+            // Each try reads the count anew, and puts a higher one than the last.
+            let raised = self.reach.persist((store, Verb::Put, Traffic::Control), raise).await;
             // A full store must not hold up the deletions that make room. It keeps the count that it has.
             raised.or_else(|it| it.is_full().then_some(()).ok_or(it))?;
         }

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_engine::{Change, Result, Source, Stage, Target, VersionRef};
+use cranny_engine::{Change, Result, Source, Stage, StoreErrorKind, Target, VersionRef};
 use cranny_format::{DocPath, Hash, enrolment::Role::*};
 use cranny_sim::{Action, Cluster, Node, Rule, Setup, StoreProfile, Verb, simulate};
 
@@ -124,6 +124,31 @@ fn a_resumed_upload_puts_again_what_the_store_has_lost_meanwhile() {
         let first = interrupt(cluster, &admin).await.caught()[0].name;
         cluster.store(0).poke(first, None);
         cluster.world().sleep(STALENESS).await;
+        let version = save(&admin, film()).await.unwrap();
+        assert!(read(&admin, version).await == film());
+    });
+}
+
+#[test]
+fn an_upload_is_not_saved_over_a_loss_behind_a_put_that_was_repeated() {
+    unchecked(async |cluster| {
+        let admin = cluster.node(0);
+        admin.start_idle();
+        admin.opened().await.unwrap();
+        let last = after_blobs(cluster, Action::Defer, &admin, BLOBS as i32 - 1);
+        let earlier = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        let restart_with_a_backup = async {
+            caught(cluster, &last, 1).await;
+            cluster.world().sleep(secs(1)).await;
+            earlier.disarm();
+            earlier.caught().iter().for_each(|it| cluster.store(0).poke(it.name, None));
+            let (failure, mut is_first) = (Action::Fail(StoreErrorKind::Unreachable), true);
+            on(cluster, failure, (&admin, Verb::Put), move |it| {
+                is_content(it) && std::mem::take(&mut is_first)
+            });
+            last.release();
+        };
+        tokio::join!(biased; save(&admin, film()), restart_with_a_backup).0.unwrap_err();
         let version = save(&admin, film()).await.unwrap();
         assert!(read(&admin, version).await == film());
     });
