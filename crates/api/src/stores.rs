@@ -92,6 +92,11 @@ pub enum Reply {
     Vacated,
     /// The removed home store must keep running for now.
     HoldsKeys(Place),
+    /// These devices may be unable to start without this store.
+    NeededBy {
+        url: Text,
+        devices: Vec<Text>,
+    },
     /// Another space uses the same server.
     StillUsed(Place),
     Destroyed(Text),

@@ -92,7 +92,7 @@ pub use cranny_protocol::{
 };
 pub use credentials::Outstanding;
 pub use entry::{
-    Departure, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
+    Departure, Dependant, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
 };
 pub use env::*;
 pub use errands::Errand;

@@ -156,10 +156,11 @@ impl Space {
             warnings.push(Warning::Obstacle(Obstacle::NoLender));
         }
         let homes = self.reach.anchor().map(|it| self.reach.existing(&it.ticket.homes));
-        let is_left = |home| !state.standing.top.stratum.stores.contains(home);
-        if !self.is_resident() && homes.iter().flatten().any(is_left) {
-            warnings.push(Warning::PickupLeftBehind);
-        }
+        let left = homes
+            .into_iter()
+            .flatten()
+            .filter(|it| !state.standing.top.stratum.stores.contains(it));
+        warnings.extend(left.map(|home| Warning::PickupLeftBehind(self.reach.url(home))));
         warnings.extend(state.unheeded_pleas().map(|id| Warning::CardUsed(state.full_name(id))));
         if self.sponsor.awaits_elsewhere() {
             warnings.push(Warning::JoinerHeld);

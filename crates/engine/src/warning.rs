@@ -57,11 +57,11 @@ pub enum Warning {
         "some saved changes have fewer copies than they should; this device makes the rest when every store answers"
     )]
     Shortfall,
-    /// This device's pickup is on a store that the space has left, and cannot move yet.
+    /// This device's pickup is on the store at this URL, which the space has left.
     #[error(
-        "this device's keys are still on a removed store; keep that running, and sync here again after an admin has"
+        "this device's keys are still on the removed store {0}; keep that running, and sync here again after an admin has, with every other store up"
     )]
-    PickupLeftBehind,
+    PickupLeftBehind(String),
     /// A joiner waits, since another of this device's spaces may have revoked it.
     #[error(
         "a device waits to join until this one has read its other spaces, which may have revoked it; sync again when their stores answer, or run `cranny forget --force` on one that is gone for good"

@@ -47,6 +47,11 @@ pub fn show(reply: Reply, out: &mut Printer) {
              finds its keys only while most of the stores that held them answer. {}",
             Step::RemovedStore(place)
         )),
+        Reply::NeededBy { url, devices } => out.warn(format!(
+            "These devices have not moved their keys off {url} yet, and are shut out if it goes first:\n{}\
+             Sync each until its `cranny status` no longer names that store. One that is shut out must join again.",
+            super::listed(&devices)
+        )),
         Reply::StillUsed(it) => out.warn(format!("{} STILL USES {}.", it.folder, words::safe(&it.url))),
         Reply::Destroyed(url) => changed(url, "destroyed", "counts as destroyed, and nothing waits for it.", out),
         Reply::Restored(url) => changed(url, "restored", "is swept, and has all that belongs on it.", out),

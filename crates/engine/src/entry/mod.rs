@@ -4,6 +4,7 @@
 mod counterfoils;
 mod create;
 mod departure;
+mod dependants;
 mod gate;
 mod guideposts;
 mod join;
@@ -23,6 +24,7 @@ mod unread;
 mod waymarks;
 
 pub use departure::Departure;
+pub use dependants::Dependant;
 pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub use recover::Recovery;

@@ -29,6 +29,12 @@ export const stores = {
   LoggedIn: ({ is_own }) => (is_own ? "This device now uses its own key." : "This device has the shared key again."),
   LoginForgotten: () => "This device uses the shared key.",
   Lost: (paths) => note("bad", p("No store has some or all versions of these:"), bullets(paths)),
+  NeededBy: ({ url, devices }) =>
+    note(
+      "warn",
+      p(`These devices have not moved their keys off ${url} yet, and are shut out if it goes first:`),
+      bullets(devices),
+    ),
   NeedsAttention: ({ summary }) =>
     note(
       "warn",

@@ -6,7 +6,7 @@ use cranny_api::{
     stores::{AddStore, Place, Reply},
 };
 use cranny_device::Session;
-use cranny_engine::{Check, Error};
+use cranny_engine::{Check, Dependant, Error};
 use cranny_format::epoch::{StoreSpec, StoreState};
 
 use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store_for};
@@ -117,12 +117,28 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
     } else if was_home {
         cx.reply(Reply::HoldsKeys(describe::place(session.root(), &store)));
     }
+    name_dependants(&session, &store, cx).await?;
     super::place::open_spaces(cx).await?;
     let neighbours = super::place::neighbours(&store, cx);
     for (folder, it) in neighbours.iter().filter(|(folder, _)| folder != session.root()) {
         cx.reply(Reply::StillUsed(describe::place(folder, it)));
     }
     Ok(())
+}
+
+/// Names the devices that may not start without a store, and returns them.
+async fn name_dependants(
+    session: &Session,
+    store: &StoreSpec,
+    cx: &Context,
+) -> Result<Vec<Dependant>> {
+    let all = cx.retry(|| session.space.dependants_of(store.id)).await?;
+    if !all.is_empty() {
+        let roster = session.space.devices();
+        let devices = all.iter().map(|it| describe::name_in(&roster, it.device)).collect();
+        cx.reply(Reply::NeededBy { url: Text::of(&store.url), devices });
+    }
+    Ok(all)
 }
 
 /// Asks for a backup of the store that stays, if only one does. It has every file already.
@@ -178,7 +194,18 @@ async fn await_lender(
 pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
     let (session, store) = locate(&args.folder, &args.url, cx).await?;
     crate::workflows::unshare::name_those_that_end_with(&session, &store, cx);
-    cx.confirm(Confirmation::StoreDestroyed(Text::of(&store.url))).await?;
+    let question = Confirmation::StoreDestroyed(Text::of(&store.url));
+    let served =
+        name_dependants(&session, &store, cx).await?.iter().filter(|it| it.is_served).count();
+    if served == 0 || cx.will_ask() {
+        cx.confirm(question).await?;
+    } else if !cx.is_told_yes(question).await? {
+        // It is not gone, and this would be what shuts them out.
+        let why = format!("that store still holds the keys of {}", words::count(served, "device"));
+        let hint = "Nothing was changed. Sync or revoke them first. To shut them out, switch the store \
+                    off first, or run this in a terminal.";
+        return Err(Failure::unfinished(why).hint(hint).into());
+    }
     restate(
         &session,
         Some(&store),
