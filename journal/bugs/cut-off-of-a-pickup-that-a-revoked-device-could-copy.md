@@ -1,4 +1,4 @@
-# `cut off` is said of a pickup that a revoked device could copy (open)
+# `cut off` is said of a pickup that a revoked device could copy
 
 **Found by.** A model that gave the proofs [a second reading](../second-reading-of-proofs.md).
 
@@ -14,4 +14,6 @@ stopped showing the bug. Two others failed. In `done_waits_for_a_thiefs_device_t
 Whoever revokes a stolen phone and then a stolen laptop would never hear that the laptop's client and disk are cut off. `revoke --until cut-off`, and `recover` for an admin that goes, would wait for the whole move.
 So it was not kept. A `cut off` that says what it leaves out needs a stage of its own. Earlier releases also kept no note of when a pickup moved, and a card cannot know.
 
-**Tests.** `limit_cut_off_is_said_of_a_pickup_that_a_revoked_admin_could_copy`.
+**Outcome.** `cut off` names the earlier device as an exception. [The journal](../what-done-asks.md) has the design.
+
+**Tests.** `cut_off_says_that_it_leaves_out_a_pickup_that_a_revoked_admin_could_copy`.

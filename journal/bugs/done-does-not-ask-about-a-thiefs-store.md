@@ -1,4 +1,4 @@
-# `done` does not ask about a store that a stolen admin added (open)
+# `done` does not ask about a store that a stolen admin added
 
 **Found by.** A model that gave the proofs [a second reading](../second-reading-of-proofs.md), by reading only.
 
@@ -6,6 +6,6 @@
 
 **Cause.** Nothing asks who added a store.
 
-**Attempt.** None. Asking about each that the lost admin ever added would ask at most revocations of a founder, so the revoker would have to note when it first saw each.
+**Fix.** `done` asks about each store that the revoker did not see before the loss. [The journal](../what-done-asks.md) has the design.
 
-**Tests.** [An open case](../../tests/cases/done-does-not-ask-about-a-thiefs-store.py) shows that the store stays, unmentioned.
+**Tests.** The case of this name.

@@ -14,3 +14,5 @@ takes the largest bound that one of them lowered.
 **Tests.** `bounds_that_it_lowered_are_raised_again_by_an_admin_that_never_saw_them`.
 
 **Left.** Old epochs keep only their largest bound. So a lowering that came with a store's removal is believed, or removing a slow store would slow every later revocation.
+
+**Later.** `done` asks about such a lowering (`later-admin-believes-a-bound-that-a-thief-lowered`). [The journal](../what-done-asks.md) has the design.

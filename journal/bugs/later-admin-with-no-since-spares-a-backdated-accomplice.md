@@ -7,7 +7,6 @@ It said `done` and named nobody, and the accomplice read the next save.
 
 **Cause.** `spared_unseen` asks for a look only if the revoker came after `--since`. With none, `undecided` asks about the enrolments of the last 14 days, by the dates in the thief's archive.
 
-**Open.** No fix was built. Taking 14 days ago for a missing `--since` in `spared_unseen` would close it. But then whoever pairs a new laptop and revokes the old admin must look over every colleague,
-and revocations that are done would ask again after an update. Asking only a device that the kit let in would be narrower.
+**Fix.** A missing `--since` counts as 14 days ago there too. [The journal](../what-done-asks.md) has the design.
 
-**Tests.** The open case `later-admin-with-no-since-spares-a-backdated-accomplice`.
+**Tests.** The case of this name.

@@ -12,5 +12,6 @@
 
 **Tests.** `done_waits_for_an_invite_that_the_thief_has_used_itself`.
 
-**Left.** A thief can sign a cancellation with an old date (`limit_done_does_not_wait_for_an_invite_that_its_thief_calls_long_cancelled`). Devices that are no admins
-leave no counterfoils. Both could be fixed, by dating remarks at their first sight and by a chain for each device. Neither was tried.
+**Later.** A cancellation counts by its first sight (`done_waits_for_an_invite_that_its_thief_calls_long_cancelled`).
+
+**Left.** Devices that are no admins leave no counterfoils. A chain for each device could fix that, and was not tried. `done` says to use none of their invites.

@@ -1,7 +1,7 @@
 """A space moves from `main` to `spare`, two buckets of one MinIO. `main` has begun to keep versions, which only `spare`'s key can read.
 The laptop deletes its shares there. `main` is then made read-only, `revoke` says `cut off`, and an older copy of the disk undeletes its share.
 
-Right: it waits. CONTROL=1 leaves `main` writable, and makes `spare`'s key narrow too.
+Right: it waits, or `cut off` names that store as an exception. CONTROL=1 leaves `main` writable, and makes `spare`'s key narrow too.
 """
 
 import random
@@ -42,6 +42,9 @@ def check() -> str:
         states = sorted({line.get("state", "") for line in lines} & {"cut-off", "done"})
         if not states:
             return "it waits: " + desk.stderr[-300:]
+        exceptions = [it for line in lines if line.get("state") == "cut-off" for it in line["spaces"][0]["exceptions"]]
+        if any(main in it for it in exceptions):
+            return f"`cut off` leaves out that {exceptions}"
 
         def with_second_key(method: str, url: SplitResult, _: Headers) -> Answer:
             """The thief's own proxy, which signs each get with the other key on the disk, and names the version."""

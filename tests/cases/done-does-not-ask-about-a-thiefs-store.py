@@ -22,4 +22,7 @@ def check() -> str:
         _, lines = desk.attempt("revoke", "laptop", "--since", "1h", "--yes")
         is_silent = "done" in {line.get("state") for line in lines} and thiefs not in f"{lines}{desk.stderr}"
         expect(not (is_silent and thiefs in str(desk.do("store", "list"))), "`done` with no word of the thief's store, which stays in use")
+        expect(CONTROL or thiefs in str(desk.do("status")), "`status` does not name the store")
+        desk.do("devices", "--checked")
+        desk.do("revoke", "laptop", "--since", "1h", "--yes")
         return "no thief's store stays unmentioned"

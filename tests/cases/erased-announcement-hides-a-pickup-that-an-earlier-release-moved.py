@@ -1,6 +1,6 @@
 """As in erased-announcement-hides-a-moved-pickup, but under release 0.3.0, which leaves no waymark. The desk is then updated.
 
-Right: from `cut off` on, the disk opens nothing. CONTROL=1 erases nothing.
+Right: from `cut off` on, the disk fetches nothing, and the verdict says that it may still open. CONTROL=1 erases nothing.
 """
 
 from folders import found, join, put, settle
@@ -26,7 +26,10 @@ def check() -> str:
             laptop.do("sync")
         if not CONTROL:
             erase_news(world, phone, before)
-        status = desk.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off")[0]
+        status, lines, _ = desk.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off")
         loot = world.device("thief").crack(laptop.home)
-        expect(status or not loot["pickup_opened"], f"after `cut off`, the disk opens and shows {loot['titles']} titles")
-        return "the disk opens nothing"
+        said = str(lines[-1]["spaces"][0]["exceptions"])
+        is_told = ("earlier release" if CONTROL else "disk may still open") in said
+        expect(status or is_told, f"`cut off` leaves out {said}, and the disk shows {loot['titles']} titles")
+        expect(not loot["gains"] and not (CONTROL and loot["pickup_opened"]), f"after `cut off`, the disk gives {loot}")
+        return f"the disk opens: {loot['pickup_opened']}; the verdict says that it may: {is_told}"

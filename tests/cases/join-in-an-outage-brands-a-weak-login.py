@@ -6,6 +6,7 @@ Right: `done` comes by itself, for no login can list. CONTROL=1 leaves the store
 """
 
 from hosted import nginx
+from logins import is_done
 from rig import CONTROL, Rig, bar, expect
 from servers import ENV
 
@@ -32,6 +33,5 @@ def check() -> str:
         outage.unlink(missing_ok=True)
         for device in (desk, laptop) * 2:
             device.do("sync")
-        status, _ = desk.attempt("revoke", "laptop", "--since", "now", "--timeout", "40s")
-        expect(status == 0, f"never `done`: {desk.stderr[:130]}")
-    return "`done` comes by itself"
+        expect(is_done(desk, "40s"), f"never `done`: {desk.stderr[:130]}")
+    return "`done` comes with no login cancelled"

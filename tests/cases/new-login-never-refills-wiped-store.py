@@ -38,6 +38,9 @@ def check() -> str:
             expect(status == 1 and "shows nothing of the space" in text, f"with --yes, `store login` exits {status}: {text[-200:]}")
             converse([program("cranny"), "--home", spare.home, "store", "login", store.url], spare.env, "y")
         _, lines, text = spare.attempt("revoke", "laptop", "--since", "now", timeout=60)
+        if "may have come to list since" in text:
+            spare.do("devices", "--checked")
+            _, lines, text = spare.attempt("revoke", "laptop", "--since", "now", timeout=60)
         expect(
             "done" in states(lines), f"`revoke` says {states(lines)[-1:]}, and the store holds {len(store.disk())} objects: {text[-400:]}"
         )

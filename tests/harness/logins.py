@@ -49,6 +49,10 @@ def login(user: str) -> dict[str, str]:
     return ENV | {"CRANNY_WEBDAV_USER": user, "CRANNY_WEBDAV_PASSWORD": f"{user}-password"}
 
 
-def is_done(revoker: Device, patience: str) -> bool:
+def is_done(revoker: Device, patience: str, trusts_logins: bool = True) -> bool:
+    """Revokes the laptop. A user who `trusts_logins` says that those which were harmless at their last trial still are."""
     _, lines = revoker.attempt("revoke", "laptop", "--since", "now", "--timeout", patience)
+    if trusts_logins and "may have come to list since" in revoker.stderr:
+        revoker.do("devices", "--checked")
+        return is_done(revoker, patience, trusts_logins=False)
     return "done" in {line.get("state") for line in lines}

@@ -85,6 +85,8 @@ pub enum Cause {
     Unconfirmed,
     /// This lost admin let it in, and only that one's word says that this was before its loss.
     Undated(Text),
+    /// It is lost, and has left this behind, which only the user can judge. The words follow its name.
+    Unchecked(Text),
     /// The space at this folder has revoked it.
     RevokedFrom(LocalPath),
     /// The recovery kit let it in.

@@ -123,6 +123,8 @@ pub struct SpaceStage {
     pub is_moved: bool,
     /// Whether the stores have refused the request, so that only this device knows of it.
     pub is_untold: bool,
+    /// What the stage leaves out, in a sentence each.
+    pub exceptions: Vec<Text>,
     pub waiting_for: Option<Text>,
     pub absent: Vec<Witness>,
 }

@@ -140,6 +140,8 @@ pub struct Revocation {
     pub has_other_entry: bool,
     /// Whether lenders have nothing left to move.
     pub is_moved: bool,
+    /// What the stage leaves out, in a sentence each.
+    pub exceptions: Vec<Text>,
     pub waiting_for: Option<Text>,
     pub absent: Vec<Witness>,
     /// What to do about the first few of those.

@@ -8,7 +8,7 @@ use std::{
     path::PathBuf,
 };
 
-use cranny_engine::DeviceInfo;
+use cranny_engine::{DeviceInfo, Unchecked};
 use cranny_format::{DeviceId, DeviceTag, enrolment::Role};
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,7 @@ use crate::{Device, Result, Session, session::Note};
 /// A device that has been in for this long is no longer news.
 const NEW_FOR_SECONDS: u64 = 14 * 86_400;
 
-/// A device that is in a space, and that the user should look at.
+/// A device that the user should look at, or at what it has left behind.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Notice {
     /// The device.
@@ -35,6 +35,8 @@ pub enum Cause {
     Unconfirmed,
     /// This lost admin let it in, and only that one's word says that this was before its loss.
     Undated(DeviceId),
+    /// It is lost, and only the user can judge this.
+    Unchecked(Unchecked),
     /// The space at this folder has revoked it.
     RevokedFrom(PathBuf),
     /// The recovery kit let it in.
@@ -80,8 +82,13 @@ impl Session {
             let device = roster.iter().find(|it| it.id == id)?.clone();
             Some(Notice { device, cause: Cause::Undated(lost) })
         });
+        let unchecked = self.space.unchecked().into_iter().filter_map(|(lost, what)| {
+            let device = roster.iter().find(|it| it.id == lost)?.clone();
+            Some(Notice { device, cause: Cause::Unchecked(what) })
+        });
         Ok(questioned
             .chain(undated)
+            .chain(unchecked)
             .chain(notices(&roster, self.space.device(), &checked, &elsewhere, now))
             .collect())
     }
@@ -92,6 +99,7 @@ impl Session {
             self.space.roster_stamp(),
             self.space.questioned_devices(),
             self.space.undated_devices(),
+            self.space.unchecked(),
             self.revoked_elsewhere()?,
             self.home().read(|file| file.slots.len())?,
         ))
@@ -116,6 +124,7 @@ impl Session {
                 Cause::RevokedBefore(_) => self.space.keep_device(device.id)?,
                 Cause::Unconfirmed => self.space.waive_own_questions(|id| id == device.id)?,
                 Cause::Undated(_) => self.space.know_device(device.id)?,
+                Cause::Unchecked(what) => self.space.mark_checked(device.id, what)?,
                 _ => {}
             }
             checked.known.insert(device.id);

@@ -359,6 +359,8 @@ pub struct Revocation {
     pub is_moved: bool,
     /// What the next stage waits for.
     pub waiting_for: Option<Awaited>,
+    /// What that leaves out.
+    pub exceptions: Vec<crate::Exception>,
     /// The failure that keeps it from advancing, if a step's latest attempt failed.
     pub hindrance: Option<Error>,
     /// Devices that it enrolled recently. `done` waits until the user says since when it is lost.

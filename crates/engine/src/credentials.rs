@@ -236,6 +236,12 @@ impl State {
             .collect()
     }
 
+    /// Whether a user has said that a device's own login for a store is cancelled.
+    pub fn is_login_cancelled(&self, device: DeviceId, store: StoreId) -> bool {
+        self.local.cancellations.confirmed.contains(&(store, device))
+            || self.has_admins_word(device, Note(store, Word::Cancelled(device)))
+    }
+
     /// The stores for which each of these devices has said that it has a login of its own.
     fn own_logins(&self, devices: &[DeviceId]) -> Vec<(DeviceId, &StoreSpec)> {
         let stores = self.standing.stores.values();

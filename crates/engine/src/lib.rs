@@ -87,7 +87,7 @@ pub use cards::{
 };
 pub use cranny_env::*;
 pub use cranny_protocol::{
-    revocation::{Blocker, Remedy, Stage},
+    revocation::{Blocker, Exception, Remedy, Stage, Unchecked},
     witness::{InviteId, Matter, Witness, WitnessId},
 };
 pub use credentials::Outstanding;

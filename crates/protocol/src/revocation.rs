@@ -6,6 +6,7 @@
 //! 3. A credential that can list or undelete holds either back until it is cancelled.
 //! 4. An absent witness holds `done` back until it is heard or a person does without it.
 //! 5. So does a store that may be another place, or that keeps what it deletes.
+//! 6. So does whatever only a person can look over, and any wait since the last look at the stores.
 //!
 //! Only [`Evidence::judge`] makes a [`Done`].
 
@@ -56,6 +57,35 @@ pub struct Evidence {
     pub credential: Option<Credential>,
     /// The witnesses whose word is missing, less those that a person does without.
     pub absent: Vec<Witness>,
+    /// What only the user can judge, and has yet to look over.
+    pub unchecked: Vec<Unchecked>,
+    /// What the cut-off could not make sure of.
+    pub exceptions: Vec<Exception>,
+}
+
+/// Something of a lost device's that no store can be asked about. Devices store it by position.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Unchecked {
+    /// It added the store at this URL, perhaps after its loss.
+    AddedStore(String),
+    /// It lowered the staleness bound from the first time to the second, perhaps after its loss.
+    LoweredBound(Duration, Duration),
+    /// It had a login of its own for the store at this URL, which nobody else can try.
+    OwnLogin(String),
+}
+
+/// A way in which a lost device's disk may still open after its cut-off. `done` makes each harmless.
+/// Devices store it by position.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exception {
+    /// The device of this name was revoked earlier, and could copy a pickup that has not moved since.
+    CopiedPickup(String),
+    /// An earlier release may have moved the pickup, and left no waymark.
+    UnrecordedMove,
+    /// The former home at this URL could not be tried, and may keep the share that was deleted there.
+    UntriedHome(String),
+    /// A pickup remains, as far as anyone can tell for good. Its keys are useless, but it opens the disk.
+    PickupRemains,
 }
 
 /// Whether the news of a revocation is on the stores, so that it outlives the device that asked.
@@ -100,6 +130,8 @@ pub struct Target {
     pub awaits_a_full_look: bool,
     /// Whether the judging admin asked for this, and has only another's word for that look.
     pub awaits_own_look: bool,
+    /// Whether `done` has waited for something else since the judging admin's look.
+    pub awaits_another_look: bool,
     /// Whether it could know a link that has not ended.
     pub knows_a_link: bool,
     /// What it may still be able to fetch of any vault.
@@ -183,8 +215,8 @@ pub enum Remedy {
 pub enum Verdict {
     /// Nothing holds yet.
     Pending(Blocker),
-    /// The cut-off holds.
-    CutOff(Blocker),
+    /// The cut-off holds, but for these exceptions.
+    CutOff(Blocker, Vec<Exception>),
     /// Everything holds.
     Done(Done),
 }
@@ -192,10 +224,10 @@ pub enum Verdict {
 /// Proof that no evidence was missing. Nothing outside this module can make one:
 ///
 /// ```compile_fail,E0423
-/// let forged = cranny_protocol::revocation::Done(());
+/// let forged = cranny_protocol::revocation::Done(Vec::new());
 /// ```
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Done(());
+pub struct Done(Vec<Exception>);
 
 /// What a revocation waits for. Its words complete "waiting for".
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -242,6 +274,10 @@ pub enum Blocker {
     Strangers,
     /// The user's word on the devices that only the lost one dates, when nothing else is left.
     Undated,
+    /// The user's word on these, when nothing else is left.
+    Unchecked(Vec<Unchecked>),
+    /// One more look at every name, since a put may have landed while `done` waited.
+    AnotherLook,
     /// The last home stores' confirmation of the cut-off.
     LastShares,
     /// The cancellation of a credential.
@@ -294,13 +330,23 @@ impl Evidence {
         let is_blank = self.suspect.as_ref().is_some_and(|it| it.fault == Fault::Blank);
         let work = self.work_left().filter(|it| !(is_blank && *it == Blocker::Links));
         let blocker = work.or_else(|| credential(Stage::Done)).or(suspect).or_else(absent);
-        let Some(blocker) = blocker.or(self.has_undated.then_some(Blocker::Undated)) else {
-            return Verdict::Done(Done(()));
+        let last = first([
+            (self.has_undated, Blocker::Undated),
+            (!self.unchecked.is_empty(), Blocker::Unchecked(self.unchecked.clone())),
+            (self.any(|it| it.awaits_another_look), Blocker::AnotherLook),
+        ]);
+        let remains =
+            Vec::from_iter(self.any(|it| it.hides_a_pickup).then_some(Exception::PickupRemains));
+        let Some(blocker) = blocker.or(last) else {
+            return Verdict::Done(Done(remains));
         };
         // A pickup that no ticket leads to opens nothing only once the old keys do not.
         match self.any(|it| it.hides_a_pickup && !it.keys.are_useless()) {
             true => Verdict::Pending(blocker),
-            false => Verdict::CutOff(blocker),
+            false if self.any(|it| !it.keys.are_useless()) => {
+                Verdict::CutOff(blocker, [remains, self.exceptions.clone()].concat())
+            }
+            false => Verdict::CutOff(blocker, remains),
         }
     }
 
@@ -361,7 +407,7 @@ impl Verdict {
     pub fn stage(&self) -> Stage {
         match self {
             Self::Pending(_) => Stage::Pending,
-            Self::CutOff(_) => Stage::CutOff,
+            Self::CutOff(..) => Stage::CutOff,
             Self::Done(_) => Stage::Done,
         }
     }
@@ -369,8 +415,52 @@ impl Verdict {
     /// What the next stage waits for.
     pub fn blocker(&self) -> Option<&Blocker> {
         match self {
-            Self::Pending(blocker) | Self::CutOff(blocker) => Some(blocker),
+            Self::Pending(blocker) | Self::CutOff(blocker, _) => Some(blocker),
             Self::Done(_) => None,
+        }
+    }
+
+    /// What the stage leaves out.
+    pub fn exceptions(&self) -> &[Exception] {
+        match self {
+            Self::Pending(_) => &[],
+            Self::CutOff(_, exceptions) | Self::Done(Done(exceptions)) => exceptions,
+        }
+    }
+}
+
+/// Its words follow the lost device's name.
+impl fmt::Display for Unchecked {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::AddedStore(url) => write!(
+                f,
+                "added the store {url}, perhaps after its loss; if that is not yours, run `cranny store remove`"
+            ),
+            Self::LoweredBound(before, after) => {
+                let (before, after) = (before.as_secs_f64(), after.as_secs_f64());
+                write!(
+                    f,
+                    "lowered the stores' staleness bound from {before} s to {after} s, perhaps after its loss; run `cranny store check` to measure it again"
+                )
+            }
+            Self::OwnLogin(url) => write!(
+                f,
+                "had a login of its own for {url}, which may have come to list since; cancel that login"
+            ),
+        }
+    }
+}
+
+/// Its words are a sentence.
+impl fmt::Display for Exception {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let until = "But until this is done, its disk may still fetch documents if";
+        match self {
+            Self::CopiedPickup(by) => write!(f, "{until} whoever has {by}, which was revoked earlier, has copied this device's keys from the stores."),
+            Self::UnrecordedMove => write!(f, "{until} an earlier release of Cranny moved its keys, and a thief has erased the record of that."),
+            Self::UntriedHome(url) => write!(f, "{until} the removed store {url}, which could not be tried, keeps what was deleted there."),
+            Self::PickupRemains => f.write_str("But its disk may still open, and show the titles and history that it had: some of its keys could not be found on the stores."),
         }
     }
 }
@@ -396,6 +486,11 @@ impl fmt::Display for Blocker {
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
             Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost; if it let in every admin that is left, run `cranny recover` with the recovery kit and revoke it there",
             Self::Undated => "you to look over the devices that it let in, because this device came later and a thief can date one back; revoke any that you do not know, then run `cranny devices --checked`",
+            Self::AnotherLook => "this device to check once more that no old data is left, since `done` has waited for something else; `cranny sync` does that",
+            Self::Unchecked(all) => {
+                let all = Vec::from_iter(all.iter().map(Unchecked::to_string)).join(". It also ");
+                return write!(f, "your word, because the device {all}. Then run `cranny devices --checked`");
+            }
             Self::LastShares => "every store to confirm the deletion of the device's keys",
             Self::Witnesses(all) => {
                 let mut named = Vec::from_iter(all.iter().take(NAMED_MAX).map(Witness::to_string));
@@ -453,6 +548,7 @@ mod tests {
             rests_on_a_lost_word: false,
             awaits_a_full_look: false,
             awaits_own_look: false,
+            awaits_another_look: false,
             knows_a_link: false,
             vault: Exposure::Nothing,
         };
@@ -469,10 +565,38 @@ mod tests {
             suspect: None,
             credential: None,
             absent: Vec::new(),
+            unchecked: Vec::new(),
+            exceptions: Vec::new(),
         };
         edit(&mut evidence, &mut target);
         evidence.targets.push(target);
         evidence.judge()
+    }
+
+    fn cut_off(blocker: Blocker) -> Verdict {
+        Verdict::CutOff(blocker, Vec::new())
+    }
+
+    #[test]
+    fn another_look_comes_after_every_other_wait() {
+        let store = vec![super::Unchecked::AddedStore("https://example.org".into())];
+        let with = |unchecked: &[_]| {
+            judge(|all, it| (all.unchecked, it.awaits_another_look) = (unchecked.to_vec(), true))
+        };
+        assert_eq!(with(&store), cut_off(Unchecked(store.clone())));
+        assert_eq!(with(&[]), cut_off(AnotherLook));
+    }
+
+    #[test]
+    fn a_cut_off_has_its_exceptions_until_the_keys_are_useless() {
+        let with = |holds_live| {
+            judge(|all, it| {
+                all.exceptions = vec![Exception::UnrecordedMove];
+                (it.keys.holds_live, it.knows_a_link) = (holds_live, true);
+            })
+        };
+        assert_eq!(with(true).exceptions(), [Exception::UnrecordedMove]);
+        assert_eq!(with(false), cut_off(Links));
     }
 
     fn credential(delays: Stage) -> super::Credential {
@@ -504,7 +628,7 @@ mod tests {
             (|all, _| all.part = Part::Requester { is_stated: false }, LastShares),
         ];
         for (number, (edit, blocker)) in cases.into_iter().enumerate() {
-            assert_eq!(judge(edit), Verdict::CutOff(blocker), "case {number}");
+            assert_eq!(judge(edit), cut_off(blocker), "case {number}");
         }
     }
 
@@ -516,8 +640,8 @@ mod tests {
         let with = |holds_live| {
             judge(|all, it| (all.absent, it.keys.holds_live) = (absent.clone(), holds_live))
         };
-        assert_eq!(with(true), Verdict::CutOff(Move));
-        assert_eq!(with(false), Verdict::CutOff(Witnesses(absent.clone())));
+        assert_eq!(with(true), cut_off(Move));
+        assert_eq!(with(false), cut_off(Witnesses(absent.clone())));
         assert_eq!(Witnesses(absent).to_string(), "ben/desk to find the new keys");
     }
 
@@ -529,10 +653,10 @@ mod tests {
                 it.keys = Keys { holds_newest, holds_open, holds_live: true, ..it.keys };
             })
         };
-        assert_eq!(at(false, true, true), Verdict::CutOff(NoAdmin));
-        assert_eq!(at(true, true, true), Verdict::CutOff(Rotation));
-        assert_eq!(at(true, false, true), Verdict::CutOff(Drain));
-        assert_eq!(at(true, false, false), Verdict::CutOff(Move));
+        assert_eq!(at(false, true, true), cut_off(NoAdmin));
+        assert_eq!(at(true, true, true), cut_off(Rotation));
+        assert_eq!(at(true, false, true), cut_off(Drain));
+        assert_eq!(at(true, false, false), cut_off(Move));
     }
 
     #[test]
@@ -551,7 +675,7 @@ mod tests {
             })
         };
         assert_eq!(uncut(Part::Bystander, true), Verdict::Pending(AdminsWord));
-        assert_eq!(uncut(Part::Bystander, false), Verdict::CutOff(Move));
+        assert_eq!(uncut(Part::Bystander, false), cut_off(Move));
         assert_eq!(uncut(Part::Admin, false), Verdict::Pending(CutOff));
     }
 
@@ -559,7 +683,11 @@ mod tests {
     fn a_hidden_pickup_holds_the_cut_off_back_until_the_keys_are_useless() {
         let early = judge(|_, it| (it.hides_a_pickup, it.keys.holds_live) = (true, true));
         assert_eq!(early, Verdict::Pending(Move));
-        assert_eq!(judge(|_, it| it.hides_a_pickup = true).stage(), Stage::Done);
+        let late = judge(|_, it| it.hides_a_pickup = true);
+        assert_eq!(
+            (late.stage(), late.exceptions()),
+            (Stage::Done, &[Exception::PickupRemains][..])
+        );
     }
 
     #[test]
@@ -572,7 +700,7 @@ mod tests {
         let blocker = |delays| Credential(credential(delays));
         assert_eq!(with(Stage::CutOff, false), Verdict::Pending(blocker(Stage::CutOff)));
         assert_eq!(with(Stage::CutOff, true), Verdict::Pending(blocker(Stage::CutOff)));
-        assert_eq!(with(Stage::Done, false), Verdict::CutOff(blocker(Stage::Done)));
-        assert_eq!(with(Stage::Done, true), Verdict::CutOff(Move));
+        assert_eq!(with(Stage::Done, false), cut_off(blocker(Stage::Done)));
+        assert_eq!(with(Stage::Done, true), cut_off(Move));
     }
 }

@@ -48,6 +48,7 @@ pub fn notice(notice: &Notice, roster: &[DeviceInfo]) -> people::Notice {
         Cause::RevokedFrom(folder) => people::Cause::RevokedFrom(folder.clone().into()),
         Cause::Unconfirmed => people::Cause::Unconfirmed,
         Cause::Undated(lost) => people::Cause::Undated(name_in(roster, *lost)),
+        Cause::Unchecked(what) => people::Cause::Unchecked(Text::of(what)),
         Cause::Recovered => people::Cause::Recovered,
         Cause::LetInBy(sponsor) => people::Cause::LetInBy(name_in(roster, *sponsor)),
     };

@@ -181,7 +181,8 @@ pub fn problems(it: &Details) -> Vec<String> {
     );
     lines.extend(few(it.revocations.iter().filter(|it| it.stage < Stage::Done).map(|it| {
         let why = it.waiting_for.as_ref().map(|why| format!(", waiting for {why}"));
-        format!("Revoking {}: {}{}.", it.device, it.stage, why.unwrap_or_default())
+        let but = String::from_iter(it.exceptions.iter().map(|it| format!(" {it}")));
+        format!("Revoking {}: {}{}.{but}", it.device, it.stage, why.unwrap_or_default())
     })));
     lines.extend(it.revocations.iter().flat_map(|it| shown(&it.next_steps)));
     lines.extend(few(it.joining.iter().map(|name| match it.role {
@@ -223,7 +224,7 @@ pub fn background(it: &Details) -> Vec<String> {
     lines.extend(upkeep::held_garbage(it.held_garbage.as_deref().unwrap_or_default()));
     if it.can_be_upgraded {
         lines.push(format!(
-            "Stored format {}. Once every device has this version, an admin can run `cranny upgrade`.",
+            "Stored format {}. An admin's device raises it when it syncs with this version.",
             it.format
         ));
     }

@@ -55,6 +55,7 @@ pub fn cause_name(cause: &Cause) -> &'static str {
         Cause::RevokedBefore(_) => "revoked-before",
         Cause::Unconfirmed => "unconfirmed",
         Cause::Undated(_) => "undated",
+        Cause::Unchecked(_) => "unchecked",
         Cause::RevokedFrom(_) => "revoked-elsewhere",
         Cause::Recovered => "recovered",
         Cause::LetInBy(_) => "new-device",
@@ -76,6 +77,7 @@ pub fn notice(Notice { device, cause }: &Notice) -> String {
         Cause::Undated(lost) => {
             format!("{lost} let in {name} ({role}) {when}, by a date that its thief can forge.")
         }
+        Cause::Unchecked(what) => format!("The lost {name} {what}."),
         Cause::RevokedFrom(folder) => {
             format!("{name} is revoked from {folder}, and is STILL IN this space.")
         }

@@ -31,7 +31,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
         )),
         Reply::Reached(it) => {
             if out.is_first(state(it.stage)) {
-                out.say(milestone(&it), reached(&it));
+                out.say(milestone(&it), reached(&it) + &exceptions(&it));
             }
         }
         Reply::SpaceReached(folder, stage) => out.explain(format!("  {folder}: {stage}")),
@@ -137,12 +137,20 @@ fn reached(Milestone { stage, who, spaces, .. }: &Milestone) -> String {
     }
 }
 
+/// What a stage leaves out.
+fn exceptions(it: &Milestone) -> String {
+    let all = BTreeSet::from_iter(it.spaces.iter().flat_map(|space| &space.exceptions));
+    let invites = (it.stage == Stage::Done).then(|| "Use no invite that it made.".to_owned());
+    all.into_iter().map(Text::to_string).chain(invites).map(|line| format!("\n  {line}")).collect()
+}
+
 fn milestone(it: &Milestone) -> Value {
     let spaces = it.spaces.iter().map(|space| {
         json!({
             "folder": space.folder.to_string(),
             "stage": state(space.stage),
             "waiting_for": space.waiting_for,
+            "exceptions": space.exceptions,
             "absent": witnesses(&space.absent),
         })
     });

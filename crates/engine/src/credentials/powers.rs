@@ -36,29 +36,34 @@ impl Space {
     }
 
     /// [`Self::confirm_powers`] for stores on which a device has deleted its own shares. A cut-off does
-    /// without one that is out, or takes no trial, as a read-only one. One that has been cleared was tried then.
+    /// without one that is out, or takes no trial, as a read-only one, and those are returned.
+    /// One that has been cleared was tried then.
     #[boxed]
-    pub(crate) async fn confirm_former_homes(&self, mut stores: BTreeSet<StoreId>) -> Result<()> {
-        stores.retain(|it| !self.is_vacated(*it) && self.reach.trouble(*it).is_none());
+    pub(crate) async fn confirm_former_homes(
+        &self,
+        mut stores: BTreeSet<StoreId>,
+    ) -> Result<BTreeSet<StoreId>> {
+        stores.retain(|it| !self.is_vacated(*it));
         let stores = self.reach.existing(&Vec::from_iter(stores));
         let checks = stores.iter().filter_map(|id| self.reach.spec(*id)).map(|store| async move {
             let works = || self.clock().timeout(RETRIAL_PATIENCE, self.require_working(&store));
-            if works().await != Some(Ok(())) {
-                return Ok(());
+            let untried = Ok(Some(store.id));
+            if self.reach.trouble(store.id).is_some() || works().await != Some(Ok(())) {
+                return untried;
             }
             match self.confirm_powers([store.id].into(), &[Power::Undelete], Traffic::Control).await
             {
-                Err(Error::Unavailable { .. }) if works().await != Some(Ok(())) => Ok(()),
+                Err(Error::Unavailable { .. }) if works().await != Some(Ok(())) => untried,
                 Err(error @ Error::Unavailable { .. }) => {
                     match self.grants(&store, Power::Undelete, Traffic::Control).await {
-                        Err(Error::Unavailable { .. }) => Ok(()),
+                        Err(Error::Unavailable { .. }) => untried,
                         _ => Err(error),
                     }
                 }
-                confirmed => confirmed,
+                confirmed => confirmed.map(|()| None),
             }
         });
-        try_concurrently(STORES_AT_ONCE, checks).await.map(drop)
+        Ok(try_concurrently(STORES_AT_ONCE, checks).await?.into_iter().flatten().collect())
     }
 
     /// Fails unless the newest epoch knows of each of these `powers` that one of `stores` grants. An

@@ -204,14 +204,16 @@ impl Space {
         let former = former.filter(|it| tickets.iter().all(|of| !of.homes.contains(it))).collect();
         let for_good = async {
             let present = self.confirm_powers(homes.clone(), &[Power::Undelete], Traffic::Control);
-            tokio::try_join!(biased; present, self.confirm_former_homes(former)).map(drop)
+            tokio::try_join!(biased; present, self.confirm_former_homes(former))
         };
         // A place that may be the wrong one holds back the verdict, and none of the work.
         let in_use = homes.iter().filter(|home| self.top().stratum.stores.contains(home));
         let places = Vec::from_iter(in_use.map(|home| self.look_at_place(*home)));
         let places = try_concurrently(REQUESTS_AT_ONCE, places);
         let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
-        for_good.and(lapsed).and(places)?;
+        let ((), untried) = for_good?;
+        lapsed.and(places)?;
+        let exceptions = self.find_exceptions(device, &untried)?;
         // No verdict waits for a repeat, so it would only hold up this admin's commands.
         if everywhere && !self.with(|state| state.only_repeats_cut(device)) {
             self.require_removed_homes(&homes).await?;
@@ -239,6 +241,9 @@ impl Space {
                 state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
             } else if !everywhere && state.doubts.uncut.contains(&device) {
                 state.doubts.edit(update, |doubts| doubts.uncut.remove(&device));
+            }
+            if !everywhere {
+                update.tx.put(super::exceptions::key(device), &exceptions);
             }
             state.places.edit(update, |places| match everywhere {
                 true => _ = places.cut_on.remove(&device),

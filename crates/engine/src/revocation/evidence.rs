@@ -53,6 +53,7 @@ impl State {
             rests_on_a_lost_word: self.rests_on_a_lost_word(*id),
             awaits_a_full_look: self.awaits_a_full_look(*id),
             awaits_own_look: self.awaits_own_look(*id),
+            awaits_another_look: false,
             knows_a_link: self.knows_a_link(*id),
             vault: self.exposure_here(*id),
         };
@@ -79,6 +80,8 @@ impl State {
             has_undated: false,
             credential: self.outstanding_credentials(devices).first().map(Into::into),
             absent: self.absent_witnesses(devices, wall),
+            unchecked: Vec::new(),
+            exceptions: Vec::new(),
         }
     }
 }
@@ -88,7 +91,11 @@ impl Space {
     pub(crate) fn judge_revocation(&self, state: &State, device: DeviceId) -> Revocation {
         let devices = state.revoked_with(device);
         let mut evidence = state.evidence(device, &devices, self.wall());
+        evidence.unchecked = self.unchecked_of(state, device, &devices);
+        evidence.exceptions = self.exceptions_of(&devices);
+        let waiting = self.waits_since_look(state);
         for (target, id) in evidence.targets.iter_mut().zip(&devices) {
+            target.awaits_another_look = waiting.as_ref().map_or(true, |it| it.contains_key(id));
             target.keys.holds_resurfaced |= self.has_left_a_record_for(state, *id);
         }
         evidence.has_undated = !self.undated_of(state, device).is_empty();
@@ -102,7 +109,11 @@ impl Space {
             .iter()
             .find_map(|id| cut_offs.remove(id))
             .or_else(|| LATER_STEPS.iter().find_map(|it| duties.remove(it)).filter(|_| is_cut_off))
-            .filter(|_| !is_cut_off || evidence.work_left().is_some());
+            .filter(|_| {
+                !is_cut_off
+                    || evidence.work_left().is_some()
+                    || verdict.blocker() == Some(&Blocker::AnotherLook)
+            });
         let awaited = |blocker: &Blocker| Awaited {
             blocker: match (blocker, state.bound_raised_by(&devices)) {
                 (Blocker::CutOff, Some((before, now))) => Blocker::RaisedBound(before, now),
@@ -115,6 +126,7 @@ impl Space {
             stage: verdict.stage(),
             is_moved: evidence.is_moved(),
             waiting_for: verdict.blocker().map(awaited),
+            exceptions: verdict.exceptions().to_vec(),
             hindrance: trouble.filter(|trouble| !trouble.is_waiting()),
             undecided: state.undecided(device),
         }

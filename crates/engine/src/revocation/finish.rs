@@ -39,6 +39,15 @@ impl Space {
     /// Follows the helpers of this admin's job, and finishes it, or one that another admin has left.
     #[boxed]
     pub(crate) async fn finish_job(&self) -> Result<Next> {
+        let if_idle = self.look_after_waits().await?;
+        Ok(match self.finish_job_at_hand().await? {
+            Next::Idle => if_idle,
+            next => next,
+        })
+    }
+
+    #[boxed]
+    async fn finish_job_at_hand(&self) -> Result<Next> {
         // Another admin's closing may have overtaken the one that was to see to them.
         if self.with(|state| state.is_acting_admin() && state.standing.is_settled()) {
             self.empty_hidden_epochs().await?;
@@ -273,7 +282,11 @@ impl Space {
             let words = words.chain(state.untold_suspicions()).chain(self.untold_keepsakes(state));
             Ok(Draft::from(Vec::from_iter(words.chain([cleared]).chain(next))))
         };
-        let then = |state: &mut State, update: &mut Update| state.expect_latecomers(update, job);
+        let looked = BTreeSet::from_iter(job.from.iter().copied().filter(|_| job.moves));
+        let then = |state: &mut State, update: &mut Update| {
+            state.expect_latecomers(update, job)?;
+            self.note_full_look(state, update, &looked)
+        };
         self.publish_with(draft, then).await
     }
 

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use super::batches::Names;
 use crate::{
     Result, Safeguard, Space,
-    state::State,
+    logs::Draft,
+    state::{State, Update},
     tasks::{concurrently, try_concurrently},
 };
 
@@ -64,7 +65,7 @@ impl State {
         !epochs.is_empty() && epochs.is_subset(&self.standing.closed)
     }
 
-    fn is_last_epoch_among(&self, device: DeviceId, epochs: &BTreeSet<EpochId>) -> bool {
+    pub(super) fn is_last_epoch_among(&self, device: DeviceId, epochs: &BTreeSet<EpochId>) -> bool {
         let last = || self.authority.roster().epochs_held_by(device).max();
         !epochs.is_empty() && last().is_some_and(|it| epochs.contains(&it))
     }
@@ -136,28 +137,44 @@ impl Space {
             }
             return Ok(());
         }
+        self.look_and_tell(&epochs | &self.with(State::sampled_epochs), &self.leaving_epochs())
+            .await
+    }
+
+    /// The epochs that an unfinished job is emptying.
+    pub(super) fn leaving_epochs(&self) -> Vec<EpochId> {
         let job = self.job_at_hand().filter(|(job, _)| job.moves);
-        let leaving = job.map(|(job, _)| job.from).unwrap_or_default();
-        self.look_and_tell(&epochs | &self.with(State::sampled_epochs), &leaving).await
+        job.map(|(job, _)| job.from).unwrap_or_default()
     }
 
     #[boxed]
     async fn look_and_tell(&self, epochs: BTreeSet<EpochId>, leaving: &[EpochId]) -> Result<()> {
-        let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
-        self.reach.try_put_of(&top.stratum.homes, WORD_BYTES).boxed().await?;
+        self.reach.try_put_of(&self.top().stratum.homes, WORD_BYTES).boxed().await?;
+        self.look_on_answering_stores(&epochs, leaving).await?;
+        let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
+        let word = self.with(|state| state.tell_of_full_look(&epochs)).filter(|_| is_all);
+        let Some(word) = word else { return Ok(()) };
+        let note =
+            |state: &mut State, update: &mut Update| self.note_full_look(state, update, &epochs);
+        self.publish_with(|_| Ok(Draft::from(vec![word])), note).await
+    }
+
+    /// [`Self::look_at_every_name`] on each store in use, and on each removed one that answers.
+    #[boxed]
+    pub(super) async fn look_on_answering_stores(
+        &self,
+        epochs: &BTreeSet<EpochId>,
+        leaving: &[EpochId],
+    ) -> Result<()> {
+        let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
         // One that was removed and emptied may be switched off.
         let removed = Vec::from_iter(stores.extract_if(.., |it| !top.stratum.stores.contains(it)));
         let asks =
             removed.into_iter().map(async |it| Some((it, self.need_if_it_answers(it).await?)));
         let answering = concurrently(STORES_AT_ONCE, asks).await;
         stores.extend(answering.iter().flatten().map(|(store, _)| *store));
-        self.look_at_every_name(&epochs, &stores, leaving).await?;
-        let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
-        match self.with(|state| state.tell_of_full_look(&epochs)).filter(|_| is_all) {
-            Some(word) => self.publish(vec![word]).await,
-            None => Ok(()),
-        }
+        self.look_at_every_name(epochs, &stores, leaving).await.map(drop)
     }
 
     /// Asks `stores` for every name that these epochs may have had, and sweeps whatever shows. `leaving`

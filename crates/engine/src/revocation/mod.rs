@@ -1,10 +1,12 @@
 //! Revocation, layer by layer: the request, the cut-off, the drain, and the look that ends a [move](crate::moves).
 
 mod along;
+mod another_look;
 mod batches;
 mod cut_off;
 mod drain;
 mod evidence;
+mod exceptions;
 mod finish;
 mod full_look;
 mod hearsay;
@@ -17,6 +19,7 @@ mod request;
 mod roll_call;
 mod sleepers;
 mod third_home;
+mod unchecked;
 mod undated;
 mod witnesses;
 

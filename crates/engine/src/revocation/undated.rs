@@ -21,8 +21,10 @@ impl State {
     /// The devices that `lost` enrolled and that stay, if this device came too late to have seen when.
     fn spared_unseen(&self, lost: DeviceId) -> Vec<DeviceId> {
         let Some(intent) = self.local.intents.get(&lost) else { return Vec::new() };
+        let loss =
+            self.earliest_loss(lost).filter(|_| intent.since.is_some() || self.is_reviewed(lost));
         let is_late =
-            |id| intent.since.is_some_and(|it| self.roster.enrolled_at(id, intent.asked_at) >= it);
+            |id| loss.is_some_and(|it| self.roster.enrolled_at(id, intent.asked_at) >= it);
         if !is_late(self.me) || !self.ever_was(lost, Role::Admin) {
             return Vec::new();
         }

@@ -31,6 +31,11 @@ pub(crate) struct ViewRow {
     pub beyond: Vector,
 }
 
+/// Its row has the epoch in which a device announced its latest pickup, unless that came with its enrolment.
+pub(crate) fn pickup_epoch_key(device: DeviceId) -> crate::tables::Key {
+    Table::Precautions.key(("pickup epoch", device))
+}
+
 impl State {
     /// Applies a fact that its author signed in `epoch`.
     pub(super) fn apply_signed(
@@ -45,7 +50,18 @@ impl State {
         if let Fact::Vault(vault, statement) = fact {
             self.apply_to_vault(update, (origin.author, epoch), *vault, statement)?;
         }
-        self.apply(update, origin, fact)
+        // One with no lease only retires a pickup.
+        if !matches!(fact, Fact::Pickup { lease, .. } if !lease.is_zero()) {
+            return self.apply(update, origin, fact);
+        }
+        let pickups = |state: &Self| state.roster.devices.get(&origin.author).map(|it| it.pickups);
+        let before = pickups(self);
+        self.apply(update, origin, fact)?;
+        let key = pickup_epoch_key(origin.author);
+        if pickups(self) > before && update.tx.get(&key)? < Some(epoch) {
+            update.tx.put(key, &epoch);
+        }
+        Ok(())
     }
 
     /// Applies a fact, apart from what depends on the epoch that it was stated in.

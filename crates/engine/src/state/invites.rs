@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     State,
+    local::RECENT_SECONDS,
     roll::{Mark, Word},
 };
 
@@ -92,6 +93,17 @@ impl Remark for Barred {
 }
 
 impl State {
+    /// When a device went missing, if this one has revoked it. A user who does not say means lately.
+    pub fn earliest_loss(&self, lost: DeviceId) -> Option<u64> {
+        let intent = self.local.intents.get(&lost)?;
+        Some(intent.since.unwrap_or(intent.asked_at.saturating_sub(RECENT_SECONDS)))
+    }
+
+    /// When this device can have first seen something. An earlier date is only an archive's word.
+    pub fn not_before_entry(&self, seen_at: u64) -> u64 {
+        self.roster.devices.get(&self.me).map_or(seen_at, |me| me.seen_at.max(seen_at))
+    }
+
     /// The invites that a device has made, by its own word or that of an admin that found a counterfoil.
     pub fn invites_of(&self, by: DeviceId) -> impl Iterator<Item = UnusedInvite> {
         let is_finder = move |id| self.ever_was(id, Role::Admin) && self.stayed_longer(id, by);
@@ -121,7 +133,10 @@ impl State {
             words.any(|said| match &said.value.1 {
                 Some(joiner) if is_revoked(joiner) => !is_misused(joiner),
                 Some(joiner) => has_entered(joiner),
-                None => lost_since.is_none_or(|since| said.time < since),
+                // A thief can date a cancellation back.
+                None => self
+                    .earliest_loss(by)
+                    .is_none_or(|it| self.not_before_entry(self.remarks.seen_at(&said)) < it),
             })
         };
         let is_in =

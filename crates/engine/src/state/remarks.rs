@@ -77,6 +77,15 @@ impl Remarks {
         self.below(Table::Remark.key((T::KIND, Hash::of(&encode(subject)))))
     }
 
+    /// When one of them was first seen, by this device or by whoever archived it.
+    pub fn seen_at<T: Remark>(&self, said: &Said<T>) -> u64 {
+        let prefix = Table::Remark.key((T::KIND, Hash::of(&encode(&said.value.subject()))));
+        let end = Key(prefix.end());
+        let origins = self.kept.range(prefix..end).map(|(_, row)| row.origin);
+        let mut own = origins.filter(|it| (it.author, it.sequence) == (said.author, said.sequence));
+        own.next().map_or(u64::MAX, |it| it.seen_at)
+    }
+
     pub(super) fn apply(&mut self, update: &mut Update, origin: Origin, remark: &RawRemark) {
         let new = RemarkRow { origin, remark: remark.clone(), was_wrapped: false };
         let key = new.key();

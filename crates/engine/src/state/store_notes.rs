@@ -214,7 +214,7 @@ impl State {
     }
 
     /// Whether an admin has noted this of a device. One that was lost together with it does not speak for it.
-    fn has_admins_word(&self, device: DeviceId, note: Note) -> bool {
+    pub fn has_admins_word(&self, device: DeviceId, note: Note) -> bool {
         let last_epoch = |id| self.authority.roster().epochs_held_by(id).max();
         self.admins_that_noted(note)
             .any(|by| !self.standing.revoked.contains(&by) || last_epoch(by) > last_epoch(device))

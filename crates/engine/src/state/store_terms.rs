@@ -12,7 +12,10 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, local::Local};
-use crate::credentials::{carry, dormant};
+use crate::{
+    credentials::{carry, dormant},
+    tables::{Key, Table},
+};
 
 /// Terms that were stricter before other admins' rotations.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +23,11 @@ pub(crate) struct Eased {
     by: BTreeSet<DeviceId>,
     stores: Vec<StoreSpec>,
     credentials: Vec<StrongCredential>,
+}
+
+/// Its row has the wall time at which this device first saw an epoch's terms.
+pub(crate) fn first_sight_key(epoch: EpochId) -> Key {
+    Table::Precautions.key(("first sight", epoch))
 }
 
 impl State {
@@ -92,7 +100,13 @@ impl State {
         credentials.retain(|old| !is_tracked(old));
         let later = self.authority.own.chain.chain().records().rev();
         let later = later.filter_map(|it| Some((it.signer, it.change.rotation()?.epoch)));
-        let signers = later.take_while(|(_, epoch)| *epoch != before.id()).map(|(by, _)| by);
+        let later = Vec::from_iter(later.take_while(|(_, epoch)| *epoch != before.id()));
+        for (_, epoch) in &later {
+            if matches!(update.tx.get::<u64>(&first_sight_key(*epoch)), Ok(None)) {
+                update.tx.put(first_sight_key(*epoch), &update.wall);
+            }
+        }
+        let signers = later.into_iter().map(|(by, _)| by);
         let by = BTreeSet::from_iter(signers.filter(|by| *by != self.me));
         super::write_offs::note(update, before, after, &by);
         if !(by.is_empty() || stores.is_empty() && credentials.is_empty()) {

@@ -484,6 +484,7 @@ impl Space {
             || self.with(could_close) && self.has_homes_to_leave()
             || self.with(|state| state.chains.is_stranded())
             || self.with(State::holds_up_done)
+            || self.owes_another_look()?
             || self.owes_archive_check() || !self.is_resident() && self.owes_omissions()
             // The old pickup serves until every new home store is up.
             || self.owes_pickup_move() && !self.duties.troubles().contains_key(&Duty::Pickup)

@@ -20,7 +20,8 @@ export const STAGES = {
   Done: {
     name: "Done",
     tone: "good",
-    means: "No key that it ever held opens anything that it had not fetched. What it had fetched is still on its disk.",
+    means:
+      "No key that it ever held opens anything that it had not fetched. What it had fetched is still on its disk. Use no invite that it made.",
   },
 };
 
@@ -31,8 +32,9 @@ const names = (folders) => new Intl.ListFormat("en").format([...new Set(folders)
  * @param {Stage} stage
  * @param {string[]} folders The spaces that have come this far. Nothing is claimed of any other.
  * @param {string[]} staysIn Those in which the device has another entry.
+ * @param {string[]} exceptions What the stage leaves out.
  */
-export const stages = (stage, folders, staysIn) => {
+export const stages = (stage, folders, staysIn, exceptions) => {
   const { tone, means } = STAGES[stage];
   const [isPartial, scope] =
     stage === "Pending" ? [false, ""] : [staysIn.length > 0, `This covers ${names(folders)}. `];
@@ -52,5 +54,6 @@ export const stages = (stage, folders, staysIn) => {
     isPartial
       ? warning(`This covers only one entry of the device. It can still fetch from ${names(staysIn)} by another.`)
       : p(scope, means),
+    [...new Set(exceptions)].map((it) => warning(it)),
   );
 };

@@ -43,6 +43,7 @@ export const revoke = (asked) => {
         stage,
         spaces.map((it) => it.folder),
         staysIn,
+        spaces.flatMap((it) => it.exceptions),
       ),
       request.spaces.length > 0 && aside("This does nothing in any other space that it is in."),
       stage === "Done"
@@ -109,7 +110,7 @@ export const revocationCard = (folder, it) =>
       h("h3", {}, `${it.device} in ${baseName(folder)}`),
       badge(STAGES[it.stage].name, STAGES[it.stage].tone),
     ),
-    stages(it.stage, [folder], it.has_other_entry ? [folder] : []),
+    stages(it.stage, [folder], it.has_other_entry ? [folder] : [], it.exceptions),
     it.waiting_for && aside(prose(`Waiting for ${it.waiting_for}.`)),
     it.stage === "Done" && !it.is_moved && aside("A lender has yet to move what it had fetched."),
     it.absent.length > 0 &&

@@ -46,6 +46,7 @@ export const noticeWords = ({ device, cause }) => {
     Recovered: () => `The recovery kit was used: it let in ${name} ${enrolled(device)}.`,
     RevokedBefore: (witness) => `${witness} knows ${name} as revoked, and it is still in this space.`,
     RevokedFrom: (folder) => `${name} is revoked from ${folder}, and is still in this space.`,
+    Unchecked: (what) => `The lost ${deviceName(device)} ${what}.`,
     Unconfirmed: () => `${name} is from before the recovery, and you have not said that it stays.`,
     Undated: (lost) => `${lost} let in ${name} ${enrolled(device)}, by a date that its thief can forge.`,
   });

@@ -43,6 +43,9 @@ impl Cluster {
             for (device, _) in space.undated_devices() {
                 space.know_device(device).map_err(|error| error.to_string())?;
             }
+            for (lost, what) in space.unchecked() {
+                space.mark_checked(lost, &what).map_err(|error| error.to_string())?;
+            }
         }
         // Admins that have revoked each other ask for the kit, like a space with no admin.
         let is_admin = |node: &&&Node| {

@@ -274,7 +274,7 @@ fn a_later_admin_asks_about_an_accomplice_that_a_stolen_admin_has_dated_back() {
         assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::Undated));
         assert_eq!(heir.space().undated_devices(), [(accomplice.id(), stolen.id())]);
         revoke(&heir, &accomplice).await;
-        assert_eq!(heir.stage(&stolen), Some(Stage::Done));
+        heir.reach(&stolen, Stage::Done).await;
     });
 }
 
@@ -302,9 +302,9 @@ fn limit_a_thiefs_slow_flag_delays_its_cut_off() {
 }
 
 #[test]
-fn limit_cut_off_is_said_of_a_pickup_that_a_revoked_admin_could_copy() {
+fn cut_off_says_that_it_leaves_out_a_pickup_that_a_revoked_admin_could_copy() {
     theft(async |cluster| {
-        let (admin, [laptop, thief]) = team(cluster, [Writer, Admin]).await;
+        let (admin, [laptop, thief, awake]) = team(cluster, [Writer, Admin, Writer]).await;
         [&laptop, &thief].into_iter().for_each(Node::go_away);
         admin.revoke(&thief).await.unwrap();
         admin.reach(&thief, Stage::CutOff).await;
@@ -315,5 +315,12 @@ fn limit_cut_off_is_said_of_a_pickup_that_a_revoked_admin_could_copy() {
         assert_eq!(admin.stage(&laptop), Some(Stage::CutOff));
         copies.into_iter().for_each(|(home, name, share)| cluster.store(home).poke(name, share));
         assert!(haul(cluster, Loot::new(anchor(&laptop))).await.pickup_opened);
+        let exceptions = |lost: &Node| admin.space().revocation(lost.id()).unwrap().exceptions;
+        assert!(matches!(exceptions(&laptop)[..], [cranny_engine::Exception::CopiedPickup(_)]));
+
+        // This one has moved its pickup since.
+        awake.go_away();
+        assert!(!opens_after_cut_off(cluster, &admin, &awake).await);
+        assert_eq!((admin.stage(&awake), exceptions(&awake)), (Some(Stage::CutOff), Vec::new()));
     });
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::Result;
 use cranny_api::{LocalPath, Text, people, revoke::Reply, steps::Step};
 use cranny_device::{Error, Session, Slot};
-use cranny_engine::{Blocker, DeviceInfo, Stage, Witness};
+use cranny_engine::{Blocker, DeviceInfo, Exception, Stage, Witness};
 use cranny_format::{DeviceId, epoch::StoreState};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -50,6 +50,8 @@ struct Known {
     waived: BTreeSet<String>,
     /// Whether the other devices have yet to be told of those.
     is_waiving: bool,
+    /// Whether the stores are being asked again about revocations that were done.
+    is_looking: bool,
 }
 
 impl Known {
@@ -81,8 +83,10 @@ pub struct Standing {
     pub left_out: Option<String>,
     /// Whether the stores have refused the request, so that only this device knows of it.
     pub is_untold: bool,
+    /// What the stage leaves out.
+    pub exceptions: BTreeSet<Exception>,
     pub undecided: Vec<people::Device>,
-    /// Whether all that is left is the user's look at the devices that stay.
+    /// Whether all that is left is the user's look at what the devices have left behind.
     pub awaits_a_look: bool,
     pub absent: Vec<Witness>,
     /// What the user can do about those, once nothing else is left.
@@ -217,12 +221,17 @@ impl<'a> Job<'a> {
                         let mut known = self.known.lock();
                         (known.complete, known.trouble) = (true, None);
                         known.left_out = refused.map(Into::into);
-                        known.is_waiving = !plan.without.is_empty();
+                        (known.is_waiving, known.is_looking) = (!plan.without.is_empty(), true);
                         break;
                     }
                 }
                 sleep(RETRY_EVERY).await;
             }
+            let targets = Vec::from_iter(self.known.lock().targets.clone());
+            if let Err(error) = session.space.look_again_if_done(&targets).await {
+                return error.into();
+            }
+            self.known.lock().is_looking = false;
             if let Err(error) = self.waive(&session, plan, cx).await {
                 return error;
             }
@@ -254,6 +263,7 @@ impl<'a> Job<'a> {
             stuck,
             left_out: known.left_out.as_ref().map(words::safe),
             is_untold: false,
+            exceptions: BTreeSet::new(),
             undecided: Vec::new(),
             awaits_a_look: false,
             absent: Vec::new(),
@@ -287,6 +297,10 @@ impl Standing {
             self.waiting_for = slowest.waiting_for.as_ref().map(words::safe);
             self.hindrance = slowest.hindrance.as_ref().map(words::safe);
         }
+        if known.is_looking && self.stage == Stage::Done {
+            self.stage = Stage::CutOff;
+            self.waiting_for = Some("the stores to show that no old data has come back".to_owned());
+        }
         if known.is_waiving && self.stage == Stage::Done {
             self.stage = Stage::CutOff;
             self.waiting_for =
@@ -303,14 +317,17 @@ impl Standing {
                 ));
             }
             self.absent.extend(absent);
+            self.exceptions.extend(revocation.exceptions.iter().cloned());
         }
         let awaited = revocations.iter().filter_map(|it| it.waiting_for.as_ref());
         let awaits = |blocker| awaited.clone().any(|it| it.blocker == blocker);
         self.is_untold = awaits(Blocker::Statement);
         self.awaits_a_look = known.complete
             && !known.is_waiving
-            && awaits(Blocker::Undated)
-            && awaited.clone().all(|it| it.blocker == Blocker::Undated);
+            && awaited.clone().next().is_some()
+            && awaited
+                .clone()
+                .all(|it| matches!(it.blocker, Blocker::Undated | Blocker::Unchecked(_)));
         self.stuck |= awaits(Blocker::Authority);
         if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
             self.bytes_left = Some(moving.bytes_left);

@@ -178,6 +178,7 @@ fn milestone(stage: Stage, who: &Text, spaces: &[Standing], leavers: &[Leaver]) 
         stage: describe::stage(space.stage),
         is_moved: space.is_moved,
         is_untold: space.is_untold,
+        exceptions: space.exceptions.iter().map(Text::of).collect(),
         waiting_for: space.waiting_for.clone().map(Text),
         absent: describe::witnesses(&space.absent),
     });
@@ -254,7 +255,7 @@ fn shortfall(goal: Stage, jobs: &[Job<'_>], who: &Text) -> Failure {
             "It let other devices in lately. Run this again with --since WHEN; `--since now` keeps them all."
         }
         _ if !for_absent.is_empty() => &for_absent,
-        _ if short.iter().any(|space| space.awaits_a_look) => "It is cut off. `cranny devices` names the devices to look over.",
+        _ if short.iter().any(|space| space.awaits_a_look) => "It is cut off. `cranny devices` names what to look over.",
         _ => "It is cut off. To follow the rest, run this again, or leave `cranny run` running.",
     })
 }

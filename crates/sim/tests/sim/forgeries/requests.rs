@@ -156,7 +156,7 @@ fn papers_with_a_revoked_devices_tag_and_no_sponsor_are_no_entry_to_revoke() {
 }
 
 #[test]
-fn limit_done_does_not_wait_for_an_invite_that_its_thief_calls_long_cancelled() {
+fn done_waits_for_an_invite_that_its_thief_calls_long_cancelled() {
     use cranny_format::{
         encode,
         remark::{Keep, Kind, RawRemark},
@@ -174,6 +174,14 @@ fn limit_done_does_not_wait_for_an_invite_that_its_thief_calls_long_cancelled() 
         let spent = RawRemark { kind, subject: encode(&id).into(), body: body.into() };
         Forger::steal(cluster, &stolen).await.append(vec![Fact::Remark(spent)], Vec::new()).await;
         admin.revoke_all(std::slice::from_ref(&stolen), Some(1)).await.unwrap();
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(admin.stage(&stolen), Some(cranny_engine::Stage::CutOff));
+        let absent = admin.space().absent_witnesses(stolen.id());
+        assert_eq!(
+            Vec::from_iter(absent.iter().map(|it| it.id)),
+            [cranny_engine::WitnessId::Invite(id)]
+        );
+        admin.space().do_without(stolen.id(), absent[0].id).unwrap();
         admin.reach(&stolen, cranny_engine::Stage::Done).await;
     });
 }

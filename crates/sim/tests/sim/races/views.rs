@@ -259,8 +259,14 @@ fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
                 .collect()
         });
         let any_is_left = || names.iter().any(|name| is_stored(cluster, *name));
-        revoke_without(&admin, &laptop, &laptop).await;
+        admin.revoke(&laptop).await.unwrap();
+        let awaited = || Some(admin.space().revocation(laptop.id())?.waiting_for?.blocker);
+        let is_moved = || matches!(awaited(), Some(cranny_engine::Blocker::Witnesses(_)));
+        until(cluster, "the move is over", is_moved).await;
         assert!(any_is_left(), "the move knew of the blobs");
+        // It would delete them too, when it looks again before `done`.
+        cluster.world().sleep(2 * STALENESS).await;
+        admin.crash();
         let copy = on(cluster, Action::Hold, (&reader, Verb::Put), is_move);
         reader.start();
         caught(cluster, &copy, 3).await;
@@ -269,6 +275,7 @@ fn a_forwarder_that_starts_again_still_deletes_the_old_copy() {
         cluster.world().sleep(2 * STALENESS).await;
         reader.start();
         until(cluster, "the old copies are deleted", || !any_is_left()).await;
+        admin.start();
     });
 }
 

@@ -172,6 +172,7 @@ fn a_revocation_ends_without_a_lender_that_an_admin_names() {
         cluster.world().sleep(secs(300)).await;
         assert_eq!(first.stage(&stolen), Some(Stage::CutOff));
         first.space().do_without(stolen.id(), WitnessId::Device(second.id())).unwrap();
+        first.reach(&stolen, Stage::Done).await;
         assert!(first.says_moved(&stolen));
     });
 }
