@@ -78,7 +78,10 @@ impl Env {
     #[cfg_attr(not(feature = "sabotage"), allow(unused_variables))]
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
         #[cfg(feature = "sabotage")]
-        if self.sabotage == Some(safeguard) {
+        if self.sabotage == Some(safeguard)
+            || safeguard == Safeguard::MoverDeletes
+                && matches!(self.sabotage, Some(Safeguard::SweeperDeletes | Safeguard::FullLook))
+        {
             return false;
         }
         true
@@ -140,4 +143,10 @@ pub enum Safeguard {
     MembersAgain,
     /// A blob is put only while it is kept, and where a later move will look.
     Permit,
+    /// A mover deletes what it says that it has deleted.
+    MoverDeletes,
+    /// So does the sweep after a look. Without it, the mover deletes nothing either.
+    SweeperDeletes,
+    /// An admin asks for every name before it calls an epoch empty. Without it, the mover deletes nothing either.
+    FullLook,
 }

@@ -359,6 +359,9 @@ impl Round {
         let space = &self.space;
         let (row, blob) = match &task {
             Task::Blob(_, blob) => (space.upload_row(blob.upload)?, *blob),
+            Task::Control(..) if !space.keeps(Safeguard::MoverDeletes) => {
+                return Ok(Cleared::Gone(Deleted::new()));
+            }
             Task::Control(name, stratum) => {
                 let homes = space.reach.existing(&stratum.homes);
                 let erasures = homes.iter().map(|it| space.reach.erase(*it, *name, Traffic::Move));
@@ -388,7 +391,7 @@ impl Round {
             }
         }
         let is_copied = is_copied || self.move_blob(piece, &row, blob, &from).await?;
-        if self.is_finished(piece) {
+        if self.is_finished(piece) || !space.keeps(Safeguard::MoverDeletes) {
             Ok(Cleared::Gone(Deleted::new()))
         } else if !is_copied && row.complete.is_none() {
             Ok(Cleared::Missing)

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, StoreId,
-    document::{BlobId, UploadId},
     epoch::{EpochId, Stratum},
-    limits::UNFINISHED_BLOBS_MAX,
     manifest::{Job, Vector},
     pickup::read_quorum,
 };
@@ -15,9 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Result, Space, Traffic,
-    moves::piece_of,
     reach::Object,
-    state::{State, uploads},
+    state::State,
     tables::{self, Table},
     tasks::{concurrently, try_concurrently},
 };
@@ -144,32 +141,19 @@ impl Space {
         Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.contains(&true))
     }
 
-    /// Sweeps each store that still has something of a job's epochs. The caller has deleted the markers and
-    /// waited out staleness, so they show any later restore.
-    ///
-    /// A backup from before an earlier job, restored at any time, shows that job's markers instead, and
-    /// the leavers have those keys too.
+    /// Sweeps each store that shows an earlier job's markers, as after a restore at any time. A job's leavers
+    /// have those keys too.
     #[boxed]
-    pub(crate) async fn sweep_if_restored_during(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn sweep_after_earlier_jobs(&self, job: &Job) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
-        let earlier = all.into_iter().map(|store| async move {
+        let looks = all.into_iter().map(|store| async move {
             // One that was removed and emptied before this job may be switched off.
             match self.reach.existing(&self.stores_of(job.from.clone())).contains(&store) {
                 true => self.sweep_if_gone_back(store, &job.from).await,
                 false => self.sweep_if_it_answers(store, &job.from).await,
             }
         });
-        let earlier = try_concurrently(REQUESTS_AT_ONCE, earlier);
-        let own = async {
-            let (epochs, stores) = (job.from.iter().copied(), self.stores_of(job.from.clone()));
-            let swept = self.look_at_every_name(&epochs.collect(), &stores, &job.from).await?;
-            let sweeps = swept.into_iter().map(|store| {
-                self.reach.rare("a store was restored during a move");
-                self.sweep_store(store, Search::Markers, &job.from)
-            });
-            try_concurrently(REQUESTS_AT_ONCE, sweeps).await
-        };
-        tokio::try_join!(biased; own, earlier).map(drop)
+        try_concurrently(REQUESTS_AT_ONCE, looks).await.map(drop)
     }
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs
@@ -206,12 +190,11 @@ impl Space {
             self.read_sleepers(stratum, store).await?;
         }
         self.sweep_batches_of(stratum.id, store, true).await?;
-        let names = self.delete_epoch_from(stratum, store, leaving, &BTreeSet::new()).await?;
+        self.delete_epoch_from(stratum, store, leaving, &BTreeSet::new()).await?;
         let staleness = self.with(|state| state.staleness_of([stratum.id]));
         let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
         self.clock().sleep_until(self.now() + staleness.max(own)).await;
-        self.read_back(names.into_iter().map(|name| (store, name)).collect(), Traffic::Move)
-            .await?;
+        self.confirm_sweep(stratum, store).await?;
         if self.has_sweep_token(stratum.id, store)? {
             self.secure_commit_if_gone(store).await?;
             self.delete_sweep_token(stratum.id, store).await?;
@@ -268,7 +251,7 @@ impl Space {
     }
 
     /// Rescues what only a store's copy of an epoch has, and deletes that copy but for the `spared` names
-    /// and its batches. The marker goes last. Returns the names that are to be read back.
+    /// and its batches. The marker goes last.
     #[boxed]
     async fn delete_epoch_from(
         &self,
@@ -276,7 +259,7 @@ impl Space {
         store: StoreId,
         leaving: &[EpochId],
         spared: &BTreeSet<Object>,
-    ) -> Result<Vec<Object>> {
+    ) -> Result<()> {
         // An upload that is heard of during the rescue must not be deleted without one.
         let mut names = self.names_on(stratum, store)?;
         let absent = loop {
@@ -297,59 +280,11 @@ impl Space {
             self.secure_commit().await?;
         }
         self.renew_keepsake(store).await?;
-        self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await?;
-        names.push(stratum.key.marker().name.into());
-        Ok(names)
+        self.reach.delete(store, stratum.key.marker().name, Traffic::Move).await
     }
 
     /// Every name that an epoch may have had on a store, but for its marker and its batches.
     fn names_on(&self, stratum: &Stratum, store: StoreId) -> Result<Vec<Object>> {
         Ok(self.names_by_store(stratum, |_| true)?.remove(&store).unwrap_or_default())
-    }
-
-    /// The same for every store, and for some pieces of the epoch's move.
-    pub(crate) fn names_by_store(
-        &self,
-        stratum: &Stratum,
-        is_wanted: impl Fn(u16) -> bool,
-    ) -> Result<BTreeMap<StoreId, Vec<Object>>> {
-        let mut control = self.unarchived_log_names(stratum)?;
-        control.extend(stratum.key.commits().map(|it| it.name));
-        control.retain(|name| is_wanted(piece_of(name)));
-        let control = Vec::from_iter(control.into_iter().map(Object::from));
-        let mut names =
-            BTreeMap::from_iter(stratum.homes.iter().map(|home| (*home, control.clone())));
-        for blob in self.blobs_tried_in(stratum.id)? {
-            if is_wanted(piece_of(&blob)) {
-                let (name, stores) = self.blob_sites(stratum, blob);
-                stores
-                    .into_iter()
-                    .for_each(|store| names.entry(store).or_default().push(name.into()));
-            }
-        }
-        Ok(names)
-    }
-
-    /// Every blob that may have been put in an epoch, but for the members of bundles.
-    fn blobs_tried_in(&self, epoch: EpochId) -> Result<Vec<BlobId>> {
-        let (mut blobs, mut hollow) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
-        for row in uploads::stored(&self.db) {
-            let row = row?;
-            self.with(|state| match row.hollow() {
-                Some((owner, count, born)) if !state.epochs.follows(born, epoch) => {
-                    hollow.entry(owner).or_default().push((row.id, count))
-                }
-                _ if state.may_have_tried(&row, epoch) => blobs.extend(row.blobs()),
-                _ => {}
-            });
-        }
-        // A few bytes reserve any number, and a thief must not keep an admin asking.
-        for uploads in hollow.into_values() {
-            if uploads.iter().map(|(_, it)| u64::from(*it)).sum::<u64>() <= UNFINISHED_BLOBS_MAX {
-                let each = |(id, count): (UploadId, u32)| (0..count).map(move |at| id.blob(at));
-                blobs.extend(uploads.into_iter().flat_map(each));
-            }
-        }
-        Ok(blobs)
     }
 }

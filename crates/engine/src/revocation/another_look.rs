@@ -9,6 +9,7 @@ use std::{
 };
 
 use cranny_format::{DeviceId, epoch::EpochId};
+use cranny_revocation::look::Empty;
 
 use crate::{
     Blocker, Error, Result, Space, Stage,
@@ -47,14 +48,15 @@ impl Space {
         Ok(!self.with(|state| self.waits_that_are_over(state))?.is_empty())
     }
 
-    /// Notes a look at these epochs that has just ended. Each `done` that rests on it holds now, or has
+    /// Notes a look that has just ended. Each `done` that rests on it holds now, or has
     /// to wait for something else and then needs another.
     pub(super) fn note_full_look(
         &self,
         state: &mut State,
         update: &mut Update,
-        looked: &BTreeSet<EpochId>,
+        empty: &Empty,
     ) -> Result<()> {
+        let looked = empty.epochs();
         let before: Waits = update.tx.get(&key())?.unwrap_or_default();
         let (mut waits, own) = (before.clone(), state.revoked_by_own_wish());
         for device in own.into_iter().filter(|id| state.is_last_epoch_among(*id, looked)) {
@@ -83,8 +85,8 @@ impl Space {
         if !over.is_empty() && self.is_caught_up() {
             self.reach.rare("`done` looked again after a wait");
             let epochs = over.into_values().flatten().collect();
-            self.look_on_answering_stores(&epochs, &self.leaving_epochs()).await?;
-            self.update(|state, update| self.note_full_look(state, update, &epochs))?;
+            let empty = self.look_on_answering_stores(&epochs, &self.leaving_epochs()).await?;
+            self.update(|state, update| self.note_full_look(state, update, &empty))?;
         }
         let is_idle = self.with(|state| self.waits_since_look(state))?.is_empty();
         Ok(if is_idle { Next::Idle } else { Next::After(WAIT_PAUSE) })

@@ -226,6 +226,14 @@ impl Space {
         epochs: &BTreeSet<EpochId>,
         stores: &[StoreId],
     ) -> Result<()> {
+        let batches = self.batches_to_sweep(epochs).await?;
+        let sweeps = batches.iter().map(|batch| self.sweep_batch(batch, stores));
+        try_concurrently(BATCHES_AT_ONCE, sweeps).boxed().await.map(drop)
+    }
+
+    /// [`Self::batches`], but for those that a test leaves out.
+    #[boxed]
+    pub(super) async fn batches_to_sweep(&self, epochs: &BTreeSet<EpochId>) -> Result<Vec<Batch>> {
         let mut batches = self.batches(epochs).await?;
         // This look would make up for the lack of permits.
         if !self.keeps(Safeguard::MembersAgain) || !self.keeps(Safeguard::Permit) {
@@ -233,8 +241,7 @@ impl Space {
                 |round| matches!(self.db.get(&Table::SweptRound.key(round).0), Ok(Some(_)));
             batches.retain(|it| !matches!(it.subject, Subject::Members(round) if is_swept(round)));
         }
-        let sweeps = batches.iter().map(|batch| self.sweep_batch(batch, stores));
-        try_concurrently(BATCHES_AT_ONCE, sweeps).boxed().await.map(drop)
+        Ok(batches)
     }
 
     /// The names that their stores serve.

@@ -10,6 +10,7 @@ use cranny_format::{
     content_only::Size,
     manifest::{Fact, Job},
 };
+use cranny_revocation::look::Empty;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 
@@ -18,6 +19,7 @@ use crate::{
     logs::Draft,
     moves::owner,
     reach::Need,
+    restores::Search,
     state::{State, Update, jobs::JobState},
     tasks::{Next, try_concurrently},
     trace,
@@ -104,14 +106,16 @@ impl Space {
             self.with(|state| state.check_can_cut(state.leavers(job)))?;
             let reports = self.hear_last_reports(job);
             let (examined, is_reported) = tokio::join!(biased; self.examine(job, earlier), reports);
-            examined?;
+            let empty = examined?;
             if !is_reported || self.owes_a_cut(job) {
                 return Ok(Next::Again);
             }
             self.outlast_readers(job).await;
             self.check_lost_helpers_of(job, self.progress_of(job).vouchers()).await?;
+            self.publish_cleared(job, Some(&empty)).await?;
+        } else {
+            self.publish_cleared(job, None).await?;
         }
-        self.publish_cleared(job).await?;
         self.watch_emptied_epochs()?;
         self.look_at_sampled_epochs().await.or_else(Error::unless_transient).map(|()| Next::Again)
     }
@@ -175,7 +179,7 @@ impl Space {
     }
 
     /// Deletes the markers, and looks for whatever would make the helpers' word false.
-    async fn examine(&self, job: &Job, earlier: Option<oneshot::Receiver<()>>) -> Result<()> {
+    async fn examine(&self, job: &Job, earlier: Option<oneshot::Receiver<()>>) -> Result<Empty> {
         self.require_heirs()?;
         // A new archive would take in the lost log entries, which could then not be put back.
         self.secure_way_in(job).await?;
@@ -220,14 +224,18 @@ impl Space {
             }
             self.check_hearsay(job).await
         };
-        tokio::try_join!(biased; read_back, self.mend_archive(), hearsay, self.call_roll(job), closings)?;
+        let (((), empty), ..) = tokio::try_join!(biased; read_back, self.mend_archive(), hearsay, self.call_roll(job), closings)?;
         self.require_heirs()?;
         self.release_deposits().await?;
         trace::step(self.me, "examined");
-        Ok(())
+        Ok(empty)
     }
 
-    async fn read_markers_back(&self, job: &Job, mut markers: Vec<(StoreId, Name)>) -> Result<()> {
+    async fn read_markers_back(
+        &self,
+        job: &Job,
+        mut markers: Vec<(StoreId, Name)>,
+    ) -> Result<Empty> {
         let ends = self.latest_ends();
         self.wait_out_staleness(job).await;
         if let Some(store) = self.sole_store() {
@@ -237,11 +245,10 @@ impl Space {
         } else {
             markers.extend(self.shares_of_leavers(job)?);
         }
-        let (gone, restored) =
-            (self.read_back(markers.clone(), Traffic::Move), self.sweep_if_restored_during(job));
+        let (gone, look) = (self.read_back(markers.clone(), Traffic::Move), self.look_after(job));
+        let (back, empty, ()) = tokio::try_join!(biased; gone, look, self.secure_grants(job))?;
         // A marker that came back, and is deleted again, may be from a restore since that look.
-        let mut is_due =
-            tokio::try_join!(biased; gone, restored, self.secure_grants(job))?.0.was_any;
+        let mut is_due = back.was_any;
         if self.outlast_stranded().await? {
             // An admin among them may have put a marker back.
             self.read_back(markers, Traffic::Move).await?;
@@ -249,9 +256,26 @@ impl Space {
         }
         if is_due {
             self.wait_out_staleness(job).await;
-            self.sweep_if_restored_during(job).await?;
+            return self.look_after(job).await;
         }
-        Ok(())
+        Ok(empty)
+    }
+
+    /// Makes the full look at a job's epochs. The caller has deleted the markers and waited out staleness,
+    /// so they show any later restore.
+    #[boxed]
+    async fn look_after(&self, job: &Job) -> Result<Empty> {
+        let own = async {
+            let (epochs, stores) = (job.from.iter().copied(), self.stores_of(job.from.clone()));
+            let empty = self.look_at_every_name(&epochs.collect(), &stores, &job.from).await?;
+            let sweeps = Vec::from_iter(empty.swept().iter().map(|store| {
+                self.reach.rare("a store was restored during a move");
+                self.sweep_store(*store, Search::Markers, &job.from)
+            }));
+            try_concurrently(STORES_AT_ONCE, sweeps).await?;
+            Ok(empty)
+        };
+        Ok(tokio::try_join!(biased; own, self.sweep_after_earlier_jobs(job))?.0)
     }
 
     /// The pickup shares of those that a job shuts out, on its home stores, if this device has deleted them.
@@ -271,21 +295,23 @@ impl Space {
 
     /// Any other admin would first have to hear that this job is over, and might then race this one.
     /// So the same manifest starts the next.
-    async fn publish_cleared(&self, job: &Job) -> Result<()> {
+    async fn publish_cleared(&self, job: &Job, empty: Option<&Empty>) -> Result<()> {
+        let is_proven =
+            empty.is_some_and(|it| job.from.iter().all(|epoch| it.epochs().contains(epoch)));
+        assert!(is_proven || !job.moves, "only a look ends a move");
         let vouched =
             job.moves.then(|| Fact::Vouched(job.from.clone(), self.progress_of(job).vouchers()));
         let draft = |state: &State| {
             let cleared = Fact::Cleared { below: job.below, moves: job.moves };
             let next = state.job_after(job).map(Fact::Clear);
-            let seen = state.tell_of_full_look(&job.from.iter().copied().collect());
-            let words = vouched.into_iter().chain(seen.filter(|_| job.moves));
+            let seen = empty.and_then(|it| state.tell_of_full_look(it));
+            let words = vouched.into_iter().chain(seen);
             let words = words.chain(state.untold_suspicions()).chain(self.untold_keepsakes(state));
             Ok(Draft::from(Vec::from_iter(words.chain([cleared]).chain(next))))
         };
-        let looked = BTreeSet::from_iter(job.from.iter().copied().filter(|_| job.moves));
         let then = |state: &mut State, update: &mut Update| {
             state.expect_latecomers(update, job)?;
-            self.note_full_look(state, update, &looked)
+            empty.map_or(Ok(()), |it| self.note_full_look(state, update, it))
         };
         self.publish_with(draft, then).await
     }

@@ -1,29 +1,30 @@
-//! The look on which `done` rests: an admin asks every store for every name of the epochs that are
-//! called empty, whoever deleted it and however long ago (I8).
+//! When an admin makes the [`look`] on which `done` rests, and how it tells of that (I8).
 //!
 //! Earlier releases ended a move after a sample. So the look is told in a remark of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use async_trait::async_trait;
 use cranny_format::{
     DeviceId, StoreId,
     enrolment::Role,
-    epoch::EpochId,
+    epoch::{EpochId, Stratum},
     manifest::Fact,
     remark::{Keep, Kind, Remark},
 };
+use cranny_revocation::look::{self, Empty, Scope, Swept};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use super::batches::Names;
+use super::batches::{Batch, Names};
 use crate::{
-    Result, Safeguard, Space,
+    Error, Result, Safeguard, Space, Traffic,
     logs::Draft,
+    reach::Object,
     state::{State, Update},
-    tasks::{concurrently, try_concurrently},
+    tasks::concurrently,
 };
 
-const EPOCHS_AT_ONCE: usize = 16;
 const STORES_AT_ONCE: usize = 64;
 /// Room for the manifests that tell of a look.
 const WORD_BYTES: usize = 32 << 10;
@@ -100,8 +101,9 @@ impl State {
         rest
     }
 
-    /// Tells of a full look at these epochs, unless that would speak for another that has had none.
-    pub(super) fn tell_of_full_look(&self, epochs: &BTreeSet<EpochId>) -> Option<Fact> {
+    /// Tells of a full look, unless that would speak for another epoch that has had none.
+    pub(super) fn tell_of_full_look(&self, empty: &Empty) -> Option<Fact> {
+        let epochs = empty.epochs();
         let all = &self.standing.emptied | epochs;
         let newest = &all - &self.epochs.ancestors_of_any(all.iter().copied());
         (self.takes_wrapped_remarks() && self.sampled_epochs().is_subset(epochs))
@@ -151,12 +153,12 @@ impl Space {
     async fn look_and_tell(&self, epochs: BTreeSet<EpochId>, leaving: &[EpochId]) -> Result<()> {
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
         self.reach.try_put_of(&self.top().stratum.homes, WORD_BYTES).boxed().await?;
-        self.look_on_answering_stores(&epochs, leaving).await?;
+        let empty = self.look_on_answering_stores(&epochs, leaving).await?;
         let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
-        let word = self.with(|state| state.tell_of_full_look(&epochs)).filter(|_| is_all);
+        let word = self.with(|state| state.tell_of_full_look(&empty)).filter(|_| is_all);
         let Some(word) = word else { return Ok(()) };
         let note =
-            |state: &mut State, update: &mut Update| self.note_full_look(state, update, &epochs);
+            |state: &mut State, update: &mut Update| self.note_full_look(state, update, &empty);
         self.publish_with(|_| Ok(Draft::from(vec![word])), note).await
     }
 
@@ -166,7 +168,7 @@ impl Space {
         &self,
         epochs: &BTreeSet<EpochId>,
         leaving: &[EpochId],
-    ) -> Result<()> {
+    ) -> Result<Empty> {
         let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
         // One that was removed and emptied may be switched off.
         let removed = Vec::from_iter(stores.extract_if(.., |it| !top.stratum.stores.contains(it)));
@@ -174,97 +176,101 @@ impl Space {
             removed.into_iter().map(async |it| Some((it, self.need_if_it_answers(it).await?)));
         let answering = concurrently(STORES_AT_ONCE, asks).await;
         stores.extend(answering.iter().flatten().map(|(store, _)| *store));
-        self.look_at_every_name(epochs, &stores, leaving).await.map(drop)
+        self.look_at_every_name(epochs, &stores, leaving).await
     }
 
     /// Asks `stores` for every name that these epochs may have had, and sweeps whatever shows. `leaving`
-    /// are the epochs that an unfinished job is emptying. Returns the stores that had a move's leftovers.
+    /// are the epochs that an unfinished job is emptying.
     #[boxed]
     pub(crate) async fn look_at_every_name(
         &self,
         epochs: &BTreeSet<EpochId>,
         stores: &[StoreId],
         leaving: &[EpochId],
-    ) -> Result<Vec<StoreId>> {
-        // It would make up for the lack of either.
-        if !self.keeps(Safeguard::DeleteSpares) || !self.keeps(Safeguard::Hold) {
-            return Ok(Vec::new());
-        }
-        let stores = &self.reach.existing(stores);
-        let moved = async {
-            let shown = self.epochs_that_show(epochs, stores, leaving).await?;
-            self.sweep_shown(shown, leaving).await
-        };
-        let (longer, batches) =
-            (self.longer_logs(epochs, stores), self.sweep_batches(epochs, stores));
-        let (mut swept, longer, ()) = tokio::try_join!(biased; moved, longer, batches)?;
-        swept.extend(self.sweep_shown(longer, leaving).await?);
-        Ok(Vec::from_iter(BTreeSet::from_iter(swept)))
+    ) -> Result<Empty> {
+        // It would make up for the lack of either of the others.
+        let is_kept = [Safeguard::FullLook, Safeguard::DeleteSpares, Safeguard::Hold]
+            .iter()
+            .all(|it| self.keeps(*it));
+        let stores = &if is_kept { self.reach.existing(stores) } else { Vec::new() };
+        let looker = Looker { space: self.clone(), leaving: leaving.to_vec() };
+        look::look_and_sweep(&looker, Scope { epochs, stores, leaving }).await
     }
 
-    /// For each store, the epochs of which it serves a name that is in no batch.
-    async fn epochs_that_show(
-        &self,
-        epochs: &BTreeSet<EpochId>,
-        stores: &[StoreId],
-        leaving: &[EpochId],
-    ) -> Result<Shown> {
-        let names_of = |epoch: &EpochId| {
-            let stratum = self.stratum(*epoch);
-            let mut names = self.names_by_store(&stratum, |_| true)?;
-            // A job reads its own markers back.
-            for store in stratum.stores.iter().filter(|_| !leaving.contains(epoch)) {
-                names.entry(*store).or_default().push(stratum.key.marker().name.into());
-            }
-            names.retain(|store, _| stores.contains(store));
-            Ok::<_, crate::Error>(names)
-        };
-        let mut all = Names::new();
-        for epoch in epochs {
-            names_of(epoch)?.into_iter().for_each(|(at, it)| all.entry(at).or_default().extend(it));
-        }
-        let (served, mut shown) = (BTreeSet::from_iter(self.served_of(all).await?), Shown::new());
-        for epoch in epochs.iter().filter(|_| !served.is_empty()) {
-            for (store, names) in names_of(epoch)? {
-                if names.into_iter().any(|name| served.contains(&(store, name))) {
-                    shown.entry(store).or_default().insert(*epoch);
-                }
-            }
-        }
-        // An interrupted sweep may have deleted the very names that showed it.
-        for (epoch, store) in self.with(|state| state.local.resurfaced.clone()) {
-            if epochs.contains(&epoch) && stores.contains(&store) {
-                shown.entry(store).or_default().insert(epoch);
-            }
-        }
-        Ok(shown)
-    }
-
-    /// For each home store, the epochs with a log that goes on beyond the names that were known.
-    async fn longer_logs(&self, epochs: &BTreeSet<EpochId>, stores: &[StoreId]) -> Result<Shown> {
-        let measures = epochs.iter().map(|epoch| async move {
-            let stratum = self.stratum(*epoch);
-            let mut homes = stratum.homes.clone();
-            homes.retain(|home| stores.contains(home));
-            Ok(self.measure_logs_on(&stratum, &homes).await?.then_some((*epoch, homes)))
-        });
-        let (longer, mut shown) = (try_concurrently(EPOCHS_AT_ONCE, measures), Shown::new());
-        for (epoch, homes) in longer.boxed().await?.into_iter().flatten() {
-            homes.into_iter().for_each(|home| _ = shown.entry(home).or_default().insert(epoch));
-        }
-        Ok(shown)
-    }
-
-    async fn sweep_shown(&self, shown: Shown, leaving: &[EpochId]) -> Result<Vec<StoreId>> {
-        let sweeps = shown.into_iter().map(|(store, epochs)| async move {
-            for epoch in epochs {
-                self.sweep_again(&self.stratum(epoch), store, leaving).await?;
-            }
-            Ok(store)
-        });
-        try_concurrently(STORES_AT_ONCE, sweeps).boxed().await
+    /// Reads back a sweep of an epoch off a store.
+    #[boxed]
+    pub(crate) async fn confirm_sweep(&self, stratum: &Stratum, store: StoreId) -> Result<Swept> {
+        look::confirm_sweep(&Looker { space: self.clone(), leaving: Vec::new() }, stratum.id, store)
+            .await
     }
 }
 
-/// The epochs to sweep off each store.
-type Shown = BTreeMap<StoreId, BTreeSet<EpochId>>;
+/// The stores, as a [`look`] sees them.
+struct Looker {
+    space: Space,
+    leaving: Vec<EpochId>,
+}
+
+#[async_trait]
+impl look::Stores for Looker {
+    type Name = Object;
+    type Batch = Batch;
+    type Error = Error;
+
+    fn names(&self, epoch: EpochId) -> Result<Names> {
+        self.space.names_by_store(&self.space.stratum(epoch), |_| true)
+    }
+
+    fn marker(&self, epoch: EpochId) -> (Object, Vec<StoreId>) {
+        let stratum = self.space.stratum(epoch);
+        (stratum.key.marker().name.into(), stratum.stores.clone())
+    }
+
+    async fn batches(&self, epochs: &BTreeSet<EpochId>) -> Result<Vec<Batch>> {
+        self.space.batches_to_sweep(epochs).await
+    }
+
+    async fn names_in(&self, batch: &Batch, stores: &[StoreId]) -> Result<Names> {
+        let mut stores = self.space.reach.existing(stores);
+        stores.retain(|store| batch.stores.contains(store));
+        if stores.is_empty() {
+            return Ok(Names::new());
+        }
+        let (_, mut names) = self.space.names_of(batch).await?;
+        names.retain(|store, _| stores.contains(store));
+        Ok(names)
+    }
+
+    async fn measure_logs(&self, epoch: EpochId, stores: &[StoreId]) -> Result<Vec<StoreId>> {
+        let stratum = self.space.stratum(epoch);
+        let mut homes = stratum.homes.clone();
+        homes.retain(|home| stores.contains(home));
+        Ok(if self.space.measure_logs_on(&stratum, &homes).await? { homes } else { Vec::new() })
+    }
+
+    fn unfinished_sweeps(&self) -> Vec<(EpochId, StoreId)> {
+        self.space.with(|state| state.local.resurfaced.iter().copied().collect())
+    }
+
+    async fn served(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
+        self.space.served_of(names).await
+    }
+
+    async fn read_back(&self, copies: Vec<(StoreId, Object)>) -> Result<()> {
+        self.space.read_back(copies, Traffic::Move).await.map(drop)
+    }
+}
+
+#[async_trait]
+impl look::Sweeper for Looker {
+    async fn sweep_epoch(&self, epoch: EpochId, store: StoreId) -> Result<()> {
+        if !self.space.keeps(Safeguard::SweeperDeletes) {
+            return Ok(());
+        }
+        self.space.sweep_again(&self.space.stratum(epoch), store, &self.leaving).await
+    }
+
+    async fn sweep_batch(&self, batch: &Batch, stores: &[StoreId]) -> Result<()> {
+        self.space.sweep_batch(batch, stores).await
+    }
+}

@@ -12,6 +12,7 @@ mod full_look;
 mod hearsay;
 mod hidden;
 mod latecomers;
+mod names;
 mod pleas;
 mod precedence;
 mod read_back;

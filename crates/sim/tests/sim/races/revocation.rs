@@ -375,6 +375,34 @@ fn a_revocation_stands_when_the_admin_that_asked_for_it_first_is_revoked() {
     });
 }
 
+async fn revoke_and_find_nothing(cluster: &Cluster) {
+    let (admin, [laptop, writer]) = team(cluster, [Writer; 2]).await;
+    for number in 0..5 {
+        writer.write(&format!("plan {number}"), "secret").await.unwrap();
+    }
+    cluster.settle().await;
+    let loot = laptop.steal_keys().unwrap();
+    revoke(&admin, &laptop).await;
+    assert!(haul(cluster, loot).await.gains().count() == 0, "Revocation is broken: old keys gain");
+}
+
+#[test]
+fn a_mover_and_a_sweeper_that_skip_their_deletions_give_no_false_done() {
+    for lazy in [Safeguard::MoverDeletes, Safeguard::SweeperDeletes] {
+        let adapt =
+            std::sync::Arc::new(move |env: &mut cranny_engine::Env| env.sabotage = Some(lazy));
+        play(Setup { adapt, ..setup() }, async |cluster| {
+            revoke_and_find_nothing(cluster).await;
+            assert!(took(cluster, "a store was restored during a move"));
+        });
+    }
+}
+
+#[test]
+fn only_the_look_stands_between_such_a_mover_and_a_false_done() {
+    play_needing(Safeguard::FullLook, Promise::Revocation, setup(), revoke_and_find_nothing);
+}
+
 #[test]
 fn a_store_that_is_restored_before_the_markers_go_is_swept_before_done() {
     play(setup(), async |cluster| {

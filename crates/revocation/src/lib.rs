@@ -1,0 +1,12 @@
+//! The steps of a revocation on which `cut off` and `done` rest.
+//!
+//! Each step is a function over a small trait, which the engine implements, and returns a proof that nothing
+//! else can make. The engine needs that proof to record the step. Code that only does the work, such as
+//! moving and sweeping, stays outside: if it fails at that, a revocation is late and never false.
+//!
+//! | module | step | proof |
+//! |---|---|---|
+//! | [`look`] | seeing that no store serves anything under the old keys | [`look::Empty`] |
+
+pub mod look;
+mod tasks;
