@@ -64,14 +64,6 @@ impl Space {
         self.with(State::is_upgrade_closed)
     }
 
-    /// Stands in for a restart with the latest [`newest_format`](crate::Env::newest_format), in a test.
-    #[doc(hidden)]
-    pub fn upgrade(&self) -> Result<()> {
-        self.state.lock().authority.newest_format = Format::LATEST;
-        self.reach.wake_duties();
-        Ok(())
-    }
-
     /// Has this admin raise the format with its next decision, if that is due and the stores have room.
     /// Nothing else needs the rotation, so it is given up if the last decision `met_full_stores`.
     #[boxed]

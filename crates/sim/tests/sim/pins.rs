@@ -236,7 +236,8 @@ fn in_format_2_a_link_stays_as_it_was_shared_and_the_upgrade_pins_that() {
         assert_eq!(shown(cluster, &known).await, None);
         assert_eq!(shown(cluster, &link).await.unwrap(), b"redacted");
 
-        admin.space().upgrade().unwrap();
+        admin.update_program();
+        admin.opened().await.unwrap();
         until(cluster, "it is pinned", || !admin.space().remarks::<Pin>().is_empty()).await;
         assert_eq!(compact(cluster, &admin).await.versions_dropped, 1);
         lose(cluster, &[link.key.head().name]).await;
