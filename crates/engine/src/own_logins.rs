@@ -95,8 +95,7 @@ impl Space {
     /// Notes the powers that this device's logins have gained since their last trial. Nobody else can try them.
     #[boxed]
     pub(crate) async fn try_logins_again(&self) -> Result<()> {
-        let in_use = self.stores().into_iter().filter(|it| it.state == StoreState::Active);
-        let logins = Vec::from_iter(in_use.filter_map(|store| self.accepted_login(store.id)));
+        let logins = self.logins_in_use();
         let trials = logins.iter().map(async |own| {
             if self.reach.trouble(own.id).is_some()
                 || !self.is_outdated_finding(Finding::PowersTold, own)?
@@ -135,8 +134,7 @@ impl Space {
 
     /// Whether [`Self::check_logins`] has something left to do.
     pub(crate) fn owes_login_checks(&self) -> Result<bool> {
-        let in_use = self.stores().into_iter().filter(|it| it.state == StoreState::Active);
-        for own in in_use.filter_map(|store| self.accepted_login(store.id)) {
+        for own in self.logins_in_use() {
             if !self.has_found(Finding::PowersTold, &own)? {
                 return Ok(true);
             }
@@ -175,6 +173,13 @@ impl Space {
         let recorded = self.with(State::recorded_credentials);
         !["", login].contains(&&*store.credential)
             && recorded.iter().any(|old| ids.contains(&old.store) && old.secret == login)
+    }
+
+    fn logins_in_use(&self) -> Vec<StoreSpec> {
+        let own = &self.reach.env.own_credentials;
+        let stores =
+            self.stores_where(|_, it| it.state == StoreState::Active && own.contains_key(&it.url));
+        stores.iter().filter_map(|store| self.accepted_login(store.id)).collect()
     }
 
     fn accepted_login(&self, store: StoreId) -> Option<StoreSpec> {
