@@ -22,3 +22,9 @@ A wake-up does nothing for the scrub. `status` reads one number for each store f
 Old names have one cursor for the space, since listing them reads every upload's row. Their answers are empty, so only requests count: at most 21,600 a day and admin. No age is told of them, so a step that fails is left to the next pass.
 
 **Limits.** It asks whether a name is served, and reads no content. A pass is 30 days only on an admin that runs: one that syncs daily covers 62,000 blobs in that time. The figures here are worked out, and none was measured.
+
+## Copies that were still missing after a load
+
+In three of twenty runs of `tests/load`, the last `check` found two to seven missing copies, with every document whole. The records were not kept. One more run of each seed, with faults like theirs and with the scrub, had none missing, so the cause is only read from the code.
+That `check` can come 8 s after the last fault, and a device tries its missed copies every 10 s. Those of a device that is lost first are noted only on its own disk. An admin takes them over only if it saw that store out, and not if it was
+full or failed now and then. Its next look, up to an hour later, asks for one blob of each new upload. Any other used to wait for the draw, and now waits for the scrub. Each has a quorum of copies meanwhile.

@@ -55,6 +55,7 @@ mod rogue;
 mod rotations;
 mod round_trips;
 mod script;
+mod scrubs;
 mod seats;
 mod seeds;
 mod shortfalls;
