@@ -4,6 +4,7 @@
 //! grants: the stores may have gone back before it was put, or before it was put again.
 
 use cranny_format::{encode, manifest::Job};
+use rand::RngExt;
 
 use crate::{
     Batch, Error, Result, Space, Traffic,
@@ -56,17 +57,18 @@ impl Space {
                 return Ok(());
             }
             self.reach.rare("a move found a grant gone");
-            self.note_lost_way_in()?;
-            match self.check_grant(&site, true).await? {
-                (check, is_lost)
-                    if check.unchecked == 0 && (is_lost || check.repaired >= check.bad_copies) =>
-                {
-                    Ok(())
-                }
-                _ => Err(Error::Waiting(
-                    "a home store has lost the new keys, and does not take them",
-                )),
+            // One that cannot be made anew must not have the wait begin again and again.
+            if !tables::any(&*self.db, &key())? {
+                self.note_lost_way_in()?;
             }
+            let (check, is_lost) = self.check_grant(&site, true).await?;
+            if check.repaired > 0 {
+                self.note_lost_way_in()?;
+            }
+            let is_whole = check.unchecked == 0 && (is_lost || check.repaired >= check.bad_copies);
+            is_whole
+                .then_some(())
+                .ok_or(Error::Waiting("a home store has lost the new keys, and does not take them"))
         });
         try_concurrently(GRANTS_AT_ONCE, mends).await?;
         self.mark_new_grants().await
@@ -77,17 +79,23 @@ impl Space {
         if !self.with(State::owes_move) {
             return Ok(());
         }
-        Ok(self.db.write(Batch::from([(key().0, Some(encode(&())))]), true)?)
+        // It differs from every note before it.
+        let note = encode(&self.rng().random::<u64>());
+        Ok(self.db.write(Batch::from([(key().0, Some(note))]), true)?)
     }
 
     /// Waits until all shows that such a device has put, and says whether there may be one. The caller has
-    /// secured the way in.
+    /// secured the way in. If that is lost again meanwhile, the wait begins anew.
     #[boxed]
-    pub(crate) async fn outlast_stranded(&self) -> Result<bool> {
-        let is_due = tables::any(&*self.db, &key())?;
-        if is_due {
+    pub(crate) async fn outlast_stranded(&self, job: &Job) -> Result<bool> {
+        let mut is_due = false;
+        while let note @ Some(_) = self.db.get(&key().0)? {
+            is_due = true;
             self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
-            self.db.write(Batch::from([(key().0, None)]), false)?;
+            self.secure_grants(job).await?;
+            if self.db.get(&key().0)? == note {
+                self.db.write(Batch::from([(key().0, None)]), false)?;
+            }
         }
         Ok(is_due)
     }

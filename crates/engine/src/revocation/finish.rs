@@ -249,7 +249,7 @@ impl Space {
         let (back, empty, ()) = tokio::try_join!(biased; gone, look, self.secure_grants(job))?;
         // A marker that came back, and is deleted again, may be from a restore since that look.
         let mut is_due = back.was_any;
-        if self.outlast_stranded().await? {
+        if self.outlast_stranded(job).await? {
             // An admin among them may have put a marker back.
             self.read_back(markers, Traffic::Move).await?;
             is_due = true;

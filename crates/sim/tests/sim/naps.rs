@@ -15,7 +15,7 @@ use cranny_sim::{
     Action, Naps, Operation, Operation::*, Options, Setup, Threat, Verb, run_seed, sweep,
 };
 
-use crate::script::{caught, play, secs, sees, setup, team};
+use crate::script::{caught, grants, lose, play, secs, sees, setup, team, until, unwritten};
 
 const LAST_COPY: &str = "deleted the last copy";
 const FALSE_DONE: &str = "done, but its keys open a Blob";
@@ -90,8 +90,9 @@ fn seeds_find_the_done_that_misses_bundled_files_which_a_store_got_back() {
     find(Safeguard::MembersAgain, Save, &[Undelete], FALSE_DONE);
 }
 
-/// Every store goes back between the new keys' grants and the put of their commit that begins the drain.
-fn restore_just_after_a_change_of_keys(stores: usize) {
+/// Every store goes back between the new keys' grants and the put of their commit that begins the drain. They may lose the
+/// grants once more while the admin waits for any device that was stranded.
+fn restore_just_after_a_change_of_keys(stores: usize, is_twice: bool) {
     play(Setup { stores, ..setup() }, async |cluster| {
         let (admin, [colleague, lost]) = team(cluster, [Role::Writer, Role::Writer]).await;
         // Its first look at the stores is over then.
@@ -109,6 +110,14 @@ fn restore_just_after_a_change_of_keys(stores: usize) {
         cluster.world().sleep(secs(1)).await;
         backups.into_iter().enumerate().for_each(|(it, backup)| cluster.store(it).restore(backup));
         drain.release();
+        if is_twice {
+            let names = grants(&admin, &colleague);
+            let before = unwritten(cluster, names.clone());
+            until(cluster, "the grant is back", || unwritten(cluster, names.clone()) != before)
+                .await;
+            cluster.world().sleep(secs(1)).await;
+            lose(cluster, &before).await;
+        }
         admin.reach(&lost, Stage::Done).await;
         colleague.machine().resume();
         admin.write("later", "saved under the new keys").await.unwrap();
@@ -120,10 +129,17 @@ fn restore_just_after_a_change_of_keys(stores: usize) {
 
 #[test]
 fn a_sole_store_that_goes_back_just_after_a_change_of_keys_strands_no_device() {
-    restore_just_after_a_change_of_keys(1);
+    restore_just_after_a_change_of_keys(1, false);
 }
 
 #[test]
 fn three_stores_that_go_back_just_after_a_change_of_keys_strand_no_device() {
-    restore_just_after_a_change_of_keys(3);
+    restore_just_after_a_change_of_keys(3, false);
+}
+
+#[test]
+fn stores_that_lose_the_new_keys_again_during_the_wait_strand_no_device() {
+    for stores in [1, 3] {
+        restore_just_after_a_change_of_keys(stores, true);
+    }
 }
