@@ -154,8 +154,11 @@ fn resting_devices_replace_dead_relays_in_time_beside_a_silent_home() {
             all_stale(&cluster);
             keep_saving(&world, &nodes[1], 50, secs(1)).await;
             nodes[1].write("last words", "").await.unwrap();
-            assert_eq!(relays(&nodes).count(), 2);
+            // A rival whose board keeps overwriting a better one's may not have yielded yet.
+            let before = Vec::from_iter(relays(&nodes));
+            assert!((2..=3).contains(&before.len()));
             nodes.iter().filter(|node| node.space().is_attentive()).for_each(Node::crash);
+            assert!(before.iter().all(|node| !node.machine().is_running()));
             world.rule(Action::Hold, |request| request.store == 1);
             all_see(&world, &nodes, "last words", secs(30)).await;
         });
