@@ -44,9 +44,9 @@ In format 2 `done` believes it too: a delay that `upgrade` ends is better than a
 
 **Not covered.** A card's earlier pickups on former homes, from which the device deletes shares itself.
 
-## Removed stores
+## Removed stores, and full ones
 
-The move deletes a removed store's markers, yet devices go on deleting shares and links there.
+The move deletes a removed store's markers, yet devices go on deleting shares and links there. It also deletes those of a store that is too full to take the newest.
 
 | sign | why not |
 |---|---|
@@ -54,11 +54,42 @@ The move deletes a removed store's markers, yet devices go on deleting shares an
 | an admin's count | Only that admin can name it. It serves admins, in any format. |
 | the last marker, kept | A marker of an emptied epoch is what shows a restored store. |
 
-**Chosen.** Whoever finishes the move puts a *keepsake* under the content key, after the look that it makes anyway, and says so with `Cleared`. Without that word none is
-expected, so a full store or an earlier release holds nobody up. It is put again after a restore. A thief can erase it, which delays retirements until `store restored`.
-With no keepsake, a device goes by [the share that it has left there](bugs/removed-store-with-no-keepsake-is-believed.md).
+**Chosen.** A *keepsake* under the content key, which nothing deletes. At first only whoever finished the move off a store put it, which is too late for a full one. Now it comes with a store's first marker. Each admin also sees to it at its first look at
+a store that shows a sign, has no caveat and is not suspected. A refill puts none unless its user has said that the store was wiped. That replaced a rule by which one admin's count refuted another's suspicion.
+Whoever finishes the move says that the store has one, and only then is one expected. It is put again after a restore. A thief can erase it, which delays retirements until `store restored`.
+
+A store that an earlier release removed has none, and used to pass any look. Now it [must show something](bugs/removed-store-with-no-keepsake-is-believed.md), or an admin's user must speak for it.
 
 ## A device with no keys
 
 A `travel` that is run again can name nothing but its ticket. So the first run turns its departure flag into a *farewell* in each place that passes the look, and the last
 deletions count only where that shows. On a sole home the bare flag counts too, which is all that earlier releases left. Keeping markers' names beside the anchor was considered: markers go at the next change of keys.
+
+## Why a blank store is still refilled
+
+A later review counted ten tests that failed here, and proposed to remove their cause: give each store one permanent sign, and count a place without it as out until a person speaks. Tags, caveats,
+stand-ins and trust would go, about 1,200 lines for 300. It had to meet four terms, and was judged by reading. None of it was built.
+
+| term | would it hold? |
+|---|---|
+| `check --repair` still refills | Only by taking that command for a person's word. A scheduled one would then make a mount point the store, with no tag left to tell. |
+| a sign that a thief has deleted stops no save | Not for a store that is no home. A writer has no share or count there, so it would be out for every writer until an admin runs. |
+| the space keeps its slack while it waits | No. A wiped home of three takes no put until someone types `store restored`, so one more outage stops every save, and each file saved meanwhile has two copies. |
+| the traces `faults` and `lost-disks` pass unchanged | `lost-disks` wipes a home, runs only a repair, and takes the next home down a fifth of the run later. It passes only if the repair refills. |
+
+Refilling a blank place with everything but a sign was weighed too. It keeps the slack, but a place with shares and no sign is what the caveat and the tags exist for, so little would be deleted.
+
+So the refill stays, and the design took only the permanent sign. The ten ended as follows.
+
+| fault | how it ended |
+|---|---|
+| a save during a waiting removal | [The removal waits before the keys change.](bugs/save-during-a-waiting-removal-lies-only-on-a-mount-point.md) |
+| `unshare` and `done` beside a removed store with no sign | [It must show something.](bugs/removed-store-with-no-keepsake-is-believed.md) |
+| a thief erases a mount point's tag | [Each admin leaves a token in the store itself.](bugs/erased-tag-hides-a-mount-point-from-a-later-admin.md) |
+| a store that was removed while unmounted | [Removed stores are reviewed too.](bugs/swept-store-that-was-removed-unmounted-holds-done.md) |
+| the admin that refilled a store is revoked | [Its word from before the loss counts.](bugs/revoking-the-admin-that-refilled-a-store-asks-for-it-again.md) |
+| a full store, and an admin with no count | [The keepsake is put early.](bugs/full-store-is-taken-for-an-empty-one.md) |
+| a laptop stops as it leaves a removed store | [The keepsake is put late.](bugs/laptop-stopped-as-it-leaves-a-removed-store-holds-its-cut-off.md) |
+| a damaged keepsake | [It counts.](bugs/removed-store-with-a-damaged-sign-is-called-empty.md) |
+| a restore takes a traveller's farewell | [It is put again.](bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md) |
+| a `travel` that release 0.3.0 began on several stores | It stays. The device has no keys, and that release left nothing that a mount point could not have. The command says so, and names `--offline` and a revocation. |

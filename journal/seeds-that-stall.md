@@ -17,7 +17,7 @@ The simulated user runs neither, since it heeds only `Blocker::Suspect`, and thi
 | `thief` 4103001627 | damaged | passes |
 
 With a probe in which the user then runs `store destroyed`, all ten pass. Eight were also tried with `store restored`, and pass. So the simulated user is at fault where the store was wiped.
-To [call a damaged store empty](bugs/removed-store-with-a-damaged-sign-is-called-empty.md) is the product's fault, which a script confirms.
+To [call a damaged store empty](bugs/removed-store-with-a-damaged-sign-is-called-empty.md) was the product's fault, and is fixed.
 
 In 4103001371 and 4103001627 the first unfinished revocation waits for `LostHelper`, and names no trouble. The probe looked at every revocation for the store's name.
 

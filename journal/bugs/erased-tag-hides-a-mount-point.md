@@ -12,6 +12,6 @@ no third device knows, not even a stolen admin. That admin asks for it once it h
 
 **Cost.** One more put for each admin in a blank place, and one more get for each of an admin's later looks.
 
-**Still open.** An admin that is made later has no such tag, since the place is out of reach by then. Nor has any if an earlier release found the place, or the finder itself is stolen.
+**Left over.** An admin that is made later has no such tag, and nor has any if the finder itself is stolen. [A token](erased-tag-hides-a-mount-point-from-a-later-admin.md) covers those.
 
-**Tests.** The case of this name and `erased-tag-hides-a-mount-point-from-another-admin`, which failed before the fix. `erased-tag-hides-a-mount-point-from-a-later-admin` is expected to fail.
+**Tests.** The case of this name and `erased-tag-hides-a-mount-point-from-another-admin`, which failed before the fix.

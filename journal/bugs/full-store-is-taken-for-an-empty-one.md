@@ -6,13 +6,14 @@
 
 **Cause.** The move deleted the old markers, although the store had refused the new one. Only an admin with a count there could know it after that.
 
-**Fix.** The move puts the marker again once the old ones have left room. If that fails too, the admin that finished notes that its count is the sole sign. Whoever suspects the store leaves a tag
-for each other admin, named by their pair secret and that suspicion. The first admin ends the suspicion if it finds that tag beside its count, and sweeps the store (places/full_stores.rs).
+**First fix.** The admin that finished noted that its count was the sole sign, and ended another's suspicion if it found that one's tag beside it. That failed if it had no count there, never ran again, or had seen any store go back since.
 
 Telling the others that the store has no marker was rejected. They would believe its mount point, and a full disk is one that gets swapped.
 
-**Cost.** One more put for each admin in a blank place.
+**Fix.** Every store gets its [keepsake](../places.md) with its first marker, or else at an admin's first look. The move also puts the marker again once the old ones have gone.
 
-**Still open.** It needs `store restored` if the admin that finished had no count there, never runs again, or has seen any store go back since. That wait names its way on.
+**Cost.** A put and three gets for each store and admin, and the gets again after a restore.
 
-**Tests.** The case of this name, which failed before the fix. `full-store-is-taken-for-an-empty-one-by-an-admin-with-no-count` is expected to fail.
+**What stays.** A store that an earlier release added, and that has taken no put since the update, has no sign. It needs `store restored`, which the wait names.
+
+**Tests.** The case of this name, and `full-store-is-taken-for-an-empty-one-by-an-admin-with-no-count`. Each failed before its fix.

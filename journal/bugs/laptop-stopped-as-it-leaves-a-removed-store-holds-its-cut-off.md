@@ -7,6 +7,8 @@ and called the store unmounted, although it was as before. It used to say `done`
 
 **Cause.** This is a cost of [believing no removed store without a sign](removed-store-with-no-keepsake-is-believed.md). The store has no keepsake, the share is gone, and no other device has one there.
 
-**Open.** No fix was tried: to the revoker this looks like the empty mount point that gave a false `cut off`. `store restored` ends the wait, as the message says.
+**Fix.** An updated admin leaves a keepsake on such a store at its first look, if an old grant, a share in use or its own count shows the place. A revoker goes by the same things.
 
-**Test.** The case of this name, which is expected to fail.
+**What stays.** With none of those, the revoker sees what an empty mount point shows. `store restored` ends the wait, as the message says.
+
+**Test.** The case of this name, which failed before the fix.

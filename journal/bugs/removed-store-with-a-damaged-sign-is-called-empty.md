@@ -7,7 +7,6 @@ It said that the store was found empty, as if its disk were not mounted. The sto
 
 **Cause.** A removed store is known by a sign, and `serves_intact` takes a damaged sign for an absent one.
 
-**Fix.** None, and none was tried. `cranny store restored`, which the message names, ends the wait. Any bytes at a sign's secret name might do for a sign,
-but a server that answers every name would then pass too.
+**Fix.** On a removed store, which nothing mends, any bytes under the keepsake's name count. A server that answers every name, or a proxy's error page, must not pass. So a random name has to be absent, and the bytes have to be the same before and after.
 
-**Tests.** `limit_a_removed_store_whose_sign_is_damaged_is_called_empty` in `crates/sim/tests/sim/traced.rs`. The two after it show the way on, and the same story with no damage.
+**Tests.** `a_removed_store_whose_sign_is_damaged_holds_up_no_recovery` in `crates/sim/tests/sim/traced.rs`, which failed before the fix.

@@ -15,7 +15,16 @@ A device could have left a keepsake on seeing its share. But any device puts sha
 **Cost.** One get for each device and removed store. A store that is wiped before the devices have left it needs `store destroyed` for a cut-off too. An admin with no count there
 is asked for `store restored` if the device has deleted a share and not retired its pickup, unless the store is cleared or a device still uses it.
 
-**Still open.** A writer's `unshare` has no sign: another keeper may have deleted the link, or a put may have missed that store. A pickup that an earlier release has moved has no note, and
-its share may be gone for a good reason. A place that is wrong only between the sight and the deletion passes too.
+**A second fix.** Such a store still passed every other look: a writer's `unshare`, the clearing, and `done` for a pickup that an earlier release had moved. Now each of them fails there unless the store shows a sign, an old grant, the device's
+own left share or a share in use. A device that sees only a share first puts a count there, so that it knows the place once the share is gone. An admin that can tell the place leaves a keepsake and says so, which serves every other device.
+That may believe a share which was put on the mount point. It needs the disk to be away then and again at that look, where before any place passed.
 
-**Tests.** The case of this name and `travel-believes-a-removed-store-with-no-keepsake`, which failed before the fix. `unshare-believes-a-removed-store-with-no-keepsake` is expected to fail.
+A link's own copy was rejected as a sign, since each update of a link is put wherever the URL leads.
+
+A first version had no grants. It hung a sound case, in which every device had left the store under release 0.2.0, whose admins keep no count. Only admins put grants, so they are as good as markers.
+If the store has none of those things either, `done` needs `store restored` once.
+
+**What stays.** `cut off` and `travel` take an earlier release's word that it has deleted a pickup, and `done` takes its word that it has cleared a store, until an admin's look at the mounted disk deletes what is left. Waiting instead would need every store that was ever removed to be on.
+A place that is wrong only between two looks passes too, and for the rest of a run so does a store that served a share and took no count.
+
+**Tests.** The case of this name, `travel-believes-a-removed-store-with-no-keepsake`, `unshare-believes-a-removed-store-with-no-keepsake` and `earlier-release-leaves-a-removed-stores-mount-point-and-done-follows`. Each failed before its fix.

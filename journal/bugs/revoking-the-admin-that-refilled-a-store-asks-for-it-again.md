@@ -9,6 +9,8 @@ It came once the command was run again, as `revoke` says.
 
 **Not traced.** In the load run, the revoked admin had not run the command for that store. By reading, it may have settled the suspicion unasked, so that the admin who did run it had none left to settle.
 
-**Open.** No fix was tried. A word that was heard before the loss could count, as it does for `store destroyed`.
+**Fix.** Each device notes when it first heard such a word. One whose user revokes that admin, with a `--since` that is no earlier, takes the word for its own, and an admin then says it again for the others (places/earlier_words.rs).
 
-**Test.** [The case of this name](../../tests/cases/revoking-the-admin-that-refilled-a-store-asks-for-it-again.py), which is expected to fail.
+**What stays.** A revoker that heard the word only after the loss cannot tell it from the thief's, and asks for `store restored`. With no `--since` that goes for the last 14 days. A later `revoke` with an earlier `--since` does not take the word back.
+
+**Test.** [The case of this name](../../tests/cases/revoking-the-admin-that-refilled-a-store-asks-for-it-again.py), which failed before the fix.

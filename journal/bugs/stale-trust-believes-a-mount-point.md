@@ -18,8 +18,10 @@ was back. On a drive for content only it saved a film into the empty folder, and
 
 **Cost.** An interrupted `store restored` may have to be run again. An admin with no count on a store that still takes no marker suspects it at its next run, and [may need `store restored`](full-store-is-taken-for-an-empty-one.md).
 
-**Still open.** By reading, with no test. The trust stays on disk after an interrupted `store restored` if only an admin with no count refills the store, and after a move beside a full drive for content only, which would otherwise count as out.
-In format 2 nobody tells of a first marker or a restore. A running admin trusts until its next look.
+**Two more.** The user's word outlasted a refill by an admin with no count, which tells of a suspicion and of no restore. That now ends it too. And the word for a removed store never ended, since only the newest marker took it back:
+a later `cut off` believed that store's mount point. It now ends once the store has a keepsake.
 
-**Tests.** `interrupted-store-add-lets-a-mount-point-give-done`, `interrupted-store-add-saves-onto-a-drives-mount-point` and `full-store-lets-a-mount-point-give-done`, which failed before the fix.
-So did `interrupted-store-restored-lets-a-mount-point-give-done`.
+**What stays.** The trust stays on disk for a removed store that takes no put, and for a drive that has been too full for a keepsake since the update. A running admin trusts until its next look.
+
+**Tests.** `interrupted-store-add-lets-a-mount-point-give-done`, `interrupted-store-add-saves-onto-a-drives-mount-point`, `full-store-lets-a-mount-point-give-done`, `interrupted-store-restored-lets-a-mount-point-give-done`,
+`interrupted-store-restored-trusts-what-a-new-admin-has-refilled` and `store-restored-of-a-removed-store-lets-a-mount-point-cut-off`. Each failed before its fix.

@@ -1,12 +1,11 @@
-# A swept store that was removed unmounted holds `done` (open)
+# A store that was removed while unmounted holds `done`
 
-**Found by.** A tester, a model, as a lead. The model that fixed [a removal onto a mount point](store-remove-moves-everything-onto-a-mount-point.md) reproduced it.
+**Found by.** A tester, a model, as a lead.
 
-**How it showed.** A store is removed while it shows an empty mount point. Its disk comes back, and `sync` sweeps it. A later `revoke` still waits for its contents
-"to come back", and names `store restored`.
+**How it showed.** A store was removed while it showed an empty mount point. Its disk came back and was swept, yet every later `done` waited for its contents.
 
-**Cause.** Not traced. The suspicion that the store is empty outlasts the sweep.
+**Cause.** Only a store in use was reviewed, so nothing ended the suspicion of a removed one.
 
-**Attempt.** None, for lack of time.
+**Fix.** An admin reviews a removed store for as long as it suspects it. Contents that are back get a keepsake before the sweep deletes their markers.
 
-**Tests.** [An open case](../../tests/cases/swept-store-that-was-removed-unmounted-holds-done.py).
+**Test.** The case of this name, which failed before the fix.

@@ -7,6 +7,8 @@
 **Cause.** The first home got no farewell, and the second lost its own. The device deleted its shares on both all the same. With neither a share nor a
 farewell there, it cannot tell those places from empty mount points. It says so, and names `--offline` and a revocation as the way on.
 
-**Fix.** None, and none was tried. A place that serves the share is the right one, so a farewell could be put there before each deletion, as a later try already does.
+**Fix.** If the read-back finds a share again, the farewell is put again before that share is deleted a second time.
 
-**Tests.** `limit_a_traveller_cannot_finish_if_one_home_misses_its_farewell_and_another_loses_it` in `crates/sim/tests/sim/traced.rs`.
+Putting it before every deletion was rejected. A refilled mount point can have a mended share, and would get the farewell that the look has just refused it.
+
+**Tests.** `a_traveller_finishes_if_one_home_misses_its_farewell_and_another_loses_it` in `crates/sim/tests/sim/traced.rs`, which failed before the fix.

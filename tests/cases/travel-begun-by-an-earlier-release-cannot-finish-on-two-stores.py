@@ -1,7 +1,7 @@
 """Release 0.3.0 is stopped just after `travel` has deleted the laptop's last shares on both of two stores. The laptop is updated, and `travel`
 is run again. That release left no farewell, and its flag could be on an empty mount point.
 
-Right: the second `travel` finishes. Until then it must name `--offline`, and that and a revocation must work. CONTROL=1 updates the laptop first.
+Right: the second `travel` claims nothing and names `--offline`, and that and a revocation work. With CONTROL=1 the laptop is updated first, and it finishes.
 """
 
 import shutil
@@ -43,9 +43,9 @@ def check() -> str:
         laptop.reconnect()
         install(laptop)
         status, _, said = laptop.attempt("travel", timeout=30)
+        expect(status == (0 if CONTROL else 75), f"the second `travel` exits {status}: {said[:150]}")
         if status:
-            assert "--offline" in said, said
+            expect("--offline" in said, said)
             laptop.attempt("travel", "--offline")
-            assert not laptop.folder.exists() and ana.revoke(laptop, timeout=90)[0] == 0
-        expect(not status, f"the second `travel` exits {status}: {said[:150]}")
-        return "it finishes"
+            expect(not laptop.folder.exists() and ana.revoke(laptop, timeout=90)[0] == 0, "its way on does not work")
+        return f"the second `travel` exits {status}"

@@ -3,7 +3,7 @@
 import shutil
 
 from folders import found, join, put, settle
-from releases import format_on, install, last_release, old_space
+from releases import install, last_release, old_space
 from rig import CONTROL, expect
 from spaces import states
 from world import Device, World
@@ -47,17 +47,17 @@ def revoke_after_a_tag_is_erased(revoker: str, is_ben_late: bool = False) -> str
 
 
 def revoke_beside_an_unmarked_store(until: str) -> str:
-    """A store is removed in format 2. The laptop deletes its share from the empty mount point, and is then revoked."""
+    """A store is removed by release 0.2.0. The laptop deletes its share from the empty mount point, and is then revoked."""
     with World(2) as world:
         old, thief = world.stores[1], Device(world, "thief")
         ana, laptop = old_space(world, last_release(), "ana", "laptop")
-        install(ana, laptop)
+        install(laptop)
         settle(ana, laptop)
-        assert format_on(ana) == 2
         backup = shutil.copytree(laptop.home, world.root / "backup", ignore=shutil.ignore_patterns("socket"))
         ana.do("store", "remove", ana.folder, old.url)
         disk = old.disk()
         old.heal(None if CONTROL else {})
+        install(ana)
         settle(laptop, ana)
         revoke = ("revoke", laptop.name, "--since", "now", "--until", until)
         status = ana.attempt(*revoke, timeout=40)[0]

@@ -108,7 +108,7 @@ impl Space {
 }
 
 impl Reach {
-    async fn put_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
+    pub(super) async fn put_farewell(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
         let place = ticket.departure();
         let sealed = place.seal(&FAREWELL, &mut self.runtime().rng());
         self.put(&Cover::READ_LEASE, home, place.name, sealed, Traffic::Control).await

@@ -287,7 +287,12 @@ impl Space {
             true => reach.require_farewell(&last.ticket, home).boxed(),
             false => ready(Ok(())).boxed(),
         };
-        let deleted = reach.delete_shares(&last.ticket, &|_| ready(Ok(())).boxed(), &look).await;
+        // The backup that has brought a share back has taken the farewell away.
+        let before = |home, is_back| match is_back && marked.contains(&home) {
+            true => reach.put_farewell(&last.ticket, home).map(|_| Ok(())).boxed(),
+            false => ready(Ok(())).boxed(),
+        };
+        let deleted = reach.delete_shares(&last.ticket, &before, &look).await;
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
@@ -373,7 +378,7 @@ impl Space {
 
     /// Destroys a pickup of this device's, other than the one that gives it its lease.
     pub(super) async fn delete_shares(&self, ticket: &Ticket) -> Result<()> {
-        let before = |home| self.release_left_share(home).boxed();
+        let before = |home, _| self.release_left_share(home).boxed();
         let look = |home| self.require_own_contents(home).boxed();
         let deleted = self.reach.delete_shares(ticket, &before, &look).await;
         if let Err(Error::Unavailable { url, cause }) = &deleted
@@ -439,18 +444,19 @@ impl Reach {
     ///
     /// A repair takes the first share that goes for a lost one. It puts another, waits S and looks for
     /// the rest. This waits S after the last deletion and reads all back, so one of them sees the other.
+    /// `before_deleting` is told whether the share has come back since a first deletion.
     #[boxed]
     async fn delete_shares<'a>(
         &'a self,
         ticket: &'a Ticket,
-        before_deleting: &'a (dyn Fn(StoreId) -> BoxFuture<'a, Result<()>> + Sync),
+        before_deleting: &'a (dyn Fn(StoreId, bool) -> BoxFuture<'a, Result<()>> + Sync),
         require_right_place: &'a (dyn Fn(StoreId) -> BoxFuture<'a, Result<()>> + Sync),
     ) -> Result<()> {
         let existing = self.existing(&ticket.homes);
         let staleness = existing.iter().filter_map(|home| Some(self.spec(*home)?.staleness)).max();
         let shares = ticket.homes.iter().enumerate().filter(|(_, home)| existing.contains(home));
         let deletions = Vec::from_iter(shares.map(|(index, home)| async move {
-            before_deleting(*home).await?;
+            before_deleting(*home, false).await?;
             let name = ticket.share_name(index);
             let (is_right, deleted) = tokio::join!(biased; require_right_place(*home), self.delete(*home, name, Traffic::Control));
             deleted.and(is_right).map(|()| (*home, name))
@@ -464,7 +470,9 @@ impl Reach {
         self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
         let looks = Vec::from_iter(deleted.into_iter().map(|deleted| async move {
             let (home, name) = deleted?;
-            if self.holds(home, name, Traffic::Control).await != Ok(false) {
+            let is_back = self.holds(home, name, Traffic::Control).await;
+            if is_back != Ok(false) {
+                before_deleting(home, is_back.is_ok()).await?;
                 self.delete(home, name, Traffic::Control).await?;
                 self.runtime().sleep_until(self.now() + staleness.unwrap_or_default()).await;
                 if self.holds(home, name, Traffic::Control).await? {

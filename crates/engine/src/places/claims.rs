@@ -12,9 +12,6 @@ use crate::{
     Error, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Cover, state::State,
 };
 
-/// How many other devices' shares a removed store with no sign is asked for.
-const SHARES_MAX: usize = 8;
-
 const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
 
@@ -28,13 +25,14 @@ const BLANK_ON_A_LOST_WORD: &str = "it was found empty, as if its disk were not 
 const NO_PICKUP: &str = "it shows nothing of that device, as if its disk were not mounted; mount that, or if it was \
     wiped, run `cranny store destroyed FOLDER URL`; if it is as it was, run `cranny store restored FOLDER URL`";
 
-pub(super) const NO_SHARE: &str = "it shows nothing of this device, as if its disk were not mounted, so deleting \
-    there proves nothing; mount that, or if it was wiped, have an admin run `cranny store destroyed FOLDER URL`";
+const NO_SIGN: &str = "it shows nothing of the space, as if its disk were not mounted, so deleting there proves \
+    nothing; mount that and sync an admin's device. If it is as it was, have an admin run \
+    `cranny store restored FOLDER URL`, or if it was wiped, `cranny store destroyed FOLDER URL`";
 
 impl Error {
     /// Whether a store answers, and may be another place.
     pub(crate) fn is_blank_place(&self) -> bool {
-        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED, BLANK_ON_A_LOST_WORD, NO_SHARE].contains(&&*cause.message))
+        matches!(self, Self::Unavailable { cause, .. } if [BLANK, BLANK_AND_REMOVED, BLANK_ON_A_LOST_WORD, NO_SIGN].contains(&&*cause.message))
     }
 }
 
@@ -44,6 +42,10 @@ impl Space {
     pub(crate) async fn require_own_contents(&self, store: StoreId) -> Result<()> {
         if self.is_sole_home(store) {
             return Ok(());
+        }
+        if self.is_past_knowing(store).await? {
+            self.note_unproven(store);
+            return Err(self.shows_nothing(store, NO_SIGN));
         }
         let is_blank = self.judge_place(store).await?.sight == Sight::Blank;
         let is_in_use = self.top().stratum.stores.contains(&store);
@@ -63,7 +65,7 @@ impl Space {
         Err(self.shows_nothing(store, if is_in_use { BLANK } else { BLANK_AND_REMOVED }))
     }
 
-    pub(super) fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
+    fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
         let is_hearsay = self.with(|state| state.doubts.answering.contains_key(&store));
         let message = if is_hearsay { BLANK_ON_A_LOST_WORD } else { message };
         let cause = StoreError { kind: StoreErrorKind::Unreachable, message: message.into() };
@@ -143,6 +145,9 @@ impl Space {
             || holds(ticket.notice().name).await?
             || self.serves_keepsake(home).await?
         {
+            if !was_seen {
+                self.mark_as_seen(home).await?;
+            }
             seen.lock().insert(share);
             return Ok(home);
         }
@@ -156,26 +161,10 @@ impl Space {
             return Ok(home);
         } else if self.with(|state| state.expects_a_sign_on(home)) {
             self.require_own_contents(home).await?;
-        } else if !self.serves_a_share_in_use(home).await? {
+        } else if !self.shows_its_past(home).await? {
             return Err(self.shows_nothing(home, NO_PICKUP));
         }
         Ok(home)
-    }
-
-    /// Whether a removed store has the share of a device that has yet to leave it, and so keeps it from being cleared.
-    async fn serves_a_share_in_use(&self, store: StoreId) -> Result<bool> {
-        let mut shares = Vec::new();
-        for device in self.with(|state| Vec::from_iter(state.active())) {
-            let Some(ticket) = self.unretired_tickets(device)?.pop() else { continue };
-            let index = ticket.homes.iter().position(|it| *it == store);
-            shares.extend(index.map(|index| ticket.share_name(index)));
-        }
-        for share in shares.into_iter().take(SHARES_MAX) {
-            if self.reach.holds(store, share, Traffic::Control).await? {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     pub(crate) fn note_unproven(&self, store: StoreId) {

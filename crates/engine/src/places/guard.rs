@@ -43,6 +43,8 @@ pub(crate) struct PlaceChecks {
     pub(super) unproven: Mutex<BTreeSet<StoreId>>,
     /// The shares by which removed stores have been known.
     pub(super) shares_seen: Mutex<BTreeSet<Name>>,
+    /// The removed stores with no sign that have served a share, and took no count.
+    pub(super) too_full_to_mark: Mutex<BTreeSet<StoreId>>,
     /// The stores whose lack of a sign this run can explain.
     pub(super) unmarked: Mutex<BTreeSet<StoreId>>,
     /// The removed stores that have taken a keepsake.

@@ -1,19 +1,26 @@
-//! The sign by which any device knows a removed store, whose markers the move deletes.
+//! The sign by which any device knows a store that has no marker: one that is removed, or was too full to take the newest.
 //!
-//! Whoever finishes that move puts a *keepsake* there first, and says so. Only then is one expected, since a
-//! full store takes none and an earlier release put none.
+//! An admin puts the *keepsake* only in a place that it knows to be the store, and nothing deletes it. Whoever finishes
+//! the move off a store says that it has one. Only then is one expected there, since an earlier release put none.
 
 use cranny_format::{
-    StoreId,
+    Name, StoreId,
     card::Alarm,
     enrolment::Role,
     envelope::Place,
+    limits::SMALL_RECORD_BYTES_MAX,
     manifest::Fact,
     remark::{Keep, Kind, Remark},
 };
+use cranny_protocol::revocation::Fault;
 use serde::{Deserialize, Serialize};
 
-use crate::{Result, Space, Traffic, reach::Cover, state::State};
+use crate::{
+    Result, Space, Traffic,
+    reach::Cover,
+    state::State,
+    tables::{self, Key, Table},
+};
 
 /// An admin's word that a removed store has taken its keepsake.
 #[derive(Serialize, Deserialize)]
@@ -28,6 +35,11 @@ impl Remark for Keepsake {
     }
 }
 
+/// Its row says how often any store had gone back when this admin last saw to this one's keepsake.
+fn key(store: StoreId) -> Key {
+    Table::Precautions.key(("keepsake", store))
+}
+
 impl State {
     /// Its user may wipe a store once that is vacated.
     pub(super) fn expects_a_keepsake_on(&self, store: StoreId) -> bool {
@@ -37,21 +49,79 @@ impl State {
 }
 
 impl Space {
-    /// Gives a keepsake to a removed store that is known to be the right place, and says whether it took one.
-    pub(super) async fn leave_keepsake(&self, store: StoreId) -> Result<bool> {
-        if self.reach.is_content_only(store) || !self.with(State::takes_remarks) {
-            return Ok(false);
+    /// Gives a keepsake to a store in use that has just passed a look, while it has room and a marker.
+    #[boxed]
+    pub(crate) async fn provide_keepsake(&self, store: StoreId) -> Result<()> {
+        let restores = self.with(|state| state.restores.total);
+        if tables::get(&*self.db, &key(store))? == Some(restores)
+            || !self.is_beyond_doubt(store).await?
+            || !self.serves_keepsake(store).await? && !self.put_keepsake(store).await?
+        {
+            return Ok(());
         }
+        self.update(|_, update| {
+            update.tx.put(key(store), &restores);
+            Ok(())
+        })
+    }
+
+    /// Gives one to a removed store of which nobody has said that it has one, if this admin can tell the place.
+    #[boxed]
+    pub(crate) async fn provide_late_keepsake(&self, store: StoreId) -> Result<()> {
+        let is_open = |state: &State| {
+            state.is_acting_admin()
+                && !state.standing.top.stratum.stores.contains(&store)
+                && state.suspicions_of(store, Fault::Blank).is_empty()
+                && !state.vacated_stores().contains(&store)
+        };
+        if !self.with(is_open) {
+            return Ok(());
+        } else if self.with(|state| state.places.vouched.contains(&store)) {
+            // Its user's word was for the place that is there now, and must not cover a later one.
+            return if self.leave_keepsake(store).await? { self.end_trust(store) } else { Ok(()) };
+        }
+        let is_due = |it: &State| !it.is_live_store(store) && !it.expects_a_keepsake_on(store);
+        if self.with(is_due)
+            && !self.place_checks.keepsakes.lock().contains(&store)
+            && self.shows_its_past(store).await?
+            && self.is_beyond_doubt(store).await?
+            && self.judge_place(store).await?.sight == super::Sight::Space
+        {
+            self.leave_keepsake(store).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether this admin may leave a sign of its own. Another may have refilled a blank place just now, and puts
+    /// the caveat there first.
+    pub(super) async fn is_beyond_doubt(&self, store: StoreId) -> Result<bool> {
+        let is_clear =
+            |it: &State| it.is_acting_admin() && it.suspicions_of(store, Fault::Blank).is_empty();
+        Ok(self.with(is_clear)
+            && !self.is_sole_home(store)
+            && self.serves_a_sign(store).await?
+            && !self.serves_caveat(store).await?
+            && self.with(is_clear))
+    }
+
+    /// Sees to the keepsake of a removed store that is known to be the right place, and says whether it has one.
+    #[boxed]
+    pub(crate) async fn leave_keepsake(&self, store: StoreId) -> Result<bool> {
+        let has_one = self.with(State::takes_remarks)
+            && (self.put_keepsake(store).await? || self.serves_keepsake(store).await?);
+        self.place_checks.keepsakes.lock().extend(has_one.then_some(store));
+        Ok(has_one)
+    }
+
+    pub(super) async fn put_keepsake(&self, store: StoreId) -> Result<bool> {
         let place = self.keepsake(store);
         let sealed = place.seal(&(), &mut self.rng());
         match self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await
         {
-            // A store that is being left may take no more puts, and must be emptied all the same.
-            Err(error) if !error.is_fatal() => return Ok(false),
-            put => put?,
+            // A store may take no more puts, and must be emptied all the same.
+            Err(error) if !error.is_fatal() => Ok(false),
+            put => put.map(|()| true),
         }
-        self.place_checks.keepsakes.lock().insert(store);
-        Ok(true)
     }
 
     /// Puts the keepsake again on a removed store that has gone back, perhaps to before it had one.
@@ -63,16 +133,28 @@ impl Space {
         Ok(())
     }
 
-    /// The word of those that this run has put, and that no admin has told of.
+    /// The word of those that this run has put on removed stores, and that no admin has told of.
     pub(crate) fn untold_keepsakes(&self, state: &State) -> Vec<Fact> {
         let mut stores = self.place_checks.keepsakes.lock().clone();
-        stores.retain(|store| state.remarks.about::<Keepsake>(store).next().is_none());
+        stores.retain(|store| {
+            state.is_acting_admin() && state.remarks.about::<Keepsake>(store).next().is_none()
+        });
         stores.into_iter().map(|store| Fact::remark(&Keepsake(store))).collect()
     }
 
+    /// Nothing mends a removed store's. So damaged bytes count there, if they stay and another name has none.
     pub(super) async fn serves_keepsake(&self, store: StoreId) -> Result<bool> {
-        let is_removed = !self.top().stratum.stores.contains(&store);
-        Ok(is_removed && self.serves_intact::<()>(store, &self.keepsake(store)).await?)
+        let place = self.keepsake(store);
+        let get = async |name| {
+            let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
+            self.reach.promptly(store, get).await
+        };
+        let Some(bytes) = get(place.name).await? else { return Ok(false) };
+        Ok(place.open::<()>(bytes.clone()).is_ok()
+            || !self.top().stratum.stores.contains(&store)
+                && !bytes.is_empty()
+                && get(Name::random(&mut self.rng())).await?.is_none()
+                && get(place.name).await? == Some(bytes))
     }
 
     fn keepsake(&self, store: StoreId) -> Place {

@@ -1,16 +1,23 @@
-//! Knowing a removed store that has no sign by this device's own share there.
+//! Knowing a removed store that has no sign, as one that an earlier release has removed, by the grants and shares that lie there.
 //!
-//! A device that moves its pickup off a store notes the share that it leaves. It deletes none of its shares
-//! there until it has seen that one, since nothing tells the store from an empty mount point afterwards.
+//! Only admins put grants, and nobody deletes them. But a store that was out misses them.
+//!
+//! A device that moves its pickup off a store notes the share that it leaves. Nothing tells the store from an empty
+//! mount point once the shares are gone. So a device that sees one first puts a count there, which only it can name.
 
 use cranny_format::{Name, StoreId, pickup::Ticket};
 
-use super::claims::NO_SHARE;
 use crate::{
     Result, Space, Traffic,
+    reach::Cover,
     state::{State, Update},
     tables::{self, Key, Table},
 };
+
+/// How many shares that are in use a removed store with no sign is asked for.
+const SHARES_MAX: usize = 8;
+/// And how many grants of each admin's.
+const GRANTS_MAX: u32 = 16;
 
 fn key(store: StoreId) -> Key {
     Table::Precautions.key(("left share", store))
@@ -22,12 +29,84 @@ pub(crate) fn note_left_share(update: &mut Update, store: StoreId, share: Name) 
 
 impl State {
     /// Whether a store that has yet to be cleared would pass any look.
-    fn is_signless(&self, store: StoreId) -> bool {
+    pub(super) fn is_signless(&self, store: StoreId) -> bool {
         !self.expects_a_sign_on(store) && !self.vacated_stores().contains(&store)
     }
 }
 
 impl Space {
+    /// Whether deletions on a store could not be told from those on an empty mount point. One for content only has
+    /// neither shares nor links.
+    pub(super) async fn is_past_knowing(&self, store: StoreId) -> Result<bool> {
+        let is_due = self.with(|it| it.is_signless(store) && !it.is_written_off(&*self.db, store));
+        let is_due = is_due && !self.is_trusted(store) && !self.reach.is_content_only(store);
+        if !is_due || self.shows_its_past(store).await? {
+            return Ok(false);
+        }
+        // Another task may just have put the count, and deleted the share.
+        self.pause_between_looks(&[store]).await;
+        Ok(!self.shows_its_past(store).await?)
+    }
+
+    /// Whether a removed store has a sign or a grant, or a share by which it is given one.
+    pub(super) async fn shows_its_past(&self, store: StoreId) -> Result<bool> {
+        if self.place_checks.too_full_to_mark.lock().contains(&store)
+            || self.serves_a_sign(store).await?
+        {
+            return Ok(true);
+        }
+        for grant in self.first_grants() {
+            if self.reach.holds(store, grant, Traffic::Control).await? {
+                return Ok(true);
+            }
+        }
+        let mut shares = Vec::from_iter(self.left_share(store)?);
+        for device in self.with(|state| Vec::from_iter(state.active())) {
+            let Some(ticket) = self.unretired_tickets(device)?.pop() else { continue };
+            let index = ticket.homes.iter().position(|it| *it == store);
+            shares.extend(index.map(|index| ticket.share_name(index)));
+        }
+        for share in shares.into_iter().take(SHARES_MAX) {
+            if self.reach.holds(store, share, Traffic::Control).await? {
+                return self.mark_as_seen(store).await.map(|()| true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The names of each admin's first grants to this device, and of its own to the kit.
+    fn first_grants(&self) -> Vec<Name> {
+        let (kit, mut names) = (self.top().settings.kit.0, Vec::new());
+        for (issuer, count) in self.with(|state| state.authority.roster().rotations().clone()) {
+            let other = self.with(|state| state.identity(issuer)).filter(|_| issuer != self.me);
+            let pair = self.reach.pair(&self.keys, &other.unwrap_or(kit));
+            let to = if issuer == self.me { kit.id() } else { self.me };
+            names.extend((1..=count.min(GRANTS_MAX)).map(|number| pair.grant(issuer, to, number)));
+        }
+        names
+    }
+
+    /// Puts this device's count on a store with no sign that has just served a share, and waits until that shows.
+    pub(super) async fn mark_as_seen(&self, store: StoreId) -> Result<()> {
+        let place = self.keys.store_count();
+        if !self.with(|it| it.is_signless(store))
+            || self.serves_intact::<u64>(store, &place).await?
+        {
+            return Ok(());
+        }
+        let sealed = place.seal(&0_u64, &mut self.rng());
+        match self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await
+        {
+            // It may take no more puts, and its shares must go all the same.
+            Err(error) if !error.is_fatal() => {
+                self.place_checks.too_full_to_mark.lock().insert(store);
+            }
+            put => put?,
+        }
+        self.pause_between_looks(&[store]).await;
+        Ok(())
+    }
+
     /// The share that this device has left on a store, unless it has seen that since.
     pub(crate) fn left_share(&self, store: StoreId) -> Result<Option<Name>> {
         tables::get(&*self.db, &key(store))
@@ -36,48 +115,38 @@ impl Space {
     /// Comes before the deletion of that share, or of an earlier one on its store.
     #[boxed]
     pub(crate) async fn release_left_share(&self, store: StoreId) -> Result<()> {
-        if self.left_share(store)?.is_none() {
-            return Ok(());
+        let Some(share) = self.left_share(store)? else { return Ok(()) };
+        let is_moot = self.with(|it| {
+            it.expects_a_keepsake_on(store)
+                || it.vacated_stores().contains(&store)
+                || it.is_written_off(&*self.db, store)
+        });
+        if !is_moot {
+            self.require_share(store, share).await?;
         }
-        self.require_left_share(store).await?;
         self.update(|_, update| {
             update.tx.remove(key(store));
             Ok(())
         })
     }
 
-    /// Fails unless a store serves that share, or is known by a sign.
-    async fn require_left_share(&self, store: StoreId) -> Result<()> {
-        let Some(share) = self.left_share(store)? else { return Ok(()) };
-        let is_moot =
-            self.with(|it| it.expects_a_keepsake_on(store) || it.vacated_stores().contains(&store));
-        if !is_moot
-            && !self.with(|it| it.is_written_off(&*self.db, store))
-            && !self.reach.holds(store, share, Traffic::Control).await?
-            // Another task may have seen and deleted it meanwhile.
-            && self.left_share(store)?.is_some()
-        {
-            if self.with(|state| state.is_signless(store)) {
-                self.note_unproven(store);
-                return Err(self.shows_nothing(store, NO_SHARE));
-            }
-            self.require_own_contents(store).await?;
+    /// Fails unless a store serves a share of this device's, or is known by a sign.
+    async fn require_share(&self, store: StoreId, share: Name) -> Result<()> {
+        match self.reach.holds(store, share, Traffic::Control).await? {
+            true => self.mark_as_seen(store).await,
+            false => self.require_own_contents(store).await,
         }
-        Ok(())
     }
 
     /// [`Self::require_own_contents`] for a home of a pickup that this device is about to destroy.
     #[boxed]
     pub(crate) async fn require_own_home(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
         let index = ticket.homes.iter().position(|it| *it == home).unwrap_or_default();
-        if self.reach.anchor().is_none_or(|it| it.ticket != *ticket) {
-            self.require_left_share(home).await?;
-        } else if self
-            .with(|it| it.is_signless(home) && !it.shed_homes(self.me, ticket).contains(&home))
-            && !self.reach.holds(home, ticket.share_name(index), Traffic::Control).await?
-            && !self.reach.serves_farewell(ticket, home).await?
+        if self.with(|it| it.is_signless(home))
+            && (self.reach.holds(home, ticket.share_name(index), Traffic::Control).await?
+                || self.reach.serves_farewell(ticket, home).await?)
         {
-            return Err(self.shows_nothing(home, NO_SHARE));
+            self.mark_as_seen(home).await?;
         }
         self.require_own_contents(home).await
     }

@@ -6,11 +6,12 @@
 //! refill makes it look like the store.
 
 mod claims;
-mod full_stores;
+mod earlier_words;
 mod guard;
 mod keepsakes;
 mod last_shares;
 mod sameness;
+mod stand_ins;
 mod vacate;
 
 use bytes::Bytes;
@@ -39,7 +40,7 @@ use crate::{
     reach::Cover,
     state::{
         State,
-        places::{Places, Suspicion, tag_bytes, tag_name},
+        places::{Places, tag_bytes, tag_name},
     },
     tasks::try_concurrently,
 };
@@ -118,9 +119,11 @@ impl Space {
     /// The same look, which suspects nothing and leaves nothing in the place.
     #[boxed]
     async fn judge_place(&self, store: StoreId) -> Result<Glimpse> {
-        let is_due =
-            |it: &State| it.expects_a_sign_on(store) && !it.is_written_off(&*self.db, store);
-        if self.is_sole_home(store) || !self.with(is_due) {
+        let is_due = self.with(|it| it.expects_a_sign_on(store)) || self.suspects_itself(store);
+        if !is_due
+            || self.is_sole_home(store)
+            || self.with(|it| it.is_written_off(&*self.db, store))
+        {
             return Ok(Glimpse::SPACE);
         }
         if self.is_own_drive(store) {
@@ -153,7 +156,7 @@ impl Space {
             == [store]
     }
 
-    fn suspects_itself(&self, store: StoreId) -> bool {
+    pub(crate) fn suspects_itself(&self, store: StoreId) -> bool {
         self.with(|it| !it.own_suspicions_of(store, Fault::Blank).is_empty())
     }
 
@@ -180,9 +183,13 @@ impl Space {
         }
         let place = stratum.key.marker();
         let marker = place.seal(&(), &mut self.rng());
-        self.reach
-            .put(&self.leases.cover(&lease), store, place.name, marker, Traffic::Move)
-            .await?;
+        let cover = self.leases.cover(&lease);
+        let marked = self.reach.put(&cover, store, place.name, marker, Traffic::Move);
+        match self.with(|state| state.places.vouched.contains(&store)) && is_vouched {
+            // It is new or wiped, and may be full by an admin's first look.
+            true => tokio::try_join!(biased; marked, self.put_keepsake(store)).map(drop)?,
+            false => marked.await?,
+        }
         if is_vouched {
             self.trust_until_marker_shows(store).await;
         }
@@ -255,15 +262,17 @@ impl Space {
                 Err(error) if error.is_full() => {}
                 put => return put.map(|()| None),
             }
+            if self.serves_keepsake(store).await? {
+                return Ok(Some(store));
+            }
         } else if self.leave_keepsake(store).await? {
             return Ok(None);
         }
-        if self.with(|state| state.restores.has_count_on(store)) {
-            self.note_sole_sign(store)?;
-        } else if self.reach.is_content_only(store) {
+        let has_count = self.with(|state| state.restores.has_count_on(store));
+        if !has_count && self.reach.is_content_only(store) {
             // It would count as out.
             self.vouch_for(store)?;
-        } else {
+        } else if !has_count {
             // By a later run it may have been given a marker and files, and then be away.
             self.place_checks.unmarked.lock().insert(store);
         }
@@ -344,6 +353,9 @@ impl Space {
                 return Ok(Glimpse { sight: Sight::Blank, has_own_tag, has_tag: true });
             }
         }
+        if has_sign && self.lacks_a_token(store).await? {
+            return Ok(Glimpse { sight: Sight::Blank, has_own_tag: false, has_tag: true });
+        }
         // An older format has no remarks, so only the caveat tells of a place that another admin has refilled.
         if has_sign
             && self.with(|state| !state.takes_remarks() && !state.has_spent_tag(store))
@@ -402,7 +414,7 @@ impl Space {
         tag_bytes(self.keys.trial(secret).name)
     }
 
-    /// A further tag, for a tag or a suspicion that is `told`, which only this admin and one other can name.
+    /// A further tag, for one that is `told`, which only this admin and one other can name.
     fn pair_tag(&self, other: DeviceId, told: Name) -> Option<Bytes> {
         let identity = self.with(|state| state.identity(other))?;
         Some(tag_bytes(self.keys.pair(&identity).tag(told)))
@@ -440,12 +452,7 @@ impl Space {
             )
         });
         let told = tag_name(&tag_bytes(secret));
-        let suspicions = self.with(|state| state.own_suspicions_of(store, Fault::Blank));
-        let subjects =
-            Vec::from_iter(suspicions.last().map(Suspicion::name).into_iter().chain([told]));
-        let paired = admins
-            .into_iter()
-            .flat_map(|admin| subjects.iter().filter_map(move |it| self.pair_tag(admin, *it)));
+        let paired = admins.into_iter().filter_map(|admin| self.pair_tag(admin, told));
         let further = Vec::from_iter(paired.chain([self.hidden_tag(secret)]).map(&put));
         let puts = async {
             let further = try_concurrently(TAGS_AT_ONCE, further);

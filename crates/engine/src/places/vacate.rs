@@ -200,6 +200,10 @@ impl Space {
 
     async fn vacate_store(&self, store: StoreId) -> Result<()> {
         self.hear_of_retirements_from(store).await?;
+        // The shares that have yet to go may be all that tells this store from another place.
+        if self.with(|state| state.is_signless(store)) && self.answers(store).await {
+            self.provide_late_keepsake(store).await?;
+        }
         let Some(shares) = self.shares_on(store)? else { return Ok(()) };
         if !self.answers(store).await {
             return Ok(());

@@ -146,21 +146,23 @@ impl Space {
     /// Looks at a store's place before a count is put there. Contents that return have missed all
     /// deletions since, as a backup has.
     async fn review_place(&self, store: StoreId) -> Result<()> {
-        if !self.top().stratum.stores.contains(&store) {
-            return Ok(());
+        let is_in_use = || self.top().stratum.stores.contains(&store);
+        if !is_in_use() && !self.suspects_itself(store) {
+            return self.provide_late_keepsake(store).await;
         }
+        // A token says that the place has been told from these.
+        let stand_ins = self.stand_in_tags(store);
         match self.look_at_place(store).await? {
             Sight::Back => {}
-            Sight::Blank => return Ok(()),
-            Sight::Space => {
-                let refuted = self.suspicions_refuted_on(store).await?;
-                if !refuted.is_empty() {
-                    // Their finder may have met another place first.
-                    self.note_gone_back(store, false)?;
-                    self.edit_places(|places| places.settle(&refuted))?;
-                }
-                return Ok(());
+            Sight::Space if is_in_use() => {
+                self.provide_keepsake(store).await?;
+                return self.provide_tokens(store, &stand_ins).await;
             }
+            Sight::Space | Sight::Blank => return Ok(()),
+        }
+        if !is_in_use() {
+            // The sweep deletes the markers by which it has been known.
+            self.leave_keepsake(store).await?;
         }
         let over = self.with(|state| state.own_suspicions_of(store, Fault::Blank));
         self.note_gone_back(store, true)?;
@@ -178,7 +180,7 @@ impl Space {
         let _needed = self.reach.need(store);
         self.reach.holds(store, self.top().stratum.key.marker().name, Traffic::Control).await?;
         self.refresh().await?;
-        self.renew_keepsake(store).await?;
+        self.provide_late_keepsake(store).await?;
         self.tend().await?;
         if self.with(State::unswept_stores).contains(&store) {
             self.sweep_store(store, Search::Markers, &[]).await?;

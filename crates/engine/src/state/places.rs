@@ -54,13 +54,6 @@ pub(crate) struct Suspicion {
     nonce: u64,
 }
 
-impl Suspicion {
-    /// What the further tags for it are named by.
-    pub fn name(&self) -> Name {
-        Name(self.subject().0)
-    }
-}
-
 /// An admin's word that the place with this tag is not the store, since the store's own contents came back.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct StandIn {
@@ -162,6 +155,11 @@ impl Places {
         self.suspicions.retain(|it| !over.contains(it));
     }
 
+    /// Takes another admin's word for this device's own.
+    pub fn adopt(&mut self, settled: Hash) {
+        self.settled.insert(settled);
+    }
+
     pub fn accept(&mut self, places: &[StandIn]) {
         self.settled.extend(places.iter().map(StandIn::subject));
     }
@@ -245,13 +243,6 @@ impl State {
     pub fn finders_of(&self, places: &[StandIn]) -> Vec<(DeviceId, Name)> {
         let told = self.remarks.all::<StandIn>().filter(|it| it.author != self.me);
         told.filter(|it| places.contains(&it.value)).map(|it| (it.author, it.value.tag)).collect()
-    }
-
-    /// What other admins have told of finding a store blank, and none has settled, with who did.
-    pub fn others_suspicions_of(&self, store: StoreId) -> Vec<(DeviceId, Suspicion)> {
-        let open = self.suspicions_of(store, Fault::Blank);
-        let told = self.remarks.all::<Suspicion>().filter(|it| it.author != self.me);
-        told.filter(|it| open.contains(&it.value)).map(|it| (it.author, it.value)).collect()
     }
 
     /// Whether this device's tag lies in a place that has been accepted as the store.
@@ -353,7 +344,12 @@ impl State {
     /// Whether another admin may have marked a store since this one took it for new or for wiped.
     pub fn has_stale_trust(&self, store: StoreId) -> bool {
         let may_be_marked = || match self.restores.unfilled.contains(&store) {
-            true => self.remarks.about::<GoneBack>(&store).any(|it| it.author != self.me),
+            // One with no count there tells only of its suspicion.
+            true => {
+                let mut suspicions = self.remarks.all::<Suspicion>();
+                self.remarks.about::<GoneBack>(&store).any(|it| it.author != self.me)
+                    || suspicions.any(|it| it.author != self.me && it.value.store == store)
+            }
             false => {
                 !self.restores.has_count_on(store)
                     && self.remarks.about::<FirstMarker>(&store).any(|it| it.value.is_put)
@@ -377,6 +373,12 @@ impl State {
         };
         let may_tell = self.is_acting_admin() && self.takes_wrapped_remarks();
         self.standing.top.stratum.stores.iter().filter(|_| may_tell).filter_map(word).collect()
+    }
+
+    /// What other admins have settled and this device has not, each with the admin that said so.
+    pub fn settled_by_others(&self) -> Vec<(DeviceId, Hash)> {
+        let words = self.remarks.all::<Settled>().map(|it| (it.author, it.value.0));
+        words.filter(|(by, id)| *by != self.me && !self.places.settled.contains(id)).collect()
     }
 
     fn is_told(&self, id: &Hash) -> bool {

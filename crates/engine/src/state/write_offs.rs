@@ -36,15 +36,20 @@ pub(super) fn note(update: &mut Update, before: &Epoch, after: &Epoch, by: &BTre
     }
 }
 
+impl Intent {
+    /// The earliest wall time at which its device may have been lost.
+    pub(crate) fn lost_at(&self) -> u64 {
+        self.since.unwrap_or(self.asked_at.saturating_sub(RECENT_SECONDS))
+    }
+}
+
 impl State {
     /// Whether a store is declared destroyed, and not by a device that may have been lost by then.
     /// One that entered the space later cannot tell.
     pub fn is_written_off(&self, db: &dyn Db, store: StoreId) -> bool {
         let may_be_a_thiefs = |(by, at): Heard| {
-            let lost_at =
-                |it: &Intent| it.since.unwrap_or(it.asked_at.saturating_sub(RECENT_SECONDS));
             by.iter().any(|id| match self.local.intents.get(id) {
-                Some(intent) => lost_at(intent) < at,
+                Some(intent) => intent.lost_at() < at,
                 // Another device has asked for that, and this one's user has not said since when.
                 None => self.standing.revoked.contains(id),
             })

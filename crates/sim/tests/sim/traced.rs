@@ -364,10 +364,8 @@ fn limit_an_admin_that_doubts_a_refilled_store_waits_for_one_that_is_out() {
     });
 }
 
-/// A known issue, which `journal/bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md` describes.
 #[test]
-#[should_panic(expected = "it never leaves")]
-fn limit_a_traveller_cannot_finish_if_one_home_misses_its_farewell_and_another_loses_it() {
+fn a_traveller_finishes_if_one_home_misses_its_farewell_and_another_loses_it() {
     play(setup(), async |cluster| {
         let (_, [laptop]) = team(cluster, [Writer]).await;
         let is_farewell = named([anchor(&laptop).ticket.departure().name]);
@@ -465,10 +463,8 @@ async fn recover_beside_a_removed_store(cluster: &Cluster, is_damaged: bool) -> 
     (heir, admin)
 }
 
-/// A known issue, which `journal/bugs/removed-store-with-a-damaged-sign-is-called-empty.md` describes.
 #[test]
-#[should_panic(expected = "it was found empty")]
-fn limit_a_removed_store_whose_sign_is_damaged_is_called_empty() {
+fn a_removed_store_whose_sign_is_damaged_holds_up_no_recovery() {
     play(setup(), async |cluster| {
         let (heir, lost) = recover_beside_a_removed_store(cluster, true).await;
         let report = heir.space().revocation(lost.id());
