@@ -1,6 +1,9 @@
 //! Putting a link's copy of its document.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use bytes::{Bytes, BytesMut};
 use cranny_format::{
@@ -303,11 +306,19 @@ impl Space {
         if stores.is_empty() {
             return Err(Error::Waiting("the link's stores have just been removed"));
         }
-        let puts = stores
-            .iter()
-            .map(|store| self.reach.put(&cover, store.id, name, bytes.clone(), Traffic::Content));
+        let has_failed = AtomicBool::new(false);
+        let note = || has_failed.store(true, Relaxed);
+        let puts = stores.iter().map(|store| {
+            self.reach.put_patiently(
+                &cover,
+                (store.id, name),
+                bytes.clone(),
+                Traffic::Content,
+                &note,
+            )
+        });
         let mut results = concurrently(ticket.homes.len(), puts).await;
-        if results.iter().any(Result::is_err) {
+        if has_failed.load(Relaxed) {
             self.doubt_link(id)?;
         }
         results.sort_by_key(Result::is_err);

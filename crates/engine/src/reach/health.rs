@@ -47,8 +47,8 @@ pub(super) struct Health {
     unreachable_at: Option<Duration>,
     /// How many requests it has missed since its latest answer.
     misses: u32,
-    /// How many requests of each verb have failed since one succeeded.
-    failures: [u32; 3],
+    /// How many requests of each verb have failed one after another since one succeeded, and when the last did.
+    failures: [(u32, Duration); 3],
     /// When a request last failed as unreachable, and was not repeated.
     pub given_up_at: Option<Duration>,
     /// When it last went out, or came back.
@@ -75,14 +75,21 @@ impl Health {
         }
     }
 
-    pub fn note_outcome(&mut self, verb: Verb, has_failed: bool) {
-        let failures = &mut self.failures[verb as usize];
-        *failures = if has_failed { failures.saturating_add(1) } else { 0 };
+    pub fn note_success(&mut self, verb: Verb) {
+        self.failures[verb as usize].0 = 0;
+    }
+
+    /// A batch counts once. Failures come sooner than answers, so its few would otherwise all be in a row.
+    pub fn note_failure(&mut self, verb: Verb, sent: Duration, now: Duration) {
+        let (count, last) = &mut self.failures[verb as usize];
+        if *count == 0 || sent >= *last {
+            (*count, *last) = (count.saturating_add(1), now);
+        }
     }
 
     /// Whether one more failure could be by chance.
     pub fn mostly_serves(&self, verb: Verb) -> bool {
-        self.failures[verb as usize] < FAILURES_IN_A_ROW_MAX
+        self.failures[verb as usize].0 < FAILURES_IN_A_ROW_MAX
     }
 
     pub fn note_unreachable(&mut self, now: Duration) {
@@ -178,6 +185,17 @@ mod tests {
         health.note_slow(SECOND);
         health.note_answer(SECOND, SECOND);
         assert!(health.is_shunned(SECOND) && !health.is_shunned(SECOND + SHUN_FOR));
+    }
+
+    #[test]
+    fn only_failures_that_follow_one_another_end_the_repeats() {
+        let mut health = Health::default();
+        (0..100).for_each(|_| health.note_failure(Verb::Get, SECOND, 2 * SECOND));
+        assert!(health.mostly_serves(Verb::Get));
+        (2..5).for_each(|at| health.note_failure(Verb::Get, SECOND * at, SECOND * (at + 1)));
+        assert!(!health.mostly_serves(Verb::Get) && health.mostly_serves(Verb::Put));
+        health.note_success(Verb::Get);
+        assert!(health.mostly_serves(Verb::Get));
     }
 
     #[test]

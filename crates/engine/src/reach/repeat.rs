@@ -29,7 +29,6 @@ impl Reach {
     ) -> Result<T> {
         let mut tries = 1..TRIES_MAX;
         loop {
-            // Judged before, so that all of a batch that one broken connection takes along are repeated.
             let (sent, was_sound) =
                 (self.now(), self.with_health(store, |it| it.mostly_serves(verb)));
             let outcome = request().await;
@@ -40,7 +39,10 @@ impl Reach {
             };
             let (now, is_prompt) = (self.now(), self.now() < sent + self.lease_length());
             let repeats = self.with_health(store, |health| {
-                health.note_outcome(verb, kind.is_some());
+                match kind {
+                    Some(_) => health.note_failure(verb, sent, now),
+                    None => health.note_success(verb),
+                }
                 let is_chance = match kind {
                     // A silent store is not waited for twice.
                     Some(StoreErrorKind::Unreachable) => is_prompt || health.has_overtaken(sent),
