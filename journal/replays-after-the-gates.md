@@ -52,7 +52,7 @@ That the replay met this very race, beside `run`, is inferred from its times. Th
 
 ## `change-stores`: four devices stay shut out
 
-**Partly traced, and not fixed.** From the log: home store 0 is wiped at 50 s and declared destroyed. The removal of store 1 begins at 112 s, and the replay switches it off 45 s after
+**[Traced and fixed later](bugs/keys-left-on-a-removed-store.md).** From the log: home store 0 is wiped at 50 s and declared destroyed. The removal of store 1 begins at 112 s, and the replay switches it off 45 s after
 `store remove` has succeeded. A revocation runs from 218 s to 247 s. Device 8 got and saved nothing from about 250 s on, though it had been online since 155 s. At 477 s, devices 8, 12, 15
 and 16 could not open the space even in a new process. Each was refused a connection by the same store. Only stores 0 and 1 were off.
 
