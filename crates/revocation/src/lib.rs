@@ -6,7 +6,12 @@
 //!
 //! | module | step | proof |
 //! |---|---|---|
+//! | [`cut_off`] | destroying a device's pickups | [`cut_off::CutOff`], [`cut_off::Cleared`] |
 //! | [`look`] | seeing that no store serves anything under the old keys | [`look::Empty`] |
+//!
+//! The [`ledger`] keeps what those proofs have established.
 
+pub mod cut_off;
+pub mod ledger;
 pub mod look;
 mod tasks;

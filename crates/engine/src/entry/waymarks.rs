@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Error, Result, Space, Traffic,
     reach::{Cover, Need},
-    state::local::Cut,
     tables::{self, Table},
     tasks::try_concurrently,
 };
@@ -201,7 +200,7 @@ impl Space {
                 Some(ticket) if ticket.digest() == to && found.len() < UNANNOUNCED_MAX => {
                     self.update(|state, update| {
                         // A cut-off begins anew, even one that has been reported.
-                        state.edit_local(update, |local| local.cuts.insert(device, Cut::default()));
+                        state.edit_local(update, |local| local.cuts.doubt(device));
                         update.tx.put(Table::Unannounced.key((device, to)), &ticket);
                         Ok(())
                     })?;

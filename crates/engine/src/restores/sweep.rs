@@ -53,9 +53,9 @@ impl Space {
                 self.reach.rare("a deleted pickup share came back");
                 // One share alone opens nothing, unless another store may still have its own.
                 let alone = was_clear && read_quorum(ticket.homes.len()) > 1;
-                self.edit_local(|local| {
-                    let cut = local.cuts.entry(device).or_default();
-                    (cut.quorum, cut.everywhere) = (if alone { cut.quorum } else { 0 }, 0);
+                self.edit_local(|local| match alone {
+                    true => local.cuts.doubt_clearing(device),
+                    false => local.cuts.doubt(device),
                 })?;
             }
         }
@@ -165,9 +165,9 @@ impl Space {
         store: StoreId,
         leaving: &[EpochId],
     ) -> Result<()> {
-        let (key, _needed) = ((stratum.id, store), self.reach.need(store));
+        let _needed = self.reach.need(store);
         self.reach.rare("a restored store was swept");
-        self.edit_local(|local| local.resurfaced.insert(key))?;
+        self.edit_local(|local| local.resurfaced.doubt(stratum.id, store))?;
         self.withdraw_cuts_undone_by(store).await?;
         let is_habitable = self.is_habitable(stratum, store, leaving).await?;
         if self.has_sweep_token(stratum.id, store)? {
@@ -194,12 +194,12 @@ impl Space {
         let staleness = self.with(|state| state.staleness_of([stratum.id]));
         let own = self.reach.spec(store).map(|spec| spec.staleness).unwrap_or_default();
         self.clock().sleep_until(self.now() + staleness.max(own)).await;
-        self.confirm_sweep(stratum, store).await?;
+        let swept = self.confirm_sweep(stratum, store).await?;
         if self.has_sweep_token(stratum.id, store)? {
             self.secure_commit_if_gone(store).await?;
             self.delete_sweep_token(stratum.id, store).await?;
         }
-        self.edit_local(|local| local.resurfaced.remove(&key)).map(drop)
+        self.edit_local(|local| local.resurfaced.record_sweep(&swept))
     }
 
     /// Secures the commit if a store may have gone back again. One that a thief keeps spoiling holds up nothing.

@@ -1,33 +1,26 @@
-//! The cut-off: destroying a device's pickups, so that its client and its disk can fetch nothing.
+//! Which [cut-offs](cut_off) this device owes, and seeing each through.
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{
-    DeviceId, Name, StoreId,
-    enrolment::Role,
-    keys::Identity,
-    pickup::{Notice, Ticket, write_quorum},
+use cranny_format::{DeviceId, Name, StoreId, enrolment::Role, pickup::Ticket};
+use cranny_revocation::{
+    cut_off::{self, Pass, Pickups},
+    ledger::Cut,
 };
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
+use super::cutter::Cutter;
 use crate::{
-    Error, Power, Result, Safeguard, Space, StoreError, StoreErrorKind, Traffic, Urgency,
-    reach::{Cover, Need, Reach},
-    state::{State, local::Cut},
-    tasks::{Next, concurrently, try_concurrently},
+    Error, Result, Space, StoreError, StoreErrorKind, Traffic, Urgency,
+    reach::{Needed, Reach},
+    state::{State, Update},
+    tasks::{Next, try_concurrently},
     trace,
     upkeep::Duty,
 };
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const REQUESTS_AT_ONCE: usize = 32;
-
-/// What one pass did to a pickup.
-struct Removal {
-    /// The deletions that were confirmed.
-    deleted: Vec<(StoreId, Name)>,
-    has_notice: bool,
-}
 
 impl State {
     /// How far this device has taken a cut-off, counting only if no pickup was announced since.
@@ -92,15 +85,17 @@ impl Space {
 
     async fn cut_off(self, device: DeviceId) {
         while self.with(|state| state.cuts_owed().contains(&device)) && self.duties.are_running() {
-            let everywhere = self.with(|state| {
+            let is_cut = |state: &State| {
                 state.cut_reaches(device, |cut| cut.quorum) || state.only_repeats_cut(device)
-            });
-            // Once the device is cut off, the new keys and the news need the requests more.
-            let urgency = if everywhere { Urgency::Move } else { Urgency::CutOff };
-            if everywhere {
-                self.give_way_to_new_keys().await;
-            }
-            let pass = Box::pin(urgency.over(self.destroy_pickups(device, everywhere)));
+            };
+            let pass = match self.with(is_cut) {
+                false => Urgency::CutOff.over(self.cut_on_quorum(device)).boxed(),
+                true => {
+                    // Once the device is cut off, the new keys and the news need the requests more.
+                    self.give_way_to_new_keys().await;
+                    Urgency::Move.over(self.clear_everywhere(device)).boxed()
+                }
+            };
             let Some(outcome) = self.reach.until_bound_falls(pass).await else { continue };
             let trouble = outcome.err();
             let before = self.revoker.cutting.lock().insert(device, trouble.clone());
@@ -117,192 +112,92 @@ impl Space {
         self.reach.wake_duties();
     }
 
-    /// One pass over the pickups known now. It counts only if no other turns up meanwhile.
-    async fn destroy_pickups(&self, device: DeviceId, everywhere: bool) -> Result<()> {
-        let (count, opened) = self.tickets(device)?;
-        let _needed = self.need_stores_of_late_joiner(device, &opened);
-        let shares = opened.iter().filter(|_| everywhere).flat_map(|ticket| {
-            ticket.homes.iter().enumerate().map(|(index, home)| (*home, ticket.share_name(index)))
-        });
-        let shares = Vec::from_iter(shares);
-        let _restored = self.need_vacated_that_serve(shares).await;
-        let mut tickets = match everywhere {
-            true => opened.clone(),
-            false => self.standing_tickets(device, &opened),
+    #[boxed]
+    async fn cut_on_quorum(&self, device: DeviceId) -> Result<()> {
+        let (pickups, _needed) = self.find_pickups(device, Pass::Quorum).await?;
+        let proof = cut_off::cut_on_quorum(&Cutter::new(self, device), &pickups).await?;
+        let exceptions =
+            proof.as_ref().map(|it| self.find_exceptions(device, it.untried())).transpose()?;
+        self.record_pass(&pickups, proof.zip(exceptions), |state, update, (proof, exceptions)| {
+            state.doubts.edit(update, |doubts| doubts.uncut.record_cut_off(&proof));
+            update.tx.put(super::exceptions::key(device), &exceptions);
+            state
+                .places
+                .edit(update, |places| _ = places.cut_on.insert(device, proof.homes().clone()));
+            state.edit_local(update, |local| local.cuts.record_cut_off(&proof));
+        })
+    }
+
+    #[boxed]
+    async fn clear_everywhere(&self, device: DeviceId) -> Result<()> {
+        let (pickups, _needed) = self.find_pickups(device, Pass::Everywhere).await?;
+        let proof = cut_off::clear_everywhere(&Cutter::new(self, device), &pickups).await?;
+        self.record_pass(&pickups, proof, |state, update, proof| {
+            state.doubts.edit(update, |doubts| doubts.uncut.record_clearing(&proof));
+            state.places.edit(update, |places| _ = places.cut_on.remove(&device));
+            let is_repeat = state.only_repeats_cut(device);
+            state.edit_local(update, |local| local.cuts.record_clearing(&proof, is_repeat));
+        })
+    }
+
+    /// Finds every pickup that a pass is to destroy, and keeps the removed stores in use that it needs.
+    async fn find_pickups(
+        &self,
+        device: DeviceId,
+        pass: Pass,
+    ) -> Result<(Pickups, Vec<Needed<'_>>)> {
+        let (announced, opened) = self.tickets(device)?;
+        let mut needed = self.need_stores_of_late_joiner(device, &opened);
+        let mut due = match pass {
+            Pass::Quorum => self.standing_tickets(device, &opened),
+            Pass::Everywhere => {
+                let shares = Vec::from_iter(opened.iter().flat_map(|ticket| {
+                    ticket.homes.iter().enumerate().map(|(at, home)| (*home, ticket.share_name(at)))
+                }));
+                needed.extend(self.need_vacated_that_serve(shares).await);
+                opened.clone()
+            }
         };
-        tickets.extend(self.tickets_behind_a_gap(device)?);
+        due.extend(self.tickets_behind_a_gap(device)?);
         let unannounced = self.unannounced_tickets(device)?;
-        tickets.extend(unannounced.iter().filter(|it| !opened.contains(it)).cloned());
+        due.extend(unannounced.iter().filter(|it| !opened.contains(it)).cloned());
         let is_short = |ticket: &Ticket| self.reach.existing(&ticket.homes) != ticket.homes;
-        if tickets.iter().any(is_short) && self.with(|state| state.ever_was(device, Role::Admin)) {
+        if due.iter().any(is_short) && self.with(|state| state.ever_was(device, Role::Admin)) {
             self.ask_destroyed_stores().await?;
         }
-        // A pickup whose store is out must not save the others.
-        let removals = tickets.iter().map(|ticket| self.remove_pickup(device, ticket, everywhere));
-        let removals = concurrently(REQUESTS_AT_ONCE, removals).await;
-        let removals = removals.into_iter().collect::<Result<Vec<_>>>()?;
-        let is_told = removals.iter().all(|removal| removal.has_notice);
-        let deleted = Vec::from_iter(removals.into_iter().flat_map(|removal| removal.deleted));
-        if everywhere {
-            tokio::try_join!(biased; self.withdraw_grants(device, &tickets), self.withdraw_letters(device))?;
-        }
-        let stale = deleted
-            .iter()
-            .filter_map(|(store, _)| self.reach.spec(*store))
-            .map(|spec| spec.staleness);
-        let staleness = stale.fold(self.staleness(), Duration::max);
-        let homes = BTreeSet::from_iter(deleted.iter().map(|(store, _)| *store));
-        let unseen = self.now()
-            + if self.keeps(Safeguard::StalenessWait) { staleness } else { Duration::ZERO };
-        self.clock().sleep_until(unseen).await;
+        Ok((Pickups { device, announced, opened, unannounced: unannounced.len(), due }, needed))
+    }
 
-        let look_for_announcements = async || -> Result<bool> {
-            // A track is left after its announcement shows, so it is looked for first.
-            let track = self.has_moved_on(device, if everywhere { &[] } else { &tickets }, count);
-            let leads = self.read_waymarks(device, &tickets, everywhere);
-            let ((), has_moved_on, leads) =
-                tokio::try_join!(biased; self.leases.look_afresh(), track, leads)?;
-            self.look_for_closings().await?;
-            // The announcement may survive only in a closing by an admin that is revoked too.
-            let logs = |state: &State| {
-                let admins = state.open_records().flat_map(|epoch| &epoch.admins).map(Identity::id);
-                state.logs_of(
-                    admins.filter(|id| state.standing.revoked.contains(id)).chain([device]),
-                )
-            };
-            self.scan(self.with(logs), Need::Quorum).await?;
-            self.read_closings().await?;
-            // A gap shows that a quorum has lost something. The other store may have an announcement.
-            let has_gap = |state: &State| state.chains.waiting.iter().any(|(id, ..)| *id == device);
-            if !everywhere && self.with(has_gap) {
-                self.reach.rare("a cut-off asked every store about a gap");
-                self.scan(self.with(logs), Need::All).await?;
-            }
-            Ok(self.note_waymarks(device, leads)? || has_moved_on)
-        };
-        // The first pass has waited out the leases.
-        let leases = tickets.iter().filter(|_| !everywhere).map(|it| self.reach.lease_of(it));
-        let leases = try_concurrently(REQUESTS_AT_ONCE, leases);
-        let gone = self.read_back(deleted.clone(), Traffic::Control);
-        let (announcements, gone, leases) =
-            tokio::join!(biased; look_for_announcements(), gone, leases);
-        let mut has_moved_on = announcements?;
-        // A repair's put may have landed after the deletion, and given the device one more lease.
-        let back = gone?;
-        let is_reopened = tickets.iter().any(|it| back.reopens(&self.reach, it, &deleted));
-        let unseen = if back.was_any { self.now() } else { unseen };
-        let lease = leases?.into_iter().max();
-        let lapses_at = unseen + lease.unwrap_or_default();
-        let lapsed = async {
-            if !everywhere {
-                self.ask_every_home_about(device, lapses_at).await?;
-            }
-            self.clock().sleep_until(lapses_at).await;
-            Ok(())
-        };
-        let former = opened.iter().filter(|_| !everywhere).flat_map(|it| it.homes.clone());
-        let former = former.filter(|it| tickets.iter().all(|of| !of.homes.contains(it))).collect();
-        let for_good = async {
-            let present = self.confirm_powers(homes.clone(), &[Power::Undelete], Traffic::Control);
-            tokio::try_join!(biased; present, self.confirm_former_homes(former))
-        };
-        // A place that may be the wrong one holds back the verdict, and none of the work.
-        let in_use = homes.iter().filter(|home| self.top().stratum.stores.contains(home));
-        let places = Vec::from_iter(in_use.map(|home| self.look_at_place(*home)));
-        let places = try_concurrently(REQUESTS_AT_ONCE, places);
-        let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
-        let ((), untried) = for_good?;
-        lapsed.and(places)?;
-        let exceptions = self.find_exceptions(device, &untried)?;
-        // No verdict waits for a repeat, so it would only hold up this admin's commands.
-        if everywhere && !self.with(|state| state.only_repeats_cut(device)) {
-            self.require_removed_homes(&homes).await?;
-        }
-        if !is_told {
-            // A device that moves its pickup needs a lease S after its announcement is saved. With no
-            // notice to stop it sooner, every announcement that it can act on shows only now.
-            self.reach.rare("a device was cut off with no notice");
-            has_moved_on |= look_for_announcements().await?;
-        }
-        if self.with(|state| state.roster.devices.get(&device).is_some_and(|it| it.pickups > count))
-        {
+    /// Records what a pass has proved, if anything.
+    fn record_pass<P>(
+        &self,
+        pickups: &Pickups,
+        proof: Option<P>,
+        record: impl FnOnce(&mut State, &mut Update, P),
+    ) -> Result<()> {
+        if self.with(|state| {
+            state
+                .roster
+                .devices
+                .get(&pickups.device)
+                .is_some_and(|it| it.pickups > pickups.announced)
+        }) {
             self.reach.rare("a device was moving its pickup while it was cut off");
         }
-        let has_found_more = self.unannounced_tickets(device)?.len() > unannounced.len();
         self.update(|state, update| {
             // The twin's side of this device's log may name a pickup that it has not read of.
             if state.local.cloned {
                 return Err(Error::Cloned);
             }
-            if has_found_more {
-                return Ok(());
+            if let Some(proof) = proof {
+                record(state, update, proof);
             }
-            if opened.len() < count || has_moved_on || is_reopened {
-                state.doubts.edit(update, |doubts| doubts.uncut.insert(device));
-            } else if !everywhere && state.doubts.uncut.contains(&device) {
-                state.doubts.edit(update, |doubts| doubts.uncut.remove(&device));
-            }
-            if !everywhere {
-                update.tx.put(super::exceptions::key(device), &exceptions);
-            }
-            state.places.edit(update, |places| match everywhere {
-                true => _ = places.cut_on.remove(&device),
-                false => _ = places.cut_on.insert(device, homes),
-            });
-            let is_repeat = state.only_repeats_cut(device);
-            state.edit_local(update, |local| {
-                let cut = local.cuts.entry(device).or_default();
-                *(if everywhere { &mut cut.everywhere } else { &mut cut.quorum }) = count;
-                cut.quorum = cut.quorum.max(if is_repeat { count } else { 0 });
-            });
             Ok(())
         })
     }
 
-    /// Puts the notice and deletes the shares. Stores that refuse the notice, as full ones do, get
-    /// it in the pass that reaches `everywhere`.
-    async fn remove_pickup(
-        &self,
-        device: DeviceId,
-        ticket: &Ticket,
-        everywhere: bool,
-    ) -> Result<Removal> {
-        let (mut homes, mut quorum) =
-            (self.reach.existing(&ticket.homes), write_quorum(ticket.homes.len()));
-        let shed = self.with(|state| state.shed_homes(device, ticket));
-        if !everywhere && shed.len() < quorum {
-            homes.retain(|home| !shed.contains(home));
-            quorum -= shed.len();
-        }
-        if homes.is_empty() {
-            return Ok(Removal { deleted: Vec::new(), has_notice: true });
-        }
-        let needed = if everywhere { homes.len() } else { quorum.min(homes.len()) };
-        let homes = match everywhere {
-            true => homes,
-            false => self.homes_to_count_on(device, ticket, homes, needed).await?,
-        };
-        let place = ticket.notice();
-        let (cover, notice) = (Cover::READ_LEASE, place.seal(&Notice, &mut self.rng()));
-        let notice = async {
-            match everywhere {
-                true => {
-                    let stores = (&ticket.homes[..], &homes[..]);
-                    self.reach.put_everywhere(&cover, stores, place.name, notice).await
-                }
-                false => self.reach.put_until(&cover, &homes, place.name, notice, needed).await,
-            }
-        };
-        let deletions = self.reach.erase_shares(ticket, &homes, needed);
-        let (notice, deleted) = tokio::join!(biased; notice, deletions);
-        match notice {
-            Err(error) if everywhere || error.is_fatal() || deleted.is_err() => Err(error),
-            notice => Ok(Removal { deleted: deleted?, has_notice: notice.is_ok() }),
-        }
-    }
-
     /// Deletes the grants that this admin issued to a device. Nobody else knows their names.
-    async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
+    pub(super) async fn withdraw_grants(&self, device: DeviceId, tickets: &[Ticket]) -> Result<()> {
         // No put begins once the device is cut off, but an earlier one could land after the deletion.
         while self.admin.is_granting(device) {
             self.clock().sleep(RETRY_PAUSE).await;

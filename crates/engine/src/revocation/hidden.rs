@@ -118,7 +118,7 @@ impl Space {
             self.update(|state, update| {
                 state.epochs.set_swept(&mut update.tx, epoch, true);
                 // A sweep may have begun on a store that has since been destroyed.
-                state.edit_local(update, |local| local.resurfaced.retain(|(id, _)| *id != epoch));
+                state.edit_local(update, |local| local.resurfaced.forget_void(epoch));
                 Ok(())
             })?;
         }

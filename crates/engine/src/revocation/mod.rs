@@ -4,6 +4,7 @@ mod along;
 mod another_look;
 mod batches;
 mod cut_off;
+mod cutter;
 mod drain;
 mod evidence;
 mod exceptions;

@@ -11,6 +11,7 @@ use cranny_format::{
     epoch::{EpochId, StoreSpec, StoreState},
     manifest::{JOB_PIECES, Job},
 };
+use cranny_revocation::ledger::Uncut;
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update, store_terms::Eased};
@@ -26,7 +27,7 @@ pub(crate) struct Doubts {
     /// The stores that this device's own user has declared destroyed.
     pub written_off: BTreeSet<StoreId>,
     /// The revoked devices with a ticket that does not open, and so a pickup that may remain.
-    pub uncut: BTreeSet<DeviceId>,
+    pub uncut: Uncut,
     /// For each former writer, the latest epoch in which its chain went on as a reader's.
     pub reads_since: BTreeMap<DeviceId, EpochId>,
     /// Whether this disk is a backup, and has yet to read its own log on every home store.

@@ -9,6 +9,7 @@ use cranny_format::{
     keys::{MemberKey, Secret},
     manifest::Vector,
 };
+use cranny_revocation::ledger::{Cuts, Resurfaced};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Cancellations;
@@ -29,7 +30,7 @@ pub struct Local {
     /// The revocations that this device's user asked for.
     pub(crate) intents: BTreeMap<DeviceId, Intent>,
     /// How far this device has taken each cut-off.
-    pub(crate) cuts: BTreeMap<DeviceId, Cut>,
+    pub(crate) cuts: Cuts,
     pub(crate) cancellations: Cancellations,
     /// Changes that wait for a rotation.
     pub(crate) store_changes: BTreeMap<StoreId, StoreSpec>,
@@ -41,7 +42,7 @@ pub struct Local {
     /// The documents whose links the user has asked to end, until that is in this device's chain.
     pub(crate) unshares: BTreeSet<DocId>,
     /// Emptied epochs whose objects came back on a store.
-    pub(crate) resurfaced: BTreeSet<(EpochId, StoreId)>,
+    pub(crate) resurfaced: Resurfaced,
     /// The revoked devices that could not have learned the present pickup's names.
     pub(crate) pickup_postdates: BTreeSet<DeviceId>,
     /// Wall times of the latest view and compaction, in seconds.
@@ -63,15 +64,6 @@ pub(crate) struct Intent {
 /// An enrolment this young may be a thief's, so the user is asked about it.
 pub(crate) const RECENT_SECONDS: u64 = 14 * 24 * 3600;
 
-/// The number of a device's pickups that are known to be destroyed.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Cut {
-    /// Gone from a quorum of home stores, with every lease on them run out.
-    pub quorum: usize,
-    /// Gone from every home store.
-    pub everywhere: usize,
-}
-
 impl Local {
     pub(crate) fn new(member_key: MemberKey, warden: Option<Secret>, wall: u64) -> Self {
         Self {
@@ -81,14 +73,14 @@ impl Local {
             floor: Vector::new(),
             cloned: false,
             intents: BTreeMap::new(),
-            cuts: BTreeMap::new(),
+            cuts: Cuts::default(),
             cancellations: Cancellations::default(),
             store_changes: BTreeMap::new(),
             role_changes: BTreeMap::new(),
             rotate_from: None,
             trim: false,
             unshares: BTreeSet::new(),
-            resurfaced: BTreeSet::new(),
+            resurfaced: Resurfaced::default(),
             pickup_postdates: BTreeSet::new(),
             viewed_at: wall,
             compacted_at: wall,

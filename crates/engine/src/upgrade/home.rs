@@ -15,6 +15,7 @@ use cranny_format::{
     manifest::Vector,
 };
 use cranny_protocol::proven::Proven;
+use cranny_revocation::ledger::{Cuts, Resurfaced};
 use serde::Deserialize;
 
 use super::Former;
@@ -24,7 +25,7 @@ use crate::{
     state::{
         authority::{Authority, Branch, Notes},
         epochs::Epochs,
-        local::{Cut, Intent, Local},
+        local::{Intent, Local},
         roster::Roster,
     },
     tables::{self, Table, Tx},
@@ -38,7 +39,7 @@ struct FormerLocal {
     floor: Vector,
     cloned: bool,
     intents: BTreeMap<DeviceId, Intent>,
-    cuts: BTreeMap<DeviceId, Cut>,
+    cuts: Cuts,
     cancellations: Cancellations,
     store_changes: BTreeMap<StoreId, StoreSpec>,
     role_changes: BTreeMap<DeviceId, Role>,
@@ -48,7 +49,7 @@ struct FormerLocal {
     last_rotation: (u32, BTreeSet<DeviceId>),
     _grants_incomplete: BTreeSet<u32>,
     _commits_sent: BTreeMap<EpochId, Stratum>,
-    resurfaced: BTreeSet<(EpochId, StoreId)>,
+    resurfaced: Resurfaced,
     pickup_postdates: BTreeSet<DeviceId>,
     viewed_at: u64,
     compacted_at: u64,
