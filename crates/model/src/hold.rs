@@ -4,6 +4,9 @@
 //! lost the closer's letters to a restored store, and the closer its, so only the hold and the last
 //! look stand between them. The stores appear as one. An event is the ticks since it happened.
 
+use std::time::Duration;
+
+use cranny_revocation::waits;
 use stateright::{Model, Property};
 
 use crate::count_down;
@@ -15,9 +18,13 @@ const LEASE: u8 = 4;
 /// What a hold leaves of it.
 const HELD_LEASE: u8 = 2;
 /// A timer here ends on a tick rather than just after it, so one fewer than the protocol's must do.
-const DRAIN: u8 = STALENESS + LEASE - 1;
+const DRAIN: u8 = waits::drain(ticks(STALENESS), ticks(LEASE)).as_secs() as u8 - 1;
 /// For how long a device obeys a hold, from when it first sees it.
 const HOLD: u8 = DRAIN + 1;
+
+const fn ticks(count: u8) -> Duration {
+    Duration::from_secs(count as u64)
+}
 
 const KEPT: &str = "the closer finds every saved write, or its report";
 const CLEAN: &str = "nothing is sent to a name that has been deleted";

@@ -7,11 +7,14 @@
 //! | module | step | proof |
 //! |---|---|---|
 //! | [`cut_off`] | destroying a device's pickups | [`cut_off::CutOff`], [`cut_off::Cleared`] |
+//! | [`drain`] | reading the old logs for the last time, after the [`waits`] | [`drain::Drained`] |
 //! | [`look`] | seeing that no store serves anything under the old keys | [`look::Empty`] |
 //!
 //! The [`ledger`] keeps what those proofs have established.
 
 pub mod cut_off;
+pub mod drain;
 pub mod ledger;
 pub mod look;
 mod tasks;
+pub mod waits;

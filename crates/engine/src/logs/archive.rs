@@ -15,6 +15,7 @@ use cranny_format::{
     epoch::EpochId,
     manifest::{Fact, Vector},
 };
+use cranny_revocation::drain::Drained;
 use futures::StreamExt;
 
 use super::Draft;
@@ -207,15 +208,21 @@ impl Space {
     }
 
     /// Archives every manifest that this device has applied, and publishes the closing of the
-    /// ancestors of `below`. The caller has drained them.
+    /// ancestors of `below`. They are closed already.
     #[boxed]
     pub(crate) async fn write_closing(&self, below: EpochId) -> Result<()> {
         self.write_closing_at(below, Duration::ZERO).await
     }
 
-    /// The same, but nothing except the pages is put before `soonest`.
+    /// The same for epochs that are still open.
     #[boxed]
-    pub(crate) async fn write_closing_at(&self, below: EpochId, soonest: Duration) -> Result<()> {
+    pub(crate) async fn close_drained(&self, drained: Drained) -> Result<()> {
+        self.write_closing_at(drained.below(), drained.not_before()).await
+    }
+
+    /// Nothing except the pages is put before `soonest`.
+    #[boxed]
+    async fn write_closing_at(&self, below: EpochId, soonest: Duration) -> Result<()> {
         // Settling reads closings, so it cannot be left to a put under the lock.
         self.settle_to_write().await?;
         Box::pin(self.read_logs_closed_by_hearsay()).await?;

@@ -2,22 +2,23 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use cranny_format::{
     DeviceId,
     chain::Rotation,
     epoch::{Epoch, EpochId},
     manifest::{Chore, Job},
 };
+use cranny_revocation::{
+    drain::{self, Closer, Outcome},
+    waits::{self, put_lease},
+};
 use futures::FutureExt;
 
 use crate::{
-    Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space, Traffic,
     reach::Need,
-    state::{
-        State,
-        jobs::Legacy,
-        lease_lengths::{put_lease, sure_part},
-    },
+    state::{State, jobs::Legacy},
     tasks::Next,
     trace,
     waits::Wait,
@@ -115,11 +116,14 @@ impl Space {
             return;
         }
         let (staleness, lease) = self.with(|it| (it.standing.staleness, it.standing.epoch_lease));
-        // Whoever closed the epochs had waited out S and the shortest lease for puts.
-        let after_closing = lease.saturating_sub(put_lease(Duration::ZERO));
+        let after_closing = waits::readers_after_closing(lease);
         let mut left = self.wait_left(after_closing, Wait::Job, job.below);
         if self.waits.has_begun(Wait::Drain, job.below) {
-            left = left.min(self.wait_left(staleness + lease, Wait::Drain, job.below));
+            left = left.min(self.wait_left(
+                waits::readers_after_commit(staleness, lease),
+                Wait::Drain,
+                job.below,
+            ));
         }
         self.clock().sleep(left.unwrap_or_default()).await;
     }
@@ -170,7 +174,7 @@ impl Space {
         let whole = self.with(State::drain_time);
         match self.lead_of_holds(epoch) {
             _ if !self.keeps(Safeguard::Drain) => Duration::ZERO,
-            Some(lead) => whole.saturating_sub(lead).max(self.staleness()),
+            Some(lead) => waits::held_drain(whole, lead, self.staleness()),
             None => whole,
         }
     }
@@ -181,7 +185,7 @@ impl Space {
         if self.keeps(Safeguard::Drain) && self.waited(Wait::Drain, epoch) < whole {
             self.reach.rare("holds let an epoch close early");
             let last =
-                (self.staleness() + sure_part(longest)).max(put_lease(self.announced_lease()));
+                waits::held_leases(self.staleness(), longest, put_lease(self.announced_lease()));
             let left = self.wait_left(last, Wait::Drain, epoch).unwrap_or_default();
             return self.now() + left;
         }
@@ -196,40 +200,14 @@ impl Space {
             state.check_can_cut(excluded.filter(|device| !state.is_gone(*device)))
         })?;
         let below = self.with(|state| state.epochs.ancestors(epoch));
-        let old_logs = |state: &State| -> BTreeSet<_> {
-            state.open_logs().into_iter().filter(|(id, _)| below.contains(id)).collect()
-        };
-        let (first, known) = (self.with(old_logs), self.with(|state| state.roster.devices.len()));
         trace::step(self.me, "last look");
-        let (slow, ..) = tokio::try_join!(
-            biased;
-            self.slow_drain_left(epoch, waited),
-            self.leases.look_afresh(),
-            self.look_for_closings(),
-            self.scan(first.clone(), Need::All),
-            self.look_for_rivals(epoch),
-            self.read_logs_closed_by_hearsay(),
-            self.hear_volunteers(epoch).map(Ok),
-            // If this fails, the archive makes its own reservation.
-            self.reserve_spare(epoch).map(|_| Ok(())),
-        )?;
-        if slow.is_some() {
-            return Ok(slow);
-        }
-        self.fill_gaps().await?;
-        // What was read may have told of more devices.
-        self.scan_all(|state| &old_logs(state) - &first, Need::All).await?;
-        if self.with(|state| state.roster.devices.len()) > known {
-            self.look_for_rivals(epoch).await?;
-        }
-        self.look_for_gaps_in(&below).await?;
-        self.empty_hidden_epochs().await?;
-        let soonest = self.end_of_held_leases(epoch);
-        // The looks may have shown a fork, or a device with a longer lease.
-        let is_undrained = self.with(State::undrained).iter().any(|other| other.id() == epoch);
-        if waited >= self.drain_time(epoch) && is_undrained {
-            trace::drained(self.me, epoch);
-            self.write_closing_at(epoch, soonest).await?;
+        match drain::last_look(&OlderEpochs { space: self.clone(), epoch, below }, waited).await? {
+            Outcome::Wait(left) => return Ok(Some(left)),
+            Outcome::Drained(drained) => {
+                trace::drained(self.me, epoch);
+                self.close_drained(drained).await?;
+            }
+            Outcome::Void => {}
         }
         Ok(None)
     }
@@ -299,5 +277,83 @@ impl Space {
             self.clock().timeout(left, self.reach.changed.wait_for(|now| *now != changes)).await;
         }
         self.complete_grants(false).await
+    }
+}
+
+/// The ancestors of an epoch, as the [last look](drain) sees them. Its trait has each contract.
+struct OlderEpochs {
+    space: Space,
+    epoch: EpochId,
+    below: BTreeSet<EpochId>,
+}
+
+impl OlderEpochs {
+    fn logs_in(&self, state: &State) -> BTreeSet<(EpochId, DeviceId)> {
+        state.open_logs().into_iter().filter(|(id, _)| self.below.contains(id)).collect()
+    }
+}
+
+#[async_trait]
+impl Closer for OlderEpochs {
+    type Logs = BTreeSet<(EpochId, DeviceId)>;
+    type Error = Error;
+
+    fn epoch(&self) -> EpochId {
+        self.epoch
+    }
+
+    fn may_close(&self) -> bool {
+        self.space.with(State::undrained).iter().any(|it| it.id() == self.epoch)
+    }
+
+    fn drain_time(&self) -> Duration {
+        self.space.drain_time(self.epoch)
+    }
+
+    fn end_of_held_leases(&self) -> Duration {
+        self.space.end_of_held_leases(self.epoch)
+    }
+
+    fn devices(&self) -> usize {
+        self.space.with(|state| state.roster.devices.len())
+    }
+
+    fn logs(&self) -> Self::Logs {
+        self.space.with(|state| self.logs_in(state))
+    }
+
+    async fn slow_lease_left(&self, waited: Duration) -> Result<Option<Duration>> {
+        self.space.slow_drain_left(self.epoch, waited).await
+    }
+
+    async fn read_chain(&self) -> Result<()> {
+        tokio::try_join!(biased; self.space.leases.look_afresh(), self.space.look_for_closings())
+            .map(drop)
+    }
+
+    async fn read(&self, logs: &Self::Logs) -> Result<()> {
+        self.space.scan(logs.clone(), Need::All).await
+    }
+
+    async fn read_others(&self, read: &Self::Logs) -> Result<()> {
+        self.space.fill_gaps().await?;
+        self.space.scan_all(|state| &self.logs_in(state) - read, Need::All).await.map(drop)
+    }
+
+    async fn look_for_rivals(&self) -> Result<()> {
+        self.space.look_for_rivals(self.epoch).await
+    }
+
+    async fn read_after_lost_admins(&self) -> Result<()> {
+        let Self { space, epoch, .. } = self;
+        // If this fails, the archive makes its own reservation.
+        let reserve = space.reserve_spare(*epoch).map(|_| Ok(()));
+        let volunteers = space.hear_volunteers(*epoch).map(Ok);
+        tokio::try_join!(biased; space.read_logs_closed_by_hearsay(), volunteers, reserve).map(drop)
+    }
+
+    async fn account_for_the_rest(&self) -> Result<()> {
+        self.space.look_for_gaps_in(&self.below).await?;
+        self.space.empty_hidden_epochs().await
     }
 }

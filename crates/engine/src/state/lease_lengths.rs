@@ -3,6 +3,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{DeviceId, Format, enrolment::Role, epoch::EpochId};
+use cranny_revocation::waits::{self, PUT_LEASE_MIN};
+pub(crate) use cranny_revocation::waits::{put_lease, sure_part};
 
 use super::{
     State,
@@ -14,19 +16,6 @@ use super::{
 
 /// With more, looks for grants weigh on the home stores, and a move outlasts a longer lease anyway.
 const CROWD_DEVICES: usize = 500;
-
-/// The shortest epoch lease for puts.
-const PUT_LEASE_MIN: Duration = Duration::from_secs(4);
-
-/// The epoch lease for puts of a device with this read lease.
-pub(crate) fn put_lease(read_lease: Duration) -> Duration {
-    PUT_LEASE_MIN.max(2 * read_lease)
-}
-
-/// The part of an epoch lease within which an acknowledgement needs no further look.
-pub(crate) fn sure_part(lease: Duration) -> Duration {
-    lease / 4
-}
 
 /// Renewing costs a request per admin, so the lease grows with the space. It depends only on
 /// counts that never fall: an admin that has read every log knows the longest lease in use.
@@ -82,14 +71,12 @@ impl State {
         self.standing.put_lease
     }
 
-    /// How long a device with this lease for puts holds a closing up. The commit shows within S. No
-    /// put is sent a lease later, and the last one that counts as saved has shown after S more (I4, I5).
+    /// How long a device with this lease for puts holds a closing up.
     pub fn drain_of(&self, lease: Duration) -> Duration {
         let Standing { staleness, epoch_lease, open, .. } = &self.standing;
-        // Programs of format 1 save for the whole of a reader's lease.
         if self.awaits_upgrade() || open.iter().any(|epoch| self.is_former_epoch(*epoch)) {
-            return 2 * *staleness + lease.max(*epoch_lease);
+            return waits::former_drain(*staleness, lease, *epoch_lease);
         }
-        *staleness + lease.max(*staleness + sure_part(lease))
+        waits::drain(*staleness, lease)
     }
 }
