@@ -57,6 +57,8 @@ pub struct Evidence {
     pub credential: Option<Credential>,
     /// The witnesses whose word is missing, less those that a person does without.
     pub absent: Vec<Witness>,
+    /// Whether the strangers include every admin that is left, so that none of them can vouch for the rest.
+    pub are_admins_strangers: bool,
     /// What only the user can judge, and has yet to look over.
     pub unchecked: Vec<Unchecked>,
     /// What the cut-off could not make sure of.
@@ -274,6 +276,8 @@ pub enum Blocker {
     Strangers,
     /// The user's word on the devices that only the lost one dates, when nothing else is left.
     Undated,
+    /// The same by the recovery kit, where those strangers are all the admins that are left.
+    StrangeAdmins,
     /// The user's word on these, when nothing else is left.
     Unchecked(Vec<Unchecked>),
     /// One more look at every name, since a put may have landed while `done` waited.
@@ -373,6 +377,7 @@ impl Evidence {
             (self.any(|it| it.vault == Exposure::Loans), Blocker::Lender),
             (self.any(|it| it.knows_a_link), Blocker::Links),
             (self.has_undecided, Blocker::Undecided),
+            (self.are_admins_strangers, Blocker::StrangeAdmins),
             (self.has_strangers, Blocker::Strangers),
             (self.any(|it| it.is_cut_owed) || is_unstated, Blocker::LastShares),
         ]))?;
@@ -484,8 +489,9 @@ impl fmt::Display for Blocker {
             Self::Vault => "a lender to move all that the vault holds; if `cranny status` asks for it, run `cranny lender on` with the recovery kit on an admin's device",
             Self::Links => "the links that the device could know to end",
             Self::Undecided => "you to say since when the device is lost, because it enrolled other devices recently",
-            Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost; if it let in every admin that is left, run `cranny recover` with the recovery kit and revoke it there",
+            Self::Strangers => "an admin to revoke the device too, because it let other people's devices in after it was lost",
             Self::Undated => "you to look over the devices that it let in, because this device came later and a thief can date one back; revoke any that you do not know, then run `cranny devices --checked`",
+            Self::StrangeAdmins => "the recovery kit, because the device let in every admin that is left after it was lost, so any may be a thief's; run `cranny recover` on another computer, and revoke it there",
             Self::AnotherLook => "this device to check once more that no old data is left, since `done` has waited for something else; `cranny sync` does that",
             Self::Unchecked(all) => {
                 let all = Vec::from_iter(all.iter().map(Unchecked::to_string)).join(". It also ");
@@ -565,6 +571,7 @@ mod tests {
             suspect: None,
             credential: None,
             absent: Vec::new(),
+            are_admins_strangers: false,
             unchecked: Vec::new(),
             exceptions: Vec::new(),
         };

@@ -180,6 +180,14 @@ impl State {
         met.strangers.iter().filter(is_open).map(|(id, _)| *id).collect()
     }
 
+    /// Whether `lost` has strangers, and every admin that is left may be one or descend from one.
+    pub(super) fn are_admins_strangers(&self, lost: DeviceId) -> bool {
+        self.standing.descendants.get(&lost).is_some_and(|met| {
+            self.acting_admins().all(|it| met.suspects.contains(&it))
+                && !self.strangers(lost).is_empty()
+        })
+    }
+
     /// What an admin says beside its request for these intents, so that it does not pass for the answer to an
     /// owner's later one.
     pub(super) fn weighing(&self, intents: &[(DeviceId, Intent)]) -> Vec<Fact> {

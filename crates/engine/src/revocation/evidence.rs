@@ -80,6 +80,7 @@ impl State {
             has_undated: false,
             credential: self.outstanding_credentials(devices).first().map(Into::into),
             absent: self.absent_witnesses(devices, wall),
+            are_admins_strangers: self.are_admins_strangers(lost),
             unchecked: Vec::new(),
             exceptions: Vec::new(),
         }

@@ -109,7 +109,7 @@ fn a_running_device_stops_warning_of_an_outage_that_has_ended() {
 
 /// That admin could be the thief's accomplice, so only it believes its own word.
 #[test]
-fn limit_an_owners_revocation_needs_the_kit_if_the_lost_admin_has_since_let_in_every_other() {
+fn an_owners_revocation_asks_for_the_kit_if_the_lost_admin_has_since_let_in_every_other() {
     play(setup(), async |cluster| {
         let lost = cluster.node(0);
         let phone = cluster.join_mine(&lost, Writer).await;
@@ -122,7 +122,7 @@ fn limit_an_owners_revocation_needs_the_kit_if_the_lost_admin_has_since_let_in_e
         revoke(&admin, &lost).await;
         cluster.world().sleep(secs(600)).await;
         let awaited = phone.space().revocation(lost.id()).unwrap().waiting_for;
-        assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::Strangers));
+        assert_eq!(awaited.map(|it| it.blocker), Some(Blocker::StrangeAdmins));
 
         let heir = cluster.recover();
         heir.opened().await.unwrap();
