@@ -10,7 +10,7 @@
 //! | [`drain`] | reading the old logs for the last time, after the [`waits`] | [`drain::Drained`] |
 //! | [`look`] | seeing that no store serves anything under the old keys | [`look::Empty`] |
 //!
-//! The [`ledger`] keeps what those proofs have established.
+//! The [`ledger`] keeps what those proofs have established. `docs/protocol/audit.md` is a guide to reading it all.
 
 pub mod cut_off;
 pub mod drain;
