@@ -11,4 +11,7 @@ A replay also exited 0 although users had waited 20 s in vain for old files, and
 | requests | the one limit that answers 429 | Separate limits for gets and writes that answer 503, as S3's do. |
 | whether a device could see a file that did not open | ask the device; read the record | The record, like every other verdict: the device's heads cover a manifest that wrote the path. Once any user has deleted or renamed that path, its failures are not counted. |
 
+A store holds a whole object back for its turn, and one whose client has given up keeps its place. So a client sees no progress meanwhile, and its repeats add to the queue. At 100 kB a second,
+a file of 300 kB did not open in 20 s, and one of 2.6 MB was never saved. The limit suits a store that many devices fill with small objects. It is no model of one slow line.
+
 None of these has been used to reproduce the collapse yet.
