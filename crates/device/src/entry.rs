@@ -228,6 +228,7 @@ impl Device {
         selection: Selection,
     ) -> Result<(Slot, Option<DeviceId>)> {
         let (folder, mut withdrawn) = (resolve(folder)?, None);
+        #[cfg(unix)]
         if self.home().has_directories() {
             cranny_folder::check_disk(&folder)?;
         }
@@ -239,6 +240,7 @@ impl Device {
             self.pass_requests_on(old.id, slot.id)?;
             self.give_up(&old).await?;
         }
+        #[cfg(unix)]
         if self.home().has_directories() {
             cranny_platform::files::create_private_dir_if_absent(&folder)
                 .map_err(Error::at(&folder))?;
@@ -287,6 +289,7 @@ impl Device {
             let home = self.home().dir();
             return refuse(format!("{folder:?} overlaps Cranny's own state in {home:?}"));
         }
+        #[cfg(unix)]
         if self.mounted_at(folder).is_some() {
             return refuse(format!("{folder:?} is in another space's mount"));
         }

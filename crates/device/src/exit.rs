@@ -10,6 +10,7 @@ use crate::{
     predecessors::trace_of, resolve,
 };
 
+#[cfg(unix)]
 impl Home {
     /// A space that is cut off never opens again, so nothing else would clear its folder's hidden files.
     pub(crate) fn discard_hidden_if_revoked(&self, id: SlotId) {
@@ -93,20 +94,27 @@ impl Device {
     #[boxed]
     pub(crate) async fn give_up(&self, slot: &Slot) -> Result<()> {
         self.close_slot(slot.id).await;
-        let directory = self.home().has_directory(slot).then(|| slot.folder());
-        let leftover = directory.and_then(|it| self.describe_unverified(it));
+        #[cfg(unix)]
+        let leftover = self
+            .home()
+            .has_directory(slot)
+            .then(|| self.describe_unverified(slot.folder()))
+            .flatten();
         self.home().update(|file| {
             file.lose_sight_of(slot.id);
             let slot = file.slots.remove(&slot.id).filter(|it| !it.is_joining());
             file.loose_ends.abandoned.extend(slot.and_then(|it| it.space()).map(trace_of));
+            #[cfg(unix)]
             leftover.into_iter().for_each(|it| file.note_leftover(it));
         })?;
         self.forget(slot.id).await
     }
 
     async fn clear_away(&self, id: SlotId) -> Result<()> {
+        #[cfg(unix)]
         let slot = self.slot(id);
         self.forget(id).await?;
+        #[cfg(unix)]
         if let Some(slot) = slot.ok().filter(|it| !it.is_joining() && self.home().has_directory(it))
         {
             // The folder may be gone, or away.
@@ -125,6 +133,7 @@ impl Device {
 
     /// Makes `folder` a space's folder from now on. Files that are there are adopted, and those that
     /// are missing are fetched, never taken for deleted. The former folder is remembered.
+    #[cfg(unix)]
     #[boxed]
     pub async fn reattach(&self, session: Session, folder: &Path) -> Result<Session> {
         let (id, folder) = (session.slot, resolve(folder)?);

@@ -9,9 +9,10 @@ use cranny_engine::{InviteId, Space};
 use cranny_folder::Folder;
 pub(crate) use cranny_format::card::trace_of;
 use cranny_format::{DeviceId, DeviceTag, Hash, encode, keys::Identity};
+#[cfg(unix)]
 use cranny_platform::clock::machine_id;
 
-use crate::{Device, Home, Result, Session, Slot, journey::is_marked_by, session::Note};
+use crate::{Device, Home, Result, Session, Slot, session::Note};
 
 /// Takes the place of every trace when the device is renamed, since it no longer knows those entries.
 pub(crate) const UNTRACEABLE: u16 = 0;
@@ -20,8 +21,10 @@ pub(crate) const UNTRACEABLE: u16 = 0;
 const DRAWN_BYTES: usize = 5;
 
 /// Keeps the marker that a folder has, before attaching replaces it.
+#[cfg(unix)]
 pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
-    let marker = Folder::owner_of(root).filter(|_| !is_marked_by(root, space.device()));
+    let marker =
+        Folder::owner_of(root).filter(|_| !crate::journey::is_marked_by(root, space.device()));
     let key = vec![Note::FormerMarker as u8];
     if marker.is_none() && space.db().get(&key)?.is_some() {
         return Ok(());
@@ -33,6 +36,12 @@ pub(crate) fn note_marker(space: &Space, root: &std::path::Path) -> Result<()> {
 /// The row that tells a new entry of the request that was withdrawn for it.
 pub(crate) fn row_of_withdrawn(entry: DeviceId) -> (Vec<u8>, Option<Vec<u8>>) {
     (vec![Note::Withdrawn as u8], Some(encode(&entry)))
+}
+
+/// A browser does not name its system.
+#[cfg(target_family = "wasm")]
+fn machine_id() -> Option<Vec<u8>> {
+    None
 }
 
 impl Home {

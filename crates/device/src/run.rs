@@ -115,11 +115,15 @@ impl Device {
     async fn run_session(&self, session: &Session, observe: &Observer) -> Error {
         let watch = if self.options().watch { Watch::Notify } else { Watch::Nudges };
         let (space, folder) = (session.space.clone(), session.folder.clone());
+        #[cfg(unix)]
+        let mount = session.mount.run();
+        #[cfg(target_family = "wasm")]
+        let mount = std::future::pending::<cranny_engine::Error>();
         tokio::select! {
             biased;
             error = self.spawn(async move { space.run().await }) => error.into(),
             error = self.spawn(async move { folder.run(watch).await }) => error.into(),
-            error = session.mount.run() => error.into(),
+            error = mount => error.into(),
             never = self.do_upkeep(session, observe) => never,
             never = self.keep_retiring_old_copies(session) => never,
         }
@@ -145,6 +149,7 @@ impl Device {
             let (tidied, (done, wait)) = (session.clone(), tokio::sync::oneshot::channel());
             runtime.offload(Box::new(move || drop(done.send(tidied.tidy()))));
             let _ = wait.await;
+            #[cfg(unix)]
             let _ = session.save_lost_files().await;
             let grounds = session.grounds_for_notices().ok();
             if grounds == examined {

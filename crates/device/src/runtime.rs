@@ -6,17 +6,13 @@ use cranny_engine::Runtime;
 use cranny_format::Hash;
 use cranny_platform::clock::{boot_id, time_awake, time_since_boot};
 use futures::future::BoxFuture;
-use rand::{CryptoRng, RngExt, rand_core::UnwrapErr, rngs::SysRng};
+use rand::RngExt;
 use tokio::runtime::Handle;
+
+use crate::random::system_rng;
 
 /// Tokio's timers stand still during suspend, so a long sleep looks at the real clock this often.
 const SLEEP_SLICE_MAX: Duration = Duration::from_secs(5);
-
-/// Asks the kernel at each draw. A generator in this process would repeat its keys and salts in every
-/// copy of a virtual machine that is resumed from one snapshot, while the kernel notices and reseeds.
-pub(crate) fn system_rng() -> impl CryptoRng {
-    UnwrapErr(SysRng)
-}
 
 /// Runs the engine on Tokio, with a clock that counts suspend.
 #[derive(Clone, Debug)]

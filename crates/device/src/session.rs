@@ -10,6 +10,7 @@ use std::{
 use cranny_engine::{Batch, Check, DeviceInfo, Space};
 use cranny_folder::{Folder, FolderStatus};
 use cranny_format::{DeviceTag, DocPath, decode, encode, enrolment::Role, epoch::StoreState};
+#[cfg(unix)]
 use cranny_mount::Mount;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -70,6 +71,7 @@ pub struct Session {
     /// Its folder.
     pub folder: Folder,
     /// Its mount.
+    #[cfg(unix)]
     pub mount: Mount,
     root: PathBuf,
     disk: Arc<SlotDisk>,
@@ -78,9 +80,19 @@ pub struct Session {
 impl Session {
     pub(crate) fn new(slot: Slot, space: Space, folder: Folder, disk: Arc<SlotDisk>) -> Self {
         let root = slot.folder().to_owned();
+        #[cfg(unix)]
         let places = disk.home().mount_places(slot.id);
+        #[cfg(unix)]
         let mount = Mount::new(folder.clone(), places, crate::mounts::open_spool);
-        Self { slot: slot.id, space, folder, mount, root, disk }
+        Self {
+            slot: slot.id,
+            space,
+            folder,
+            #[cfg(unix)]
+            mount,
+            root,
+            disk,
+        }
     }
 
     /// Where the folder is.
@@ -91,12 +103,14 @@ impl Session {
     /// The document that a local path stands for, or `None` for the folder itself.
     pub fn doc_path(&self, path: &Path) -> Result<Option<DocPath>> {
         let path = resolve(path)?;
-        let inner = path
-            .strip_prefix(&self.root)
-            .ok()
-            .or_else(|| path.strip_prefix(self.mount.dir()?).ok());
+        let inner = path.strip_prefix(&self.root).ok();
+        #[cfg(unix)]
+        let inner = inner.or_else(|| path.strip_prefix(self.mount.dir()?).ok());
         let inner = inner.ok_or_else(|| Error::NoSpace(path.clone()))?;
+        #[cfg(unix)]
         let text = cranny_platform::directory::as_text(inner.as_os_str());
+        #[cfg(target_family = "wasm")]
+        let text = inner.to_string_lossy();
         let doc = (!text.is_empty()).then(|| DocPath::new(&text)).transpose();
         doc.map_err(|error| Error::Invalid(format!("{path:?} is not synced: {error}")))
     }
@@ -161,6 +175,7 @@ impl Session {
     }
 
     /// One full pass both ways, and whatever else this device owes the space.
+    #[cfg(unix)]
     #[boxed]
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
@@ -242,6 +257,7 @@ impl Session {
     }
 
     /// Saves again the files whose content the stores have lost, if they are here.
+    #[cfg(unix)]
     #[boxed]
     pub(crate) async fn save_lost_files(&self) -> Result<()> {
         if !self.folder.has_directory() {
@@ -266,9 +282,11 @@ impl Session {
         self.note_errands()?;
         self.note_charges()?;
         self.note_predecessors()?;
+        #[cfg(unix)]
         if files.paused.is_none() && self.folder.has_directory() {
             self.folder.discard_outdated_downloads()?;
         }
+        #[cfg(unix)]
         cranny_platform::memory::release_freed();
         self.recount_held_garbage(RECOUNT_GAP_WHILE_RUNNING)
     }
@@ -284,6 +302,7 @@ impl Session {
 
     #[boxed]
     pub(crate) async fn close(&self) {
+        #[cfg(unix)]
         let _ = futures::join!(self.folder.discard_displaced(), self.mount.close());
         // A locked or revoked device cannot, and the next look at the roster does it again.
         let _ = self.note_roster(&self.space.devices());
@@ -293,7 +312,9 @@ impl Session {
         let _ = self.shed_equal_logins();
         self.space.close().await;
         self.disk.close();
+        #[cfg(unix)]
         let _ = self.folder.discard_displaced().await;
+        #[cfg(unix)]
         self.home().discard_hidden_if_revoked(self.slot);
     }
 

@@ -6,6 +6,9 @@ use cranny_engine::{FileInfo, VersionRef};
 use cranny_format::DocPath;
 use serde::{Deserialize, Serialize};
 
+/// What the status says of a folder that its user has paused.
+pub const PAUSED: &str = "you have paused it; run `cranny resume`";
+
 /// How a running folder learns of local changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Watch {
@@ -171,14 +174,6 @@ pub enum WaitReason {
         "it was deleted for everyone shortly before a restore showed, which may have done that"
     )]
     DeletedBeforeRestore,
-}
-
-impl WaitReason {
-    /// Whether what waits is a change that only this device has.
-    pub fn is_unsaved(self) -> bool {
-        self == Self::DatabaseOpen
-            || self.held_change().is_some() && self != Self::DeletedBeforeRestore
-    }
 }
 
 /// A path that does not sync.

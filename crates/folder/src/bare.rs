@@ -54,3 +54,27 @@ impl Bare {
         FolderStatus { queued: chain.written - chain.saved, ..FolderStatus::default() }
     }
 }
+
+/// On Linux, the working state of a folder that follows nothing gives the same answers.
+#[cfg(target_family = "wasm")]
+impl Bare {
+    /// What it follows: nothing.
+    pub fn selection(&self) -> crate::Selection {
+        crate::Selection::names_only()
+    }
+
+    /// Whether it has a copy of a file: never.
+    pub fn holds(&self, _: &cranny_format::DocPath) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// It has no transfers, and is not being searched.
+    pub fn progress(&self) -> (crate::Progress, bool) {
+        Default::default()
+    }
+
+    /// Nothing happens in it.
+    pub fn subscribe(&self) -> tokio::sync::mpsc::UnboundedReceiver<crate::Event> {
+        tokio::sync::mpsc::unbounded_channel().1
+    }
+}

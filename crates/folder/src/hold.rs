@@ -53,6 +53,12 @@ pub struct Answered {
 }
 
 impl WaitReason {
+    /// Whether what waits is a change that only this device has.
+    pub fn is_unsaved(self) -> bool {
+        self == Self::DatabaseOpen
+            || self.held_change().is_some() && self != Self::DeletedBeforeRestore
+    }
+
     /// The change that waits for an [`Answer`], if one does.
     pub fn held_change(self) -> Option<HeldChange> {
         match self {

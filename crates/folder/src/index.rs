@@ -28,7 +28,7 @@ const RECORDS: u8 = 0x80;
 const SELECTION: u8 = 0x81;
 const INTENTS: u8 = 0x82;
 const REVIVED: u8 = 0x83;
-pub const HORIZONS: u8 = 0x84;
+// 0x84 is in `past/horizon.rs`.
 const FAILURES: u8 = 0x85;
 const ADOPTING: u8 = 0x86;
 const FOLLOWED_AT: u8 = 0x87;

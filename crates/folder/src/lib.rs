@@ -10,98 +10,110 @@
 //!
 //! Local changes are always saved first and never compared with remote ones. The space keeps both
 //! sides of a conflict, and the folder then mirrors what it shows.
+//!
+//! WebAssembly has no directories. There a [`Folder`] is the one that has none, and the rest is left out.
+#![cfg_attr(target_family = "wasm", allow(dead_code, unused_imports))]
 
 #[macro_use]
 extern crate cranny_boxed;
 
-mod adoption;
-mod age;
 mod api;
-mod backup;
 mod bare;
-mod brake;
-mod bursts;
-mod carry;
-mod cautions;
-mod choose;
-mod clashes;
-mod content;
-mod contests;
-mod copied;
-mod database;
-mod disk;
-mod disputes;
-mod doubles;
 mod error;
-mod examine;
-mod filling;
-mod folder;
-mod halves;
-mod hindsight;
-mod hold;
-mod holdings;
-mod identity;
-mod ignores;
-mod index;
-mod intent;
-mod job;
-mod knots;
-mod limits;
-mod lookup;
-mod merge;
-mod old_copies;
-mod overruling;
-mod overwrites;
 mod past;
-mod placing;
-mod plan;
-pub mod policy;
-mod prose;
-mod pull;
-mod push;
-mod queue;
-mod remnant;
-mod replaced;
-mod rereading;
-mod resolve;
-mod respelling;
-mod review;
-mod round;
-mod rules;
-mod schedule;
 mod selection;
-mod shuffles;
-mod sides;
-mod state;
-mod status;
-mod stored;
-mod succession;
-mod survey;
-mod tally;
-#[cfg(test)]
-mod tests;
-mod transfers;
-mod travel;
-mod turns;
-mod vanished;
-mod watch;
 mod workers;
 
+// What needs a directory.
+cfg_if::cfg_if! {
+    if #[cfg(unix)] {
+        mod adoption;
+        mod age;
+        mod backup;
+        mod brake;
+        mod bursts;
+        mod carry;
+        mod cautions;
+        mod choose;
+        mod clashes;
+        mod content;
+        mod contests;
+        mod copied;
+        mod database;
+        mod disk;
+        mod disputes;
+        mod doubles;
+        mod examine;
+        mod filling;
+        mod folder;
+        mod halves;
+        mod hindsight;
+        mod hold;
+        mod holdings;
+        mod identity;
+        mod ignores;
+        mod index;
+        mod intent;
+        mod job;
+        mod knots;
+        mod limits;
+        mod lookup;
+        mod merge;
+        mod old_copies;
+        mod overruling;
+        mod overwrites;
+        mod placing;
+        mod plan;
+        pub mod policy;
+        mod prose;
+        mod pull;
+        mod push;
+        mod queue;
+        mod remnant;
+        mod replaced;
+        mod rereading;
+        mod resolve;
+        mod respelling;
+        mod review;
+        mod round;
+        mod rules;
+        mod schedule;
+        mod shuffles;
+        mod sides;
+        mod state;
+        mod status;
+        mod stored;
+        mod succession;
+        mod survey;
+        mod tally;
+        #[cfg(test)]
+        mod tests;
+        mod transfers;
+        mod travel;
+        mod turns;
+        mod vanished;
+        mod watch;
+
+        pub use choose::LocalCopy;
+        pub use disk::check_disk;
+        pub use filling::Filling;
+        pub use folder::Folder;
+        pub use hold::{Answer, Answered, HeldChange, Hold, Question};
+        pub use ignores::{IGNORE_FILE, holds_rules};
+        pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, REWRITE_GAP_MAX};
+        pub use merge::has_survived;
+        pub use past::{Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered};
+        pub use policy::vetting;
+        pub use shuffles::is_backup;
+        pub use succession::{is_object, is_of_git_operation, repository};
+        pub use tally::count_unsaved;
+        pub use travel::{Cleared, clear_unchecked, flush_removals, remove_contents};
+    }
+}
+
 pub use api::*;
-pub use choose::LocalCopy;
-pub use disk::check_disk;
+#[cfg(target_family = "wasm")]
+pub use bare::Bare as Folder;
 pub use error::{Error, Result};
-pub use filling::Filling;
-pub use folder::Folder;
-pub use hold::{Answer, Answered, HeldChange, Hold, Question};
-pub use ignores::{IGNORE_FILE, holds_rules};
-pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, REWRITE_GAP_MAX};
-pub use merge::has_survived;
-pub use past::{Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered, history_at};
-pub use policy::vetting;
+pub use past::history_at;
 pub use selection::Selection;
-pub use shuffles::is_backup;
-pub use succession::{is_object, is_of_git_operation, repository};
-pub use tally::count_unsaved;
-pub use transfers::PAUSED;
-pub use travel::{Cleared, clear_unchecked, flush_removals, remove_contents};

@@ -12,7 +12,7 @@ use cranny_format::DocPath;
 use parking_lot::Mutex;
 
 use crate::{
-    Error, Event, Item, Result, SkipReason,
+    Error, Event, Item, PAUSED, Result, SkipReason,
     adoption::Adoption,
     backup, copied,
     disk::{Local, Tree},
@@ -27,7 +27,7 @@ use crate::{
     state::State,
     survey::{Differences, Survey},
     tally,
-    transfers::{Fate, PAUSED},
+    transfers::Fate,
     workers::map_all,
 };
 

@@ -24,13 +24,23 @@ const QUIET = [
   "--no-proxy-server",
 ];
 
+const settings = () => ({
+  executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
+  args: QUIET,
+});
+
+/**
+ * A browser that keeps its storage in a folder.
+ * @type {(profile: string) => Promise<import("playwright-core").BrowserContext>}
+ */
+export const launchWithProfile = (profile) => chromium.launchPersistentContext(profile, settings());
+
 /**
  * A tab whose inspections fail once it has thrown, broken its policy or asked any origin but its own and these stores.
  * @type {(scope: import("./programs.js").Scope, url: string, ...stores: string[]) => Promise<Tab>}
  */
 export const open = async (scope, url, ...stores) => {
-  const executablePath = execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim();
-  const browser = await chromium.launch({ executablePath, args: QUIET });
+  const browser = await chromium.launch(settings());
   scope.after(() => browser.close());
   const tab = new Tab(await browser.newPage({ viewport: { width: 1200, height: 780 }, locale: "en-GB" }), [
     new URL(url).origin,

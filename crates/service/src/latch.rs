@@ -8,20 +8,18 @@ use std::{
     convert::Infallible,
     fs, io,
     path::{Path, PathBuf},
-    sync::Arc,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use anyhow::Result;
 use cranny_api::events::Event;
-use cranny_device::{Device, Error};
-use cranny_platform::{files, sleep::Watch};
+use cranny_platform::{files, secrets, sleep::Watch};
 
-use crate::{context::Context, handover};
-
-/// The computer may be about to sleep, and waits five seconds at most. So neither a store that hangs
-/// nor a reader of the log may hold a lock up for longer than this.
-const PATIENCE: Duration = Duration::from_millis(1500);
+use crate::{
+    context::Context,
+    handover,
+    purge::{PATIENCE, Purge},
+};
 
 /// Why the daemon is locked.
 #[derive(Clone, Copy)]
@@ -77,6 +75,22 @@ pub fn has_daemon(cx: &Context) -> bool {
     cx.shared().settings.is_daemon || cx.is_running()
 }
 
+/// Locks a daemon that has just begun, if it is to stay locked, and says whether it is.
+pub async fn obey(cx: &Context) -> bool {
+    if !Latch::any_is_set(cx.device().home().dir()) {
+        return false;
+    }
+    cx.device().lock().await;
+    // The lock has taken the passphrase from one process, and a service hands it to each new one.
+    if let Some(purge) = &cx.shared().settings.purge
+        && std::env::vars_os().any(|(name, _)| name.to_str().is_some_and(secrets::is_secret))
+    {
+        purge();
+        return std::future::pending().await;
+    }
+    true
+}
+
 /// Drops the keys, and calls `tell`. If this process held keys, it is then [purged](crate::Settings::purge)
 /// and this does not return.
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
@@ -99,14 +113,8 @@ pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()>
     purge.once_all_is_said(cx).await
 }
 
-/// Rids the daemon of all that it remembers of a space that has gone from the device.
-///
-/// It starts afresh for that, once no other space is mounted.
-pub async fn forget_departed_space(cx: &Context) {
-    // Whoever follows the events must hear of it first.
-    tokio::time::sleep(PATIENCE).await;
-    cx.shared().events.forget();
-    let Some(purge) = Purge::of(cx).filter(|_| cx.shared().settings.is_daemon) else { return };
+/// Waits until the daemon can start afresh, and has the next one go on with its work.
+pub async fn prepare_fresh_start(cx: &Context) {
     let device = cx.device();
     let keep_working = || -> Result<()> {
         let has_spaces = device.slots()?.iter().any(|it| it.anchor().is_some());
@@ -121,50 +129,11 @@ pub async fn forget_departed_space(cx: &Context) {
     while !cx.shared().take_no_more_commands(is_ready).await {
         tokio::time::sleep(PATIENCE).await;
     }
-    purge.arm().once_all_is_said(cx).await
 }
 
 /// A mount, which a fresh start would take from its users for as long as the stores are out of reach.
 pub fn busy_mount(cx: &Context) -> Result<Option<PathBuf>> {
     Ok(cx.device().slots()?.iter().find_map(|it| cx.device().open_session(it.id)?.mount.dir()))
-}
-
-/// The way to rid the computer of this process's memory.
-#[derive(Clone)]
-struct Purge(Device, Arc<dyn Fn() + Send + Sync>);
-
-/// Closes the spaces and purges when it is dropped, as it also is if its command's client goes away.
-struct ArmedPurge(Purge);
-
-impl Purge {
-    fn of(cx: &Context) -> Option<Self> {
-        let begin = cx.shared().settings.purge.clone().filter(|_| cx.shared().has_held_secrets());
-        Some(Self(cx.device().clone(), begin?))
-    }
-
-    fn arm(self) -> ArmedPurge {
-        ArmedPurge(self)
-    }
-}
-
-impl ArmedPurge {
-    async fn once_all_is_said<T>(self, cx: &Context) -> T {
-        let _ = tokio::time::timeout(PATIENCE, cx.let_output_drain()).await;
-        drop(self);
-        std::future::pending().await
-    }
-}
-
-impl Drop for ArmedPurge {
-    fn drop(&mut self) {
-        let Purge(device, begin) = self.0.clone();
-        tokio::spawn(async move {
-            if !matches!(device.profile(), Err(Error::Locked)) {
-                let _ = tokio::time::timeout(PATIENCE, device.lock()).await;
-            }
-            begin();
-        });
-    }
 }
 
 /// Locks before every sleep, and unlocks afterwards unless that takes a passphrase. It never ends.

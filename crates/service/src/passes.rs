@@ -17,6 +17,7 @@ use crate::{
 };
 
 /// One pass over a space, with progress.
+#[cfg(unix)]
 pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failure> {
     let attempt = || async {
         cx.device().hand_over_requests(session).await?;
@@ -114,12 +115,14 @@ fn waiting(files: usize) -> Failure {
 }
 
 /// Fails unless a pass has left nothing to save or to fetch.
+#[cfg(unix)]
 pub fn check_in_step(session: &Session, files: &FolderStatus) -> Result<(), Failure> {
     check_saved(&session.mount.add_to(files.clone()))?;
     check_placed(session, files, |_| true)
 }
 
 /// Fails if work is left that another pass, or the user's answer, could finish.
+#[cfg(unix)]
 pub fn check_saved(files: &FolderStatus) -> Result<(), Failure> {
     let held = |number: u64, what| {
         Failure::unfinished(format!("{} held", count(number, what)))

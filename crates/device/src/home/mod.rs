@@ -8,6 +8,7 @@
 //! | `no-directories` | nothing: if it is there, the device's spaces get no directories |
 
 mod files;
+#[cfg(unix)]
 mod on_disk;
 
 use std::path::{Path, PathBuf};
@@ -20,7 +21,7 @@ pub use self::files::{Care, HomeFiles};
 use crate::{
     Database, DeviceFile, Error, Result, Slot, SlotId,
     device_file::{PassphraseKey, Stored},
-    runtime::system_rng,
+    random::system_rng,
 };
 
 /// The directory of the spaces' databases, inside the home.
@@ -52,11 +53,12 @@ enum Contents {
 impl Home {
     /// Takes hold of a home directory, creating it if need be. It starts locked if its device file
     /// has a passphrase.
+    #[cfg(unix)]
     pub fn open(dir: &Path) -> Result<Self> {
         Self::open_in(Box::new(on_disk::OnDisk::open(dir)?))
     }
 
-    /// [`Self::open`], for files that are kept in any way.
+    /// Opens a home whose files are kept in any way. It starts locked if its device file has a passphrase.
     pub fn open_in(files: Box<dyn HomeFiles>) -> Result<Self> {
         let contents = match Stored::read(&*files).and_then(|stored| stored.open(None)) {
             Ok((file, key)) => Contents::Open(file.into(), key),
@@ -235,6 +237,7 @@ impl Home {
         let path = database_path(self.dir(), slot);
         Database::remove(self.files(), &path).map_err(Error::at(&path))?;
         // No key on this device opens what cannot be removed.
+        #[cfg(unix)]
         let _ = self.mount_places(slot).clear();
         crate::Charge::ALL.iter().for_each(|it| _ = self.files.remove(&it.note(self, slot)));
         Ok(())

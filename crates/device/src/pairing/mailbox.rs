@@ -7,7 +7,7 @@ use cranny_engine::{Error, Result, Runtime, Store, StoreError, Traffic};
 use cranny_format::{envelope::Place, epoch::StoreSpec, pickup::write_quorum};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 
-use crate::{Device, SlotId, runtime::system_rng};
+use crate::{Device, SlotId, random::system_rng};
 use serde::{Serialize, de::DeserializeOwned};
 
 /// Room for invites to a thousand spaces.

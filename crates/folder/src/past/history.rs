@@ -9,7 +9,7 @@ use cranny_engine::{Revision, Space, VersionRef};
 use cranny_format::{DocId, DocPath};
 
 use super::lineage::{each_history, is_withdrawal, lineage, made_at};
-use crate::{Error, Result};
+use crate::{Error, Folder, Result, workers::offload};
 
 /// The documents that ever had a path.
 pub(super) struct Holders<'a> {
@@ -20,7 +20,19 @@ pub(super) struct Holders<'a> {
     origins: BTreeMap<DocId, VersionRef>,
 }
 
-/// What [`crate::Folder::history`] lists.
+impl Folder {
+    /// The kept versions of the document at a path, newest first, through its renames.
+    ///
+    /// If nothing is there, or with `every_document`, they are those of all documents that ever had
+    /// the path. It reads the whole catalogue.
+    #[boxed]
+    pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
+        let (space, path) = (self.space().clone(), path.clone());
+        offload(&*self.space().runtime(), move || history_at(&space, &path, every_document)).await
+    }
+}
+
+/// What [`Folder::history`] lists.
 pub fn history_at(space: &Space, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
     Holders::of(space, path)?.list(every_document)
 }

@@ -6,13 +6,16 @@
 use cranny_engine::{Batch, Space, Stage};
 use cranny_format::{DeviceId, decode, encode, manifest::Vector};
 
-use crate::{Folder, Result, index::HORIZONS};
+use crate::{Folder, Result};
+
+/// The first byte of these rows, which lie among the index's.
+const HORIZONS: u8 = 0x84;
 
 impl Folder {
     /// Notes how far the logs reach now, for each device whose revocation is newly done.
     /// The sooner after `done`, the less [`Self::exposure`] overstates.
     pub fn note_finished_revocations(&self) -> Result<()> {
-        let space = &self.0.space;
+        let space = self.space();
         let mut batch = Batch::new();
         for device in space.revoked_ids().into_iter().filter(|_| space.is_caught_up()) {
             let is_done = || space.revocation(device).is_some_and(|it| it.stage == Stage::Done);

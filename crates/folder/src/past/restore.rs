@@ -5,23 +5,13 @@ use cranny_format::DocPath;
 
 use super::{
     Rewind,
-    history::{Holders, history_at},
+    history::Holders,
     outset::Outset,
     rewrite::{Restored, Rewrite},
 };
 use crate::{Error, Folder, Result, WaitReason, plan::Wish, workers::offload};
 
 impl Folder {
-    /// The kept versions of the document at a path, newest first, through its renames.
-    ///
-    /// If nothing is there, or with `every_document`, they are those of all documents that ever had
-    /// the path. It reads the whole catalogue.
-    #[boxed]
-    pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
-        let (space, path) = (self.0.space.clone(), path.clone());
-        offload(&*self.0.runtime, move || history_at(&space, &path, every_document)).await
-    }
-
     /// Makes an earlier version the present one at a path, and fetches it unless it is ignored.
     ///
     /// `version` is the start of the version's id. With `None`, a deleted file comes back as it

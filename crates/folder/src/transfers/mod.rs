@@ -31,9 +31,6 @@ pub const LIGHT_JOBS_MAX: usize = 8;
 /// How many heavy jobs may run before one that is not much smaller waits.
 const HEAVY_JOBS_MAX: usize = 4;
 
-/// What the status says of a folder that its user has paused.
-pub const PAUSED: &str = "you have paused it; run `cranny resume`";
-
 /// All that the scheduler knows.
 #[derive(Default)]
 pub struct Transfers {

@@ -16,6 +16,7 @@ use std::{
 use anyhow::Result;
 use cranny_api::{Answer, Caller, Cure, Manner, Message, Reply, Request, Secret};
 use cranny_device::{Device, Error};
+#[cfg(unix)]
 use cranny_platform::{memory::Swap, secrets};
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
 use tokio::{
@@ -26,7 +27,7 @@ use zeroize::Zeroizing;
 
 use self::dialogue::Answers;
 pub use self::waiting::timed_out;
-use crate::{failure::Failure, host::Shared, latch::Latch, workflows};
+use crate::{failure::Failure, host::Shared, workflows};
 
 /// Past its timeout, a command has this long to say where it got to.
 const LAST_WORDS: Duration = Duration::from_secs(1);
@@ -59,6 +60,7 @@ impl Context {
 
     /// Carries out a request, first asking for the passphrase if it needs one.
     pub async fn run(self, request: Request) -> Result<(), Failure> {
+        #[cfg(unix)]
         if self.shared.settings.is_daemon && self.caller.env.keys().any(|it| secrets::is_secret(it))
         {
             self.shared.note_secrets();
@@ -93,6 +95,7 @@ impl Context {
     }
 
     /// Whether this process's keys may be swapped out.
+    #[cfg(unix)]
     pub fn may_swap(&self) -> bool {
         self.shared.settings.swap == Swap::Possible
     }
@@ -126,7 +129,11 @@ impl Context {
     /// Refuses to reach a new store by another way than the user's proxy, which could expose them.
     pub fn check_proxy(&self) -> Result<(), Failure> {
         let wanted = &self.caller.proxies;
-        if wanted.is_empty() || *wanted == cranny_store::proxy_settings() {
+        #[cfg(unix)]
+        if *wanted == cranny_store::proxy_settings() {
+            return Ok(());
+        }
+        if wanted.is_empty() {
             return Ok(());
         }
         Err(Failure::error("Cranny is already running here, and not through your proxy")
@@ -173,6 +180,8 @@ impl Context {
             }
             _ => error.into(),
         })?;
-        Ok(Latch::clear_all(home.dir())?)
+        #[cfg(unix)]
+        crate::latch::Latch::clear_all(home.dir())?;
+        Ok(())
     }
 }

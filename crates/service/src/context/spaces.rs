@@ -60,6 +60,7 @@ impl Context {
     }
 
     /// Asks before files that are not in `space` yet become everyone's there.
+    #[cfg(unix)]
     pub async fn confirm_adoption(&self, folder: &Path, space: SpaceId) -> Result<()> {
         let has_files = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         let is_shared = self.device().slot_of(folder).is_ok_and(|slot| {
@@ -158,6 +159,7 @@ impl Context {
     pub async fn locate(&self, typed: &Path) -> Result<(Session, Option<DocPath>)> {
         let (session, path) = self.locate_unsaved(typed).await?;
         // Whoever names a file in a mount means what it shows there, and not an earlier version.
+        #[cfg(unix)]
         if self.is_in_mount(&session, typed)? {
             self.save_mounted(&session, typed, &path).await?;
         }
@@ -166,6 +168,7 @@ impl Context {
 
     /// Saves the mount's changes at or below a path, or fails. A command that publishes or replaces what
     /// is there needs that, even if the path was typed as the folder has it.
+    #[cfg(unix)]
     pub async fn save_mounted(
         &self,
         session: &Session,
@@ -201,6 +204,7 @@ impl Context {
     }
 
     /// [`Self::locate_file`] with [`Self::save_mounted`].
+    #[cfg(unix)]
     pub async fn locate_saved_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
         let (session, path) = self.locate_unsaved_file(typed).await?;
         // A database's latest changes are in its log.

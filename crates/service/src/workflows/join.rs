@@ -20,10 +20,12 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     let (device, folder) = (cx.device(), cx.path(&args.folder));
     cx.check_proxy()?;
     super::store::check_folder_for(&folder, &invite.homes, cx)?;
+    #[cfg(unix)]
     cx.confirm_adoption(&folder, invite.space).await?;
     let earlier = device.slot_of(&folder).ok().map(|slot| slot.id);
     let requested = cx.retry(|| device.request_entry(invite.clone(), &folder, selection.clone()));
-    let slot = super::travel::replacing_entry(&folder, requested, cx).await.map_err(if_outdated)?;
+    let slot =
+        super::errands::replacing_entry(&folder, requested, cx).await.map_err(if_outdated)?;
     if let Some(chosen) = chosen.as_ref().filter(|_| earlier == Some(slot.id)) {
         cx.retry(|| device.choose_before_entry(slot.id, chosen.clone())).await?;
     }

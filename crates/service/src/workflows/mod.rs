@@ -1,50 +1,57 @@
 //! One file for each request.
 
-mod attach;
 mod bare;
 mod browse;
 mod card;
-mod check;
-mod compact;
-mod create;
-mod deletions;
-mod desktop;
 mod devices;
+mod errands;
 mod events;
-mod evict;
-mod exposure;
-mod follow;
-mod forget;
-mod get;
 mod history;
 mod init;
-mod invite;
 mod join;
-mod lender;
-mod limit;
-mod lock;
 mod ls;
-mod mount;
-pub mod open;
-mod page;
-mod pair;
-mod passphrase;
-mod pause;
-mod recover;
-mod restore;
-mod revoke;
-mod role;
 mod run;
-mod share;
 mod signpost;
-mod status;
 mod store;
-mod sync;
-mod travel;
-mod undo;
-mod unshare;
-mod upgrade;
-mod web;
+
+// What only a device with directories serves.
+cfg_if::cfg_if! {
+    if #[cfg(unix)] {
+        mod attach;
+        mod check;
+        mod compact;
+        mod create;
+        mod deletions;
+        mod desktop;
+        mod evict;
+        mod exposure;
+        mod follow;
+        mod forget;
+        mod get;
+        mod invite;
+        mod lender;
+        mod limit;
+        mod lock;
+        mod mount;
+        pub mod open;
+        mod page;
+        mod pair;
+        mod passphrase;
+        mod pause;
+        mod recover;
+        mod restore;
+        mod revoke;
+        mod role;
+        mod share;
+        mod status;
+        mod sync;
+        mod travel;
+        mod undo;
+        mod unshare;
+        mod upgrade;
+        mod web;
+    }
+}
 
 use anyhow::Result;
 use cranny_api::Request;
@@ -52,6 +59,10 @@ use futures::{FutureExt, future::BoxFuture};
 
 use crate::context::Context;
 
+#[cfg(target_family = "wasm")]
+pub use self::bare::serve as run;
+
+#[cfg(unix)]
 pub fn run(request: Request, cx: &Context) -> BoxFuture<'_, Result<()>> {
     if !cx.device().home().has_directories() {
         return bare::serve(request, cx);

@@ -243,7 +243,7 @@ async fn enter(
         let attempt =
             || cx.device().recover_only(kit.clone(), folder, selection.clone(), &recovery);
         let entered = obstacle.retry(kit, &recovery.destroyed, attempt, cx);
-        let entered = super::travel::replacing_entry(folder, entered, cx);
+        let entered = super::errands::replacing_entry(folder, entered, cx);
         let failure = match cx.showing(|| Progress::Recovering, entered).await {
             Ok(session) => return Ok(session),
             Err(failure) => if_outdated(failure),

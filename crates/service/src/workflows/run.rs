@@ -6,7 +6,6 @@ use cranny_api::{
     events::{Event, FileEvent, SpaceEvent, Stop},
 };
 use cranny_device::{Error, Session, SlotId};
-use cranny_platform::secrets;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -14,7 +13,7 @@ use crate::{
     context::{Context, timed_out},
     describe,
     failure::Failure,
-    latch::{self, Latch},
+    purge,
 };
 
 /// How often a device with nothing to run looks whether it has been named, or has joined a space.
@@ -25,16 +24,11 @@ pub async fn run(stays: bool, cx: &Context) -> Result<()> {
         Failure::error("`cranny run` is already running on this device").hint("One is enough.")
     })?;
     let can_ask = cx.is_interactive() || cx.env("CRANNY_PASSPHRASE").is_some();
-    if Latch::any_is_set(cx.device().home().dir()) {
-        cx.device().lock().await;
-        // The lock has taken the passphrase from one process, and a service hands it to each new one.
-        if let Some(purge) = &cx.shared().settings.purge
-            && std::env::vars_os().any(|(name, _)| name.to_str().is_some_and(secrets::is_secret))
-        {
-            purge();
-            return std::future::pending().await;
-        }
-    } else if cx.is_locked() && can_ask {
+    #[cfg(unix)]
+    let may_unlock = !crate::latch::obey(cx).await;
+    #[cfg(target_family = "wasm")]
+    let may_unlock = true;
+    if may_unlock && cx.is_locked() && can_ask {
         cx.unlock().await?;
     }
     match cx.device().profile() {
@@ -60,18 +54,23 @@ pub async fn run(stays: bool, cx: &Context) -> Result<()> {
                 Some(()) = feeds.next() => {}
                 news = news.recv() => match news {
                     Some(News::Running(feed)) => feeds.push(feed.follow(cx).boxed()),
-                    Some(News::Gone) => feeds.push(latch::forget_departed_space(cx).boxed()),
+                    Some(News::Gone) => feeds.push(purge::forget_departed_space(cx).boxed()),
                     Some(News::Other(event)) => cx.publish(event),
                     None => break,
                 },
             }
         }
     };
+    // A browser's worker ends itself after a sleep instead.
+    #[cfg(target_family = "wasm")]
+    let sleeps = std::future::pending::<std::convert::Infallible>();
+    #[cfg(unix)]
+    let sleeps = crate::latch::lock_for_each_sleep(cx);
     tokio::select! {
         ended = cx.within(futures::future::join(running, logging)) => {
             Err(ended.map_or_else(timed_out, |(error, ())| error.into()).into())
         }
-        never = latch::lock_for_each_sleep(cx) => match never {},
+        never = sleeps => match never {},
     }
 }
 

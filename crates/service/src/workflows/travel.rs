@@ -6,10 +6,10 @@ use std::{
 use anyhow::Result;
 use cranny_api::{
     Confirmation, LocalPath, Progress, Text,
-    travel::{self, KeysLeft, Obstacle, Reply, Travel},
+    travel::{KeysLeft, Obstacle, Reply, Travel},
 };
 use cranny_device::{Charge, Leftover, Session, Slot, resolve};
-use cranny_engine::{Departure, EarlierPickups, Errand, Hindrance, Stage};
+use cranny_engine::{Departure, EarlierPickups, Hindrance, Stage};
 use cranny_folder::{Cleared, Folder};
 use cranny_format::{DeviceId, enrolment::Role};
 
@@ -468,7 +468,7 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
         cx.reply(Reply::RevocationDropped { folder: slot.folder().into(), who: name });
     }
     for errand in cx.device().errands(slot.id)? {
-        let what = describe_errand(errand);
+        let what = super::errands::describe_errand(errand);
         if !force {
             return Err(Failure::unfinished(format!("{what} in {folder} is not saved"))
                 .hint("Run `cranny sync` first, or add --force to drop that.")
@@ -477,30 +477,6 @@ pub fn check_requests(slot: &Slot, force: bool, cx: &Context) -> Result<()> {
         cx.reply(Reply::ErrandDropped(slot.folder().into(), what));
     }
     Ok(())
-}
-
-fn describe_errand(errand: Errand) -> travel::Errand {
-    match errand {
-        Errand::Unshare => travel::Errand::Unshare,
-        Errand::Role => travel::Errand::Role,
-        Errand::Store => travel::Errand::Store,
-    }
-}
-
-/// Runs what may replace a folder's entry, and names the requests that have gone with that.
-pub async fn replacing_entry<T>(
-    folder: &Path,
-    entering: impl Future<Output = T>,
-    cx: &Context,
-) -> T {
-    let id = || cx.device().slot_of(folder).ok().map(|slot| slot.id);
-    let before = id();
-    let errands = before.and_then(|slot| cx.device().errands(slot).ok());
-    let entered = entering.await;
-    for errand in errands.into_iter().flatten().filter(|_| id() != before) {
-        cx.reply(Reply::ErrandDropped(folder.into(), describe_errand(errand)));
-    }
-    entered
 }
 
 /// Tells the other devices that this one leaves, and refuses if the last that it counted on does too.

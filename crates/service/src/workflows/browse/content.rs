@@ -45,6 +45,7 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+#[cfg(unix)]
 pub async fn settle(Settle { file, copy, keeps_copy }: Settle, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_saved_file(&file.path).await?;
     let (other, copy_path) = cx.locate_saved_file(&copy.path).await?;

@@ -30,6 +30,7 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a command waits to add a record to its log.
 const TELLING_PATIENCE: Duration = Duration::from_secs(10);
 
+#[cfg(unix)]
 pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     let (device, owner) = (cx.device(), cx.device().profile()?);
     let sessions = current_sessions(cx).await?;
@@ -414,6 +415,7 @@ pub fn check_ended(cx: &Context) -> Result<(), Failure> {
 }
 
 /// Ends a journey's preparation: offers a card for the spaces that stay, and says what became of others.
+#[cfg(unix)]
 pub async fn see_off(had_card: bool, cx: &Context) -> Result<()> {
     if let held @ 1.. = cx.device().held_cards()?.len() {
         cx.reply(Reply::StillHeld(held));

@@ -29,6 +29,7 @@ const NOTING_PATIENCE: Duration = Duration::from_secs(5);
 /// How long a store is given to say whether it still takes the credential in use.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
+#[cfg(unix)]
 pub async fn replace(args: ReplaceCredential, cx: &Context) -> Result<()> {
     let replaced = match refusing_home(&args, cx).await? {
         Some(home) => share_past_refusal(&args, &home, cx).await?,
@@ -56,6 +57,7 @@ async fn refusing_home(args: &ReplaceCredential, cx: &Context) -> Result<Option<
 }
 
 /// [`share`], with the new credential as this device's way to the store meanwhile.
+#[cfg(unix)]
 async fn share_past_refusal(
     args: &ReplaceCredential,
     home: &StoreSpec,
@@ -83,6 +85,7 @@ async fn share_past_refusal(
 }
 
 /// Changes the shared credential. Returns the store as it was, unless there was nothing to change.
+#[cfg(unix)]
 async fn share(args: &ReplaceCredential, cx: &Context) -> Result<Option<(Session, StoreSpec)>> {
     let (session, old) = locate(&args.folder, &args.url, cx).await?;
     let typed = cranny_store::spec_without_credential(&args.url)?;

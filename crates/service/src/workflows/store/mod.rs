@@ -2,9 +2,12 @@
 //! their [`credentials`].
 
 pub mod credentials;
+#[cfg(unix)]
 pub mod inspect;
+#[cfg(unix)]
 pub mod membership;
 mod place;
+#[cfg(unix)]
 pub mod restored;
 
 use std::{path::Path, time::Duration};

@@ -1,29 +1,20 @@
-//! The process that holds the home directory, and runs every command on it.
+//! The process that holds a home directory, and serves its socket.
 
-use std::{
-    io,
-    path::Path,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 use cranny_api::{Call, Greeting, Message, VERSION};
 use cranny_device::{Device, Error, Options, SystemRuntime};
-use cranny_platform::{memory::Swap, socket};
+use cranny_platform::socket;
 use cranny_store::Connector;
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, BufWriter, DuplexStream},
-    sync::{Semaphore, mpsc, watch},
+    sync::{mpsc, watch},
     task::JoinSet,
     time::{sleep, timeout},
 };
 
+use super::{Settings, Shared};
 use crate::{
-    context::Context,
-    events::EventLog,
     failure::{Failure, Kind},
     handover,
     latch::Latch,
@@ -45,60 +36,7 @@ const STAYING_NOTICE: Duration = Duration::from_secs(1);
 /// How long a client that does not hang up is given to take its command's last words.
 const HEARING_PATIENCE: Duration = Duration::from_secs(10);
 
-/// What a host must know of the process that it is in.
-#[derive(Clone)]
-pub struct Settings {
-    /// Whether the process is meant to stay. If not, a user waits for it.
-    pub is_daemon: bool,
-    /// Whether the keys in it may be swapped out.
-    pub swap: Swap,
-    /// Begins to rid the computer of the process's memory, if that may come to hold keys.
-    pub purge: Option<Arc<dyn Fn() + Send + Sync>>,
-    /// The local page, if the process can serve it.
-    pub page: Option<Arc<dyn PageSwitch>>,
-}
-
-/// Turns the local page on and off. The choice outlasts the process.
-pub trait PageSwitch: Send + Sync {
-    /// Whether it was last turned on.
-    fn was_on(&self) -> bool;
-
-    /// Returns its address.
-    fn turn_on(&self) -> io::Result<String>;
-
-    /// Ends that address for good.
-    fn turn_off(&self) -> io::Result<()>;
-}
-
-/// What the commands in one host share.
-pub struct Shared {
-    /// The device.
-    pub device: Device,
-    /// Its way to the stores.
-    pub connector: Arc<Connector>,
-    /// What its process is like.
-    pub settings: Settings,
-    /// Its one permit is held by `cranny run`. Others can look without taking it.
-    pub daemon: Semaphore,
-    /// What that has seen happen.
-    pub events: EventLog,
-    /// Why `cranny run` cannot lock before the computer sleeps, if it tried and cannot.
-    pub sleep_trouble: OnceLock<String>,
-    has_held_secrets: AtomicBool,
-    door: watch::Sender<Door>,
-}
-
 impl Shared {
-    /// Whether this process's memory may hold a key, a title or a passphrase, whether or not it is locked now.
-    pub fn has_held_secrets(&self) -> bool {
-        self.has_held_secrets.load(Relaxed)
-    }
-
-    /// Says that it is about to.
-    pub fn note_secrets(&self) {
-        self.has_held_secrets.store(true, Relaxed);
-    }
-
     /// Waits until no command needs this very process, and sends all later ones on to the next. It says
     /// whether it did: those commands may have changed what `may_end` says.
     ///
@@ -128,7 +66,7 @@ pub struct Host {
 
 /// What decides when a host may leave.
 #[derive(Default)]
-struct Door {
+pub(super) struct Door {
     /// How many commands are running.
     inside: usize,
     /// How many of them could not start over under another host.
@@ -206,20 +144,8 @@ impl Host {
         if settings.is_daemon {
             handover::take_over(device.home());
         }
-        let (daemon, sleep_trouble) = (Semaphore::new(1), OnceLock::new());
-        let (settings, events) = (settings.clone(), EventLog::new());
-        let has_held_secrets = AtomicBool::new(!matches!(device.profile(), Err(Error::Locked)));
-        let (door, mut guests) = (watch::Sender::<Door>::default(), JoinSet::new());
-        let shared = Arc::new(Shared {
-            device,
-            connector,
-            settings,
-            daemon,
-            events,
-            sleep_trouble,
-            has_held_secrets,
-            door: door.clone(),
-        });
+        let shared = Arc::new(Shared::new(device, connector, settings.clone()));
+        let (door, mut guests) = (shared.door.clone(), JoinSet::new());
         let listener = socket::Listener::new(shared.device.home().dir());
         guests.spawn(welcome(listener, shared.clone(), door.clone()));
         if let Some(page) = shared.settings.page.as_ref().filter(|page| page.was_on()) {
@@ -304,15 +230,7 @@ async fn serve(
     to_client.flush().await?;
     // The command has a task of its own, so its output flows while it is busy.
     let mut running = JoinSet::new();
-    running.spawn(async move {
-        let outcome = match call {
-            Ok(Call { caller, request, .. }) => {
-                Context::new(shared, caller, messages.clone(), answers).run(request).await
-            }
-            Err(failure) => Err(failure),
-        };
-        let _ = messages.send(Message::End(outcome.map_err(|failure| failure.0)));
-    });
+    running.spawn(shared.serve(call.map(|it| (it.caller, it.request)), messages, answers));
     let speak = async {
         while let Some(message) = outbox.recv().await {
             send(&mut to_client, &message).await?;

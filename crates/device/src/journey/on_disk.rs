@@ -1,62 +1,15 @@
-//! The folders that a journey has begun to remove, or that a space has moved out of. They are
-//! remembered until they are gone.
+//! Looking at the folders that are left over.
 
 use std::{
-    collections::BTreeSet,
-    ffi::OsString,
-    fs::Metadata,
-    os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    collections::BTreeSet, fs::Metadata, os::unix::fs::MetadataExt, path::Path, time::UNIX_EPOCH,
 };
 
 use cranny_folder::Folder;
 use cranny_format::{DeviceId, Hash};
 use cranny_platform::directory::Directory;
-use serde::{Deserialize, Serialize};
 
-use crate::{
-    Device, DeviceFile, Result, Session, Slot, SlotId, device_file::Leaving, session::Note,
-};
-
-/// A directory's inode and time of birth.
-type Identity = (u64, Option<Duration>);
-
-/// A folder that may still hold something of a space that this device is leaving, or has left.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Leftover {
-    /// Paths need not be UTF-8, which serializing a `PathBuf` demands.
-    folder: OsString,
-    /// Whether its space was syncing, so that files which are as they were last saved can go.
-    pub was_synced: bool,
-    /// When it was left, in nanoseconds from 1970. No journey has a claim on later files.
-    since_ns: u128,
-    /// The directories that it held.
-    directories: BTreeSet<Identity>,
-    /// What its marker said.
-    owner: Option<Hash>,
-    /// Where its drive was mounted, and when that directory was made.
-    drive: Option<(OsString, i64)>,
-    /// Whether it has not been seen since its space moved out. Whatever is there may be something else.
-    #[serde(skip)]
-    pub is_absent: bool,
-}
-
-/// A folder that was not there when its space moved out, as on a drive that was not mounted.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Absent {
-    leftover: Leftover,
-    /// The entry that its marker names.
-    device: DeviceId,
-    /// The space, if its new folder is this very one. It then counts only if it shows up.
-    moved_with: Option<SlotId>,
-}
-
-/// The folder that a space moves out of.
-pub(crate) enum Former {
-    Present(Leftover),
-    Absent(Absent),
-}
+use super::{Absent, Former, Identity, Leftover};
+use crate::{Device, Result, Session, Slot, device_file::Leaving, session::Note};
 
 impl Absent {
     fn is_back(&self) -> bool {
@@ -65,11 +18,6 @@ impl Absent {
 }
 
 impl Leftover {
-    /// The folder.
-    pub fn folder(&self) -> &Path {
-        Path::new(&self.folder)
-    }
-
     /// Where the folder's drive belongs, if it is not there. A missing or empty folder then says nothing.
     pub fn missing_drive(&self) -> Option<&Path> {
         let (place, born_ns) = self.drive.as_ref()?;
@@ -93,32 +41,6 @@ impl Leftover {
             });
         });
         has_later
-    }
-}
-
-impl DeviceFile {
-    /// Forgets the leftovers that lie wholly in a space again.
-    pub(crate) fn drop_reused_leftovers(&mut self) {
-        let staying = self.slots.values().filter(|slot| slot.leaving == Leaving::No);
-        let used = Vec::from_iter(staying.map(|slot| PathBuf::from(slot.folder())));
-        let is_unused = |it: &Leftover| !used.iter().any(|used| it.folder().starts_with(used));
-        self.leftovers.retain(is_unused);
-        self.loose_ends.absent.retain(|it| {
-            is_unused(&it.leftover) && it.moved_with.is_none_or(|id| self.slots.contains_key(&id))
-        });
-    }
-
-    pub(crate) fn note_former(&mut self, former: Former) {
-        match former {
-            Former::Present(leftover) => self.note_leftover(leftover),
-            Former::Absent(absent) => self.loose_ends.absent.push(absent),
-        }
-    }
-
-    pub(crate) fn note_leftover(&mut self, leftover: Leftover) {
-        if self.leftovers.iter().all(|it| it.folder != leftover.folder) {
-            self.leftovers.push(leftover);
-        }
     }
 }
 
