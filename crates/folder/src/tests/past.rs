@@ -108,7 +108,9 @@ fn a_lost_device_is_assessed_and_its_changes_undone() {
         let suspects = Suspects { device: lost.space().device(), since, trust_its_clock: false };
         let exposure = a.exposure(suspects.clone()).await.unwrap();
         assert_eq!(exposure.followed, [Some(path("archive/fetched")), Some(path("desk"))]);
-        assert_eq!(exposure.could_hold.len(), 8);
+        let held = exposure.could_hold.iter().map(|(held, _)| held.as_str());
+        let copied = Vec::from_iter(held.filter_map(cranny_engine::without_conflict_mark));
+        assert_eq!((exposure.could_hold.len(), copied), (9, vec!["desk/contested".to_owned()]));
         assert!(exposure.could_hold.iter().all(|(held, _)| *held != path("archive/safe")));
         let fates = |exposure: crate::Exposure, fate| {
             exposure.changed.iter().filter(|one| one.fate == fate).count()
