@@ -48,4 +48,4 @@ are true there: `Bare` follows nothing, holds nothing, transfers nothing and has
 The trial's put took a connection and then waited for its lease. Three such puts of control objects would hold up the renewal that they wait for, so a put now
 waits first. That is from reading, and was not seen.
 
-Only the `dev` profile is built: 35 MB, in about three minutes on a busy machine when nothing is cached. The test takes 25 s.
+Only the `dev` profile is built: 35 MB. Its libraries took over three minutes on a saturated machine, so CI builds them beside its other programs. The test takes 25 s.

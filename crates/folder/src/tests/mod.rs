@@ -2,6 +2,7 @@
 
 mod ages;
 mod backups;
+mod bare;
 mod basics;
 mod brakes;
 mod browsing;
