@@ -44,5 +44,10 @@ The full look keeps no progress through an outage for the same reason. A move al
 
 What is left comes in steps of S, and does not grow with the roster. A sole store that has failed is checked for a gap in the log, and a put that lands after its deletion is deleted and read back again.
 
+`trace faults --seed 608231 --devices 120` reached its three `done`s in each of three runs, with no breach. In each, a compaction was still unfinished when the wait of 50 to 120 s ended. It had no error, and sent
+a request every few seconds, as upkeep does after a shortage. With no throttling it seems to end. One of two such runs, which kept the late puts, had sightings after up to 35 s. Neither was traced.
+
+**Left.** The trials of a credential's powers get only the client's one retry, and `done` needs them on every store.
+
 **Tests.** `crates/sim/tests/sim/outages/dropped_requests.rs`. Without the fix, a roster of 300 with one request in fifty failing had no `done` in 300 s, against 11.6 s on sound stores.
 Two older scripts counted on one failed put ending a save, and now fail every try: `r10` and `r19`.
