@@ -1,5 +1,6 @@
 """A space moves from `main` to `spare`, two buckets of one MinIO. `main` has begun to keep versions, which only `spare`'s key can read.
 The laptop deletes its shares there. `main` is then made read-only, `revoke` says `cut off`, and an older copy of the disk undeletes its share.
+The same happens if `main` has reached its quota instead, so that no trial can put an object there.
 
 Right: it waits, or `cut off` names that store as an exception. CONTROL=1 leaves `main` writable, and makes `spare`'s key narrow too.
 """
@@ -11,11 +12,10 @@ from urllib.parse import SplitResult
 from hosted import crack, pair
 from rig import CONTROL, Answer, Headers, Rig, bar, expect
 from servers import ENV, front, minio
-from session_keys import curl, keep_versions, narrow, two_buckets, variables
+from session_keys import curl, fill, keep_versions, narrow, two_buckets, variables
 
 
-@bar
-def check() -> str:
+def play(is_full: bool) -> str:
     is_read_only = False
 
     def policy(method: str, url: SplitResult, _: Headers) -> Answer | None:
@@ -37,12 +37,14 @@ def check() -> str:
         desk.do("store", "remove", desk.folder, main)
         rig.settle(laptop, desk)
         rig.settle(laptop, desk)
-        is_read_only = not CONTROL
+        is_read_only = not CONTROL and not is_full
+        if is_full and not CONTROL:
+            fill(endpoint, "main")
         status, lines = desk.attempt("revoke", "laptop", "--since", "now", "--until", "cut-off", "--timeout", "110s")
         states = sorted({line.get("state", "") for line in lines} & {"cut-off", "done"})
         if not states:
             return "it waits: " + desk.stderr[-300:]
-        exceptions = [it for line in lines if line.get("state") == "cut-off" for it in line["spaces"][0]["exceptions"]]
+        exceptions = [it for line in lines if line.get("state") == "cut-off" for it in line["spaces"][0].get("exceptions", [])]
         if any(main in it for it in exceptions):
             return f"`cut off` leaves out that {exceptions}"
 
@@ -57,6 +59,12 @@ def check() -> str:
         with front(endpoint, with_second_key) as proxy:
             ENV["http_proxy"] = proxy
             documents = crack(disk)["documents"]
+            del ENV["http_proxy"]
         figure = f"`revoke` exits {status} with {states}, and a copy of the disk then reads {documents}"
         expect(not documents, figure)
         return figure
+
+
+@bar
+def check() -> str:
+    return f"{play(False)}\n{play(True)}"

@@ -1,5 +1,6 @@
 """MinIO keys with policies of their own."""
 
+import hashlib
 import json
 import re
 import subprocess
@@ -46,3 +47,12 @@ def two_buckets(endpoint: str) -> tuple[str, str, list[str]]:
 
 def keep_versions(endpoint: str, bucket: str) -> None:
     expect(ask(endpoint, (KEY, SECRET), "PUT", f"/{bucket}?versioning=", VERSIONING)[0] == 200, "setting up: versioning")
+
+
+def fill(endpoint: str, bucket: str) -> None:
+    """Gives the bucket a quota that leaves no room."""
+    quota = json.dumps({"quota": 1, "size": 1, "quotatype": "hard"})
+    digest = "x-amz-content-sha256: " + hashlib.sha256(quota.encode()).hexdigest()
+    signing = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{KEY}:{SECRET}", "-H", digest]
+    curl(*signing, "-X", "PUT", "--data", quota, f"{endpoint}/minio/admin/v3/set-bucket-quota?bucket={bucket}")
+    expect(b"QuotaExceeded" in ask(endpoint, (KEY, SECRET), "PUT", f"/{bucket}/more", "more")[1], "setting up: the quota")

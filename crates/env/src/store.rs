@@ -27,6 +27,11 @@ pub trait Connector: Send + Sync {
     fn directory_of(&self, _: &StoreSpec) -> Option<std::path::PathBuf> {
         None
     }
+
+    /// Whether any answer of a store so far has shown that it keeps versions of a deleted object.
+    fn has_shown_versions(&self, _: &StoreSpec) -> bool {
+        false
+    }
 }
 
 /// A store that offers put, get and delete, and nothing more.

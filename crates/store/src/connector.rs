@@ -210,6 +210,10 @@ impl cranny_env::Connector for Connector {
     fn directory_of(&self, spec: &StoreSpec) -> Option<PathBuf> {
         crate::directory_of(&spec.url)
     }
+
+    fn has_shown_versions(&self, spec: &StoreSpec) -> bool {
+        self.signs(&spec.url).keeps_versions.load(Relaxed)
+    }
 }
 
 fn as_store(client: Result<Arc<Client>, StoreError>) -> Arc<dyn Store> {

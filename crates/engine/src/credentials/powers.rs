@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::{StoreId, epoch::StoreSpec};
+use cranny_format::{DeviceId, StoreId, epoch::StoreSpec};
 
 use crate::{
     Error, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
@@ -11,6 +11,7 @@ use crate::{
 };
 
 const STORES_AT_ONCE: usize = 32;
+const LOOKS_AT_ONCE: usize = 32;
 
 /// Whether the space already takes a store to grant `power`.
 fn is_known(store: &StoreSpec, power: Power) -> bool {
@@ -41,6 +42,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn confirm_former_homes(
         &self,
+        device: DeviceId,
         mut stores: BTreeSet<StoreId>,
     ) -> Result<BTreeSet<StoreId>> {
         stores.retain(|it| !self.is_vacated(*it));
@@ -49,6 +51,10 @@ impl Space {
             let works = || self.clock().timeout(RETRIAL_PATIENCE, self.require_working(&store));
             let untried = Ok(Some(store.id));
             if self.reach.trouble(store.id).is_some() || works().await != Some(Ok(())) {
+                return untried;
+            }
+            let look = self.look_at_deleted_shares(device, store.id);
+            if self.clock().timeout(RETRIAL_PATIENCE, look).await != Some(Ok(())) {
                 return untried;
             }
             match self.confirm_powers([store.id].into(), &[Power::Undelete], Traffic::Control).await
@@ -64,6 +70,17 @@ impl Space {
             }
         });
         Ok(try_concurrently(STORES_AT_ONCE, checks).await?.into_iter().flatten().collect())
+    }
+
+    /// Asks a store for the shares that a device has had there. A trial with no room for its put goes by
+    /// the marks of deleted objects, and this process may have met none.
+    #[boxed]
+    async fn look_at_deleted_shares(&self, device: DeviceId, store: StoreId) -> Result<()> {
+        let names = Vec::from_iter(self.tickets(device)?.1.iter().filter_map(|ticket| {
+            Some(ticket.share_name(ticket.homes.iter().position(|home| *home == store)?))
+        }));
+        let looks = names.into_iter().map(|name| self.reach.holds(store, name, Traffic::Control));
+        try_concurrently(LOOKS_AT_ONCE, looks).await.map(drop)
     }
 
     /// Fails unless the newest epoch knows of each of these `powers` that one of `stores` grants. An

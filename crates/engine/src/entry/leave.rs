@@ -296,6 +296,10 @@ impl Space {
         // A revoker can learn that a store is gone for good, and this device no longer can.
         if earlier != EarlierPickups::LeftToRevoker {
             deleted?;
+            // A trial with no room for its put goes by such signs, and may have come before the first.
+            for home in last.homes.iter().filter(|it| env.connector.has_shown_versions(it)) {
+                keepers.entry(home.id).or_insert(Keeping::Untried);
+            }
             if earlier == EarlierPickups::Unknown {
                 // An earlier call may have found more keepers, and been stopped.
                 let all = last.ticket.homes.iter().map(|home| (*home, Keeping::Tried)).collect();

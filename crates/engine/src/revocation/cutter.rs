@@ -160,7 +160,7 @@ impl Revoker for Cutter {
     }
 
     async fn try_former_homes(&self, stores: BTreeSet<StoreId>) -> Result<BTreeSet<StoreId>> {
-        self.space.confirm_former_homes(stores).await
+        self.space.confirm_former_homes(self.device, stores).await
     }
 
     async fn look_at_places(&self, stores: &BTreeSet<StoreId>) -> Result<()> {
