@@ -77,15 +77,26 @@ impl Device {
         let reached = Vec::from_iter(reached.map(Record::Reached));
         let untold = unreached.into_iter().filter(|(it, _)| !stub.has(Mark::ToldUnreached(*it)));
         let untold = untold.map(|(trace, it)| Record::Unreached { trace, folder: name_of(it) });
-        let has_keys = self.unreached(|_| true, |_| true)?;
-        let is_given_up = |it| !has_keys.contains_key(&it) && !has_keys.contains_key(&UNTRACEABLE);
-        let given_up =
-            stub.marks().filter(|mark| matches!(mark, Mark::Entering(it) if is_given_up(*it)));
-        let given_up = Vec::from_iter(given_up.map(|mark| Record::Left(mark.id())));
-        for record in Vec::from_iter(given_up.into_iter().chain(untold).chain(reached)) {
+        let news = Vec::from_iter(untold.chain(reached));
+        for mark in Vec::from_iter(stub.marks()) {
+            if let Mark::Entering(trace) = mark
+                && self.has_given_up(trace)?
+            {
+                self.wallet().append(&stub.card, Record::Left(mark.id())).await?;
+            }
+        }
+        for record in news {
             self.wallet().append(&stub.card, record).await?;
         }
         Ok(())
+    }
+
+    /// Whether this device has no keys to the space with this trace, and is getting none.
+    fn has_given_up(&self, trace: u16) -> Result<bool> {
+        // An entry is under way until its keys are on the disk, so this comes first.
+        let is_entering = self.wallet().is_entering();
+        let has_keys = self.unreached(|_| true, |_| true)?;
+        Ok(!is_entering && !has_keys.contains_key(&trace) && !has_keys.contains_key(&UNTRACEABLE))
     }
 
     /// Has each open space tell the card what that lacks.

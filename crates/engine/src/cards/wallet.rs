@@ -14,6 +14,7 @@ use cranny_format::{
     keys::{DeviceKeys, Identity, Secret},
 };
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use super::{
     health::missing_receipt,
@@ -67,12 +68,30 @@ pub struct Wallet {
     pub(super) turn: Arc<tokio::sync::Mutex<()>>,
     /// The URLs of the stores that a command has found silent, while that lasts.
     silent: Arc<parking_lot::Mutex<Weak<Vec<String>>>>,
+    /// Each entry that is under way has a receiver.
+    entries: watch::Sender<()>,
 }
 
 impl Wallet {
     /// A device must have only one, which it clones.
     pub fn new(outside: Outside, disk: Arc<dyn WalletDisk>) -> Self {
-        Self { outside, disk, turn: Arc::default(), silent: Arc::default() }
+        Self {
+            outside,
+            disk,
+            turn: Arc::default(),
+            silent: Arc::default(),
+            entries: watch::Sender::new(()),
+        }
+    }
+
+    /// Counts an entry as under way for as long as the result is kept.
+    pub(crate) fn begin_entry(&self) -> watch::Receiver<()> {
+        self.entries.subscribe()
+    }
+
+    /// Whether the card may have been told of an entry whose keys have yet to reach the disk.
+    pub fn is_entering(&self) -> bool {
+        self.entries.receiver_count() > 0
     }
 
     /// Takes the stores at these URLs for silent, with no further trial, for as long as the result is kept.

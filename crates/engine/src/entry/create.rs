@@ -85,7 +85,7 @@ impl Space {
 
         let reach = Reach::new(env.clone(), &epoch.stores, None);
         let lease = suitable_lease(&reach, &homes, new.lease).await?;
-        let anchor = make_pickup(&reach, space, keys.root(), &homes, lease).await?;
+        let (anchor, _entering) = make_pickup(&reach, space, keys.root(), &homes, lease).await?;
         let visible = reach.now() + epoch.stratum.staleness;
         let request = request(&keys, profile, &anchor, None);
         let root = enrolment(request, Role::Admin, &member_key, &epoch, &mut rng)?;

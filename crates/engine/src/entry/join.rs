@@ -72,7 +72,7 @@ impl Space {
         read_answer(&reach, &invite, &keys).await?;
         require_unexpired(env, &invite, CLOCK_SLACK)?;
         let lease = suitable_lease(&reach, &invite.homes, invite.lease).await?;
-        let mut anchor =
+        let (mut anchor, _entering) =
             make_pickup(&reach, invite.space, keys.root(), &invite.homes, lease).await?;
         // A request that seems to have failed may still land and spend the invite, so the keys in it
         // must be on the disk first.

@@ -60,7 +60,8 @@ pub(super) async fn suitable_lease(
     Ok(leases.into_iter().flatten().min().unwrap_or_default().min(LEASE_MAX).max(least))
 }
 
-/// Stores `root` as a new pickup on a write quorum of `homes`. The returned anchor is not on disk yet.
+/// Stores `root` as a new pickup on a write quorum of `homes`. The returned anchor is not on disk yet,
+/// and what comes with it must be kept until it is, or the card would hear that the entry was given up.
 ///
 /// Two shares of three would not outlast one lost disk. So with a home out, the pickup is one of two
 /// stores, either of which opens it, until [`Space::mend_pickup`] can move it to all three.
@@ -71,7 +72,8 @@ pub(super) async fn make_pickup(
     root: &Secret,
     homes: &[StoreSpec],
     lease: Duration,
-) -> Result<Anchor> {
+) -> Result<(Anchor, Option<tokio::sync::watch::Receiver<()>>)> {
+    let entering = reach.env.wallet.as_ref().map(cards::Wallet::begin_entry);
     let (mut homes, quorum) = (homes.to_vec(), write_quorum(homes.len()));
     // One dropped request is no outage, and a second try is cheap unless a store is silent.
     let mut retry_until = Some(reach.now() + lease);
@@ -80,7 +82,7 @@ pub(super) async fn make_pickup(
         let Err((error, usable)) = put_shares(reach, &anchor, root).await else {
             cards::cover_entry(&reach.env, &anchor, DeviceKeys::new(root.clone()).identity())
                 .await?;
-            return Ok(anchor);
+            return Ok((anchor, entering));
         };
         if usable.len() < quorum {
             return Err(error);

@@ -186,7 +186,7 @@ impl Space {
         let homes = Vec::from_iter(homes.filter_map(|home| reach.spec(home)));
         let lease = suitable_lease(&reach, &homes, top.settings.lease).await?;
         let pickup = || make_pickup(&reach, space, keys.root(), &homes, lease);
-        let anchor = as_kit.with_room(pickup).await?;
+        let (anchor, _entering) = as_kit.with_room(pickup).await?;
 
         let root =
             enrolment(request(&keys, profile, &anchor, None), Role::Admin, &owner, &top, &mut rng)?;
