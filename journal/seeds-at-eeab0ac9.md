@@ -28,7 +28,7 @@ That is the limit of a sole store that goes back. A read-back before the manifes
 A device slept with two puts of one blob on their way, and was revoked. They landed 0.1 s after `done`, which no client can prevent. 18 s later another device was revoked, whose keys open that epoch too.
 That `done` came at 271 s, and the look that would have found the blob was due after 16 minutes.
 
-No proof covers the second `done`: its look asks only for the markers of epochs that were empty already. `limit_a_later_done_does_not_look_for_a_put_that_landed_after_the_last` forces the order.
+No proof covers the second `done`: its look asks only for the markers of epochs that were empty already. `a_later_done_looks_for_a_put_that_landed_after_the_last` forces the order.
 The remedy is to look at every name of the epochs whose last look is still owed. In a stream of revocations each `done` would then repeat the full look of all that came in the 16 minutes before.
 
 ### Lost blobs beside stale drives

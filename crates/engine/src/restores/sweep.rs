@@ -153,7 +153,8 @@ impl Space {
                 false => self.sweep_if_it_answers(store, &job.from).await,
             }
         });
-        try_concurrently(REQUESTS_AT_ONCE, looks).await.map(drop)
+        try_concurrently(REQUESTS_AT_ONCE, looks).await?;
+        self.look_at_lately_emptied(job).await
     }
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs

@@ -201,6 +201,29 @@ impl Space {
         })
     }
 
+    /// Asks a job's stores for every name of the earlier epochs in which a put may still have been under way
+    /// at their last look. The job's leavers have those keys too.
+    #[boxed]
+    pub(crate) async fn look_at_lately_emptied(&self, job: &Job) -> Result<()> {
+        let watches = tables::values::<Watch>(&self.db, Table::LateLook.key(()));
+        let watches = watches.collect::<Result<Vec<_>>>()?;
+        let epochs = self.with(|state| {
+            let leavers = state.leavers(job);
+            let was_held = |epoch: &EpochId| {
+                state.epochs.strata.get(epoch).is_some_and(|it| !leavers.is_subset(&it.excluded))
+            };
+            let owed = watches.iter().filter(|it| it.next != Look::Second).map(|it| it.epoch);
+            BTreeSet::from_iter(
+                owed.filter(|it| state.standing.emptied.contains(it) && was_held(it)),
+            )
+        });
+        if epochs.is_empty() {
+            return Ok(());
+        }
+        let stores = self.stores_of(job.from.clone());
+        self.look_at_every_name(&epochs, &stores, &job.from).await.map(drop)
+    }
+
     fn watches_due(&self) -> Result<Vec<Watch>> {
         let watches = tables::values::<Watch>(&self.db, Table::LateLook.key(()));
         let mut watches = watches.collect::<Result<Vec<_>>>()?;

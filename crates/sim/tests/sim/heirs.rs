@@ -82,7 +82,7 @@ fn nobody_steps_in_for_an_admin_whose_move_is_only_slow() {
 }
 
 #[test]
-fn an_admins_revocation_asks_for_nothing_of_the_epochs_that_were_emptied_earlier() {
+fn an_admins_revocation_asks_for_nothing_of_the_epochs_that_were_emptied_long_before() {
     play(setup(), async |cluster| {
         let ([ana, ben, _], writers) = large_team(cluster, 18).await;
         writers[1].write("plan", "secret").await.unwrap();
@@ -95,6 +95,8 @@ fn an_admins_revocation_asks_for_nothing_of_the_epochs_that_were_emptied_earlier
         let done = cluster.world().with_log(<[_]>::len);
         cluster.world().sleep(secs(30)).await;
         assert!(asks_since(done));
+        // Until then a late put could land there, and each revocation looks for that.
+        cluster.world().sleep(secs(17 * 60)).await;
         let asked = cluster.world().with_log(<[_]>::len);
         revoke(&ana, &ben).await;
         assert!(!asks_since(asked));

@@ -429,10 +429,8 @@ fn a_demoted_admin_says_done_once_its_user_knows_the_device_that_an_admin_has_sp
     });
 }
 
-/// A known issue, which `journal/bugs/late-put-stays-after-done.md` describes.
 #[test]
-#[should_panic(expected = "the put is still there")]
-fn limit_a_later_done_does_not_look_for_a_put_that_landed_after_the_last() {
+fn a_later_done_looks_for_a_put_that_landed_after_the_last() {
     play(setup(), async |cluster| {
         let (admin, [laptop, phone]) = team(cluster, [Writer, Writer]).await;
         let late = on(cluster, Action::Late, (&laptop, Verb::Put), is_content);
