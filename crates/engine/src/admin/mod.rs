@@ -61,6 +61,8 @@ pub(crate) struct Admin {
     /// When the last copy of some grant most recently landed.
     pub grant_landed_at: Mutex<Duration>,
     grants_out: Mutex<publish::GrantsOut>,
+    /// When the latest of those was acknowledged, and its name.
+    last_grant_out: Mutex<Option<(Duration, cranny_format::Name)>>,
     /// Whether it has made a lost grant anew, and no manifest has followed that.
     has_regranted: Mutex<bool>,
     /// Whether it has read what earlier runs decided.

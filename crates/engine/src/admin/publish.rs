@@ -277,6 +277,9 @@ impl Space {
         let grants = Vec::from_iter(grants.into_iter().flat_map(|(to, number)| {
             self.names_for_grant(to, number).iter().map(move |under| (to, number, *under))
         }));
+        if !grants.is_empty() {
+            self.forget_grants_out_if_gone(places).await?;
+        }
         let puts = grants.into_iter().map(|(to, number, under)| async move {
             let (key, sent) = ((epoch.id(), to, number, under), self.now());
             let is_enough = |(sent, rests): &(Duration, Vec<Rest>)| {
@@ -297,6 +300,23 @@ impl Space {
             Ok(rests)
         });
         Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
+    }
+
+    /// The stores may have gone back to a backup since the last try, and then lack its latest grant.
+    #[boxed]
+    async fn forget_grants_out_if_gone(&self, places: &BTreeSet<Vec<StoreId>>) -> Result<()> {
+        let last = *self.admin.last_grant_out.lock();
+        let shows = last.filter(|(at, _)| self.now() >= *at + self.staleness());
+        let is_any_out = !self.admin.grants_out.lock().is_empty();
+        let Some((_, name)) = shows.filter(|_| is_any_out) else { return Ok(()) };
+        for homes in places {
+            let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, Some).await?;
+            // A try that has failed may have put other bytes there.
+            if found.values.is_empty() {
+                self.admin.grants_out.lock().clear();
+            }
+        }
+        Ok(())
     }
 
     async fn put_grant(
@@ -326,6 +346,7 @@ impl Space {
                 false => self.reach.put_quorum(&cover, homes, name, bytes).await?,
             });
         }
+        *self.admin.last_grant_out.lock() = Some((self.now(), name));
         Ok(rests)
     }
 
