@@ -12,7 +12,7 @@ use cranny_format::{DeviceId, epoch::EpochId};
 use cranny_revocation::look::Empty;
 
 use crate::{
-    Blocker, Error, Result, Space, Stage,
+    Blocker, Result, Space, Stage,
     state::{State, Update},
     tables::{self, Key, Table},
     tasks::{Next, concurrently},
@@ -20,6 +20,8 @@ use crate::{
 
 /// How often a running admin asks whether a wait has ended with no news, as when an invite expires.
 const WAIT_PAUSE: Duration = Duration::from_secs(5);
+/// A look is old if its job's other steps go on for this long after it.
+const LOOK_LASTS: Duration = Duration::from_secs(30);
 
 /// For each device whose `done` has waited since a look, the epochs of that look.
 type Waits = BTreeMap<DeviceId, BTreeSet<EpochId>>;
@@ -48,15 +50,16 @@ impl Space {
         Ok(!self.with(|state| self.waits_that_are_over(state))?.is_empty())
     }
 
-    /// Notes a look that has just ended. Each `done` that rests on it holds now, or has
-    /// to wait for something else and then needs another.
+    /// Notes a look that `ended` at some moment. Each `done` that rests on it holds now, or needs another,
+    /// since it has waited for something else or still does.
     pub(super) fn note_full_look(
         &self,
         state: &mut State,
         update: &mut Update,
         empty: &Empty,
+        ended: Duration,
     ) -> Result<()> {
-        let looked = empty.epochs();
+        let (looked, is_old) = (empty.epochs(), self.now() > ended + LOOK_LASTS);
         let before: Waits = update.tx.get(&key())?.unwrap_or_default();
         let (mut waits, own) = (before.clone(), state.revoked_by_own_wish());
         for device in own.into_iter().filter(|id| state.is_last_epoch_among(*id, looked)) {
@@ -68,7 +71,8 @@ impl Space {
         }
         waits.retain(|device, epochs| {
             let awaited = self.judge_revocation(state, *device).waiting_for;
-            !epochs.is_subset(looked)
+            is_old
+                || !epochs.is_subset(looked)
                 || awaited.is_some_and(|it| it.blocker != Blocker::AnotherLook)
         });
         if waits != before {
@@ -86,14 +90,15 @@ impl Space {
             self.reach.rare("`done` looked again after a wait");
             let epochs = over.into_values().flatten().collect();
             let empty = self.look_on_answering_stores(&epochs, &self.leaving_epochs()).await?;
-            self.update(|state, update| self.note_full_look(state, update, &empty))?;
+            self.update(|state, update| self.note_full_look(state, update, &empty, self.now()))?;
         }
         let is_idle = self.with(|state| self.waits_since_look(state))?.is_empty();
         Ok(if is_idle { Next::Idle } else { Next::After(WAIT_PAUSE) })
     }
 
     /// Has an admin ask again for every name that these devices could know, if their revocations are done,
-    /// and sweep whatever shows. A store that is out takes back no `done`.
+    /// and sweep whatever shows. A store that is out takes back no `done`. One that answers and then fails a
+    /// request is an error, since it may have served other names.
     #[boxed]
     pub async fn look_again_if_done(&self, devices: &[DeviceId]) -> Result<()> {
         let epochs = &self.with(|state| {
@@ -110,8 +115,7 @@ impl Space {
         let (stores, leaving) = (self.stores_of(epochs.iter().copied()), &self.leaving_epochs());
         let looks = stores.iter().map(|store| async move {
             let Some(_needed) = self.need_if_it_answers(*store).await else { return Ok(()) };
-            let looked = self.look_at_every_name(epochs, &[*store], leaving).await;
-            looked.map(drop).or_else(Error::unless_transient)
+            self.look_at_every_name(epochs, &[*store], leaving).await.map(drop)
         });
         concurrently(stores.len().max(1), looks).await.into_iter().collect()
     }

@@ -106,13 +106,13 @@ impl Space {
             self.with(|state| state.check_can_cut(state.leavers(job)))?;
             let reports = self.hear_last_reports(job);
             let (examined, is_reported) = tokio::join!(biased; self.examine(job, earlier), reports);
-            let empty = examined?;
+            let (empty, ended) = examined?;
             if !is_reported || self.owes_a_cut(job) {
                 return Ok(Next::Again);
             }
             self.outlast_readers(job).await;
             self.check_lost_helpers_of(job, self.progress_of(job).vouchers()).await?;
-            self.publish_cleared(job, Some(&empty)).await?;
+            self.publish_cleared(job, Some((&empty, ended))).await?;
         } else {
             self.publish_cleared(job, None).await?;
         }
@@ -178,8 +178,13 @@ impl Space {
         is_reported()
     }
 
-    /// Deletes the markers, and looks for whatever would make the helpers' word false.
-    async fn examine(&self, job: &Job, earlier: Option<oneshot::Receiver<()>>) -> Result<Empty> {
+    /// Deletes the markers, and looks for whatever would make the helpers' word false. Also returns when
+    /// the full look ended.
+    async fn examine(
+        &self,
+        job: &Job,
+        earlier: Option<oneshot::Receiver<()>>,
+    ) -> Result<(Empty, Duration)> {
         self.require_heirs()?;
         // A new archive would take in the lost log entries, which could then not be put back.
         self.secure_way_in(job).await?;
@@ -206,7 +211,8 @@ impl Space {
             self.secure_way_in(job).await?;
             trace::step(self.me, "markers deleted");
             let for_good = self.confirm_powers(stores, &powers, Traffic::Move);
-            tokio::try_join!(biased; for_good, self.read_markers_back(job, markers))
+            let look = async { Ok((self.read_markers_back(job, markers).await?, self.now())) };
+            tokio::try_join!(biased; for_good, look)
         };
         // A closing that has just come out lets the next job do more in one pass. This job does not
         // depend on it.
@@ -224,11 +230,11 @@ impl Space {
             }
             self.check_hearsay(job).await
         };
-        let (((), empty), ..) = tokio::try_join!(biased; read_back, self.mend_archive(), hearsay, self.call_roll(job), closings)?;
+        let (((), look), ..) = tokio::try_join!(biased; read_back, self.mend_archive(), hearsay, self.call_roll(job), closings)?;
         self.require_heirs()?;
         self.release_deposits().await?;
         trace::step(self.me, "examined");
-        Ok(empty)
+        Ok(look)
     }
 
     async fn read_markers_back(
@@ -295,7 +301,8 @@ impl Space {
 
     /// Any other admin would first have to hear that this job is over, and might then race this one.
     /// So the same manifest starts the next.
-    async fn publish_cleared(&self, job: &Job, empty: Option<&Empty>) -> Result<()> {
+    async fn publish_cleared(&self, job: &Job, look: Option<(&Empty, Duration)>) -> Result<()> {
+        let empty = look.map(|(empty, _)| empty);
         let is_proven =
             empty.is_some_and(|it| job.from.iter().all(|epoch| it.epochs().contains(epoch)));
         assert!(is_proven || !job.moves, "only a look ends a move");
@@ -311,7 +318,7 @@ impl Space {
         };
         let then = |state: &mut State, update: &mut Update| {
             state.expect_latecomers(update, job)?;
-            empty.map_or(Ok(()), |it| self.note_full_look(state, update, it))
+            look.map_or(Ok(()), |(empty, ended)| self.note_full_look(state, update, empty, ended))
         };
         self.publish_with(draft, then).await
     }

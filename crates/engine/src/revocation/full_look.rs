@@ -154,11 +154,13 @@ impl Space {
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
         self.reach.try_put_of(&self.top().stratum.homes, WORD_BYTES).boxed().await?;
         let empty = self.look_on_answering_stores(&epochs, leaving).await?;
+        let ended = self.now();
         let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
         let word = self.with(|state| state.tell_of_full_look(&empty)).filter(|_| is_all);
         let Some(word) = word else { return Ok(()) };
-        let note =
-            |state: &mut State, update: &mut Update| self.note_full_look(state, update, &empty);
+        let note = |state: &mut State, update: &mut Update| {
+            self.note_full_look(state, update, &empty, ended)
+        };
         self.publish_with(|_| Ok(Draft::from(vec![word])), note).await
     }
 

@@ -228,10 +228,17 @@ impl<'a> Job<'a> {
                 sleep(RETRY_EVERY).await;
             }
             let targets = Vec::from_iter(self.known.lock().targets.clone());
-            if let Err(error) = session.space.look_again_if_done(&targets).await {
-                return error.into();
+            while let Err(error) = session.space.look_again_if_done(&targets).await {
+                if !error.is_transient() {
+                    return error.into();
+                }
+                self.known.lock().trouble = Some((&error).into());
+                sleep(RETRY_EVERY).await;
             }
-            self.known.lock().is_looking = false;
+            {
+                let mut known = self.known.lock();
+                (known.is_looking, known.trouble) = (false, None);
+            }
             if let Err(error) = self.waive(&session, plan, cx).await {
                 return error;
             }
