@@ -154,10 +154,10 @@ impl Device {
         let now = self.options().runtime.wall().as_secs();
         let mut offers = tie.offers.clone();
         offers.retain(|_, offer| offer.invite.expires > now);
-        let (role, sessions) = (gift(carrier, &tie)?, self.open_sessions());
+        let (role, sessions, peer) = (gift(carrier, &tie)?, self.open_sessions(), tie.peer);
         // An offer names a space and holds its credentials, and any space may have revoked the peer.
         let may_offer = || -> Result<bool> {
-            Ok(self.has_all_news(&sessions)? && self.paired(&sessions)?.contains(&tie.peer))
+            Ok(self.has_all_news(&sessions)? && self.paired(&sessions)?.contains(&peer))
         };
         for session in sessions.iter().filter(|session| session.space.is_caught_up()) {
             let id = session.space.id();
@@ -175,7 +175,8 @@ impl Device {
             tie = Tie { offers, letters: tie.letters + 1, posted: false, ..tie };
             replace(carrier, tie.peer, Some(&tie))?;
         }
-        if !tie.posted {
+        // An earlier put of these offers may have failed long ago.
+        if !tie.posted && (tie.offers.is_empty() || may_offer()?) {
             let letter = (tie.letters, &tie.offers);
             carrier.space.under_lease(mailbox.put(&tie.outbox(), &letter)).await?;
             tie.posted = true;
