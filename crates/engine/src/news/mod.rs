@@ -134,7 +134,7 @@ struct Listener {
     epoch: Option<EpochId>,
     /// When this device learned of each epoch that it has listened in, until that is `drained`.
     learned: BTreeMap<EpochId, Duration>,
-    /// The other open epochs, and until when a relay may still be in each.
+    /// The other epochs that are open or just closed, and until when a relay may still be in each.
     former: BTreeMap<EpochId, Duration>,
     /// The latest epoch whose ancestors' logs have been read since nobody could add to them.
     drained: Option<EpochId>,
@@ -410,11 +410,14 @@ impl News<'_> {
         (listener.bells, listener.swept_at, listener.spares_at) = (Bells::new(), None, now);
         listener.lanes.iter_mut().for_each(|lane| lane.finished = None);
         listener.calm = None;
-        let open = self.with(|state| state.standing.open.clone());
+        let (open, closed) = self.with(|it| (it.standing.open.clone(), it.standing.closed.clone()));
         // A revoked device can forge the old boards, so they count only while a lease can last there.
         let lapse = 2 * self.staleness() + self.with(|state| state.standing.epoch_lease);
         let drained_at = now + lapse.max(self.with(State::drain_time));
-        listener.former.retain(|epoch, _| *epoch != top && open.contains(epoch));
+        // An epoch can be closed before the last boards that were put there show.
+        listener.former.retain(|epoch, until| {
+            *epoch != top && (open.contains(epoch) || closed.contains(epoch) && now < *until)
+        });
         for epoch in open.iter().filter(|epoch| **epoch != top) {
             listener.former.entry(*epoch).or_insert(drained_at);
         }
