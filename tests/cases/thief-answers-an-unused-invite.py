@@ -1,7 +1,7 @@
 """The thief of a laptop answers an invite that it had made, and is sent the joiner's files. No store can prevent that.
 
 Right: there is no `done` while that invite can be used, and `revoke` and `status` name it. Once it has expired, `done` comes and the
-thief gets nothing. An invite that was used or cancelled holds nothing up.
+thief gets nothing. An invite that was used, or that the revoker saw cancelled before the loss, holds nothing up.
 """
 
 import time
@@ -21,6 +21,8 @@ def check() -> str:
         settle(desk, laptop)
         cancelled = laptop.do("invite", laptop.folder)[0]
         laptop.do("invite", laptop.folder, "--cancel", cancelled["id"])
+        desk.do("sync")
+        time.sleep(2)  # Dates are whole seconds.
         invite = laptop.do("invite", laptop.folder, "--valid-for", "90s")[0]
         theft = Theft(world, laptop)
 

@@ -91,6 +91,8 @@ fn a_reader_that_was_cut_off_for_two_minutes_catches_up_from_bulletins() {
         let logs = named(Vec::from_iter(others.flat_map(log_of)));
         let reads = on(cluster, Action::Watch, (reader, Verb::Get), logs);
         reader.machine().set_online(true);
+        // A save of its own in this instant would share a request that it sent while offline, and be refused.
+        cluster.world().sleep(secs(1)).await;
         save_for(40).await;
         assert!(reads.caught().len() < 60, "{} gets from the logs", reads.caught().len());
         cluster.settle().await;

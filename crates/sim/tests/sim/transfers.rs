@@ -141,7 +141,11 @@ fn an_upload_is_not_saved_over_a_loss_behind_a_put_that_was_repeated() {
             caught(cluster, &last, 1).await;
             cluster.world().sleep(secs(1)).await;
             earlier.disarm();
-            earlier.caught().iter().for_each(|it| cluster.store(0).poke(it.name, None));
+            for put in earlier.caught() {
+                // A store that is back with a backup has no later state to serve.
+                cluster.store(0).poke(put.name, None);
+                cluster.store(0).age(put.name);
+            }
             let (failure, mut is_first) = (Action::Fail(StoreErrorKind::Unreachable), true);
             on(cluster, failure, (&admin, Verb::Put), move |it| {
                 is_content(it) && std::mem::take(&mut is_first)
