@@ -86,3 +86,19 @@ Blobs put twice of 300, on virtual time, over seeds 1 to 16 of that story:
 
 With the dead helper `done` took 18 to 20 s in every row. The first guess, that the helpers' disagreement alone was the cause,
 was wrong: mended alone, it made matters worse. In a large crew the admin still redoes the last few pieces, whoever has them.
+
+## The first to fall idle took the whole relief
+
+`bulk::slow_helper_is_relieved` allows nine blobs to be put twice, and came to twelve. The first guess was that repeating failed requests had done it, since it began to fail about then.
+But other seeds showed that it had only ever passed by its draw. The first helper to fall idle took the slow one's whole far half, since no other heir was idle yet. The others
+finished a second later and took their parts as heirs. They then worked through the same blobs in step, too close together to see each other's copies.
+
+A piece is now left to its heir unless that heir is behind too. Over seeds 1 to 40 of that story:
+
+| build | seeds with ten or more put twice | worst | `done` |
+|---|---|---|---|
+| eeab0ac9 | 18 | 43 | 35 to 50 s |
+| when the test failed | 15 | 31 | 36 to 46 s |
+| **a piece waits for an heir that is not behind** | 0 | 3 | 35 to 45 s |
+
+The test keeps its limits and its seed, and has three more.

@@ -37,18 +37,21 @@ impl Crew<'_> {
         }
         let idle: Vec<_> =
             self.alive.iter().copied().filter(|id| !queues.contains_key(id)).collect();
-        let behind = queues.into_iter().filter_map(|(helper, queue)| {
-            let done = self.tallies.get(&helper).copied().unwrap_or(0).max(1);
-            let ratio = queue.len() as f64 / done as f64;
-            (queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(ratio)).then_some(queue)
+        let mut behind = queues;
+        behind.retain(|helper, queue| {
+            let done = self.tallies.get(helper).copied().unwrap_or(0).max(1);
+            queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(queue.len() as f64 / done as f64)
         });
-        let far_halves =
-            behind.flat_map(|mut queue| queue.split_off(queue.len().div_ceil(2)).into_iter().rev());
+        let far_halves = behind
+            .values()
+            .flat_map(|queue| queue[queue.len().div_ceil(2)..].iter().rev().copied());
         // Rendezvous hashing moves few pieces when one more helper falls idle.
         let drawn =
             |piece: u16| idle.iter().copied().min_by_key(|id| Hash::of(&encode(&(piece, id))));
         // Another helper may already count the slow one as silent, and must not take the same piece.
-        let relief = |piece| self.heir(piece).filter(|it| idle.contains(it)).or(drawn(piece));
+        // An heir that is not behind will soon take the piece, if it has not already.
+        let relief =
+            |piece| self.heir(piece).filter(|it| !behind.contains_key(it)).or(drawn(piece));
         far_halves.filter(|piece| relief(*piece) == Some(me)).collect()
     }
 
@@ -121,6 +124,13 @@ mod tests {
         let left: Vec<_> = (96..JOB_PIECES).step_by(HELPERS.len()).collect();
         assert_eq!(sorted(&shares(&HELPERS, &left, true)[1..]), left[left.len() / 2..]);
         assert_eq!(sorted(&shares(&HELPERS, &left, false)[1..]), []);
+    }
+
+    #[test]
+    fn the_first_to_fall_idle_leaves_the_others_their_part_of_a_relief() {
+        let slow: Vec<_> = (3..JOB_PIECES).step_by(HELPERS.len()).collect();
+        let two_are_finishing = sorted(&[slow.clone(), vec![1, 2]]);
+        assert_eq!(shares(&HELPERS, &two_are_finishing, true)[0], shares(&HELPERS, &slow, true)[0]);
     }
 
     #[test]

@@ -219,8 +219,8 @@ fn move_keeps_to_its_limit_and_saves_do_not() {
 
 /// Moves many notes with four helpers. `meddle` is given one of them once the move has begun.
 /// Returns how many blobs each helper put, and how many distinct blobs there were.
-fn share_a_move(meddle: impl FnOnce(&Node)) -> (Vec<usize>, usize) {
-    simulate(9, async |world| {
+fn share_a_move(seed: u64, meddle: impl FnOnce(&Node)) -> (Vec<usize>, usize) {
+    simulate(seed, async |world| {
         let cluster = Cluster::create(&world, Setup { stores: 1, ..Setup::default() }).await;
         let admin = cluster.node(0);
         for _ in 0..4 {
@@ -248,14 +248,14 @@ fn share_a_move(meddle: impl FnOnce(&Node)) -> (Vec<usize>, usize) {
 
 #[test]
 fn helpers_split_a_move_and_do_nothing_twice() {
-    let (shares, blobs) = share_a_move(|_| {});
+    let (shares, blobs) = share_a_move(9, |_| {});
     assert_eq!((shares.iter().sum(), blobs), (NOTES, NOTES));
     assert!(shares.iter().all(|share| *share > NOTES / 8), "{shares:?}");
 }
 
 #[test]
 fn dead_helper_is_replaced() {
-    let (shares, blobs) = share_a_move(Node::crash);
+    let (shares, blobs) = share_a_move(9, Node::crash);
     assert_eq!(blobs, NOTES);
     assert!(shares[3] < 10 && shares.iter().sum::<usize>() < NOTES + 10, "{shares:?}");
 }
@@ -263,9 +263,12 @@ fn dead_helper_is_replaced() {
 #[test]
 fn slow_helper_is_relieved() {
     let crawl = NonZeroU64::new(NOTE_BYTES as u64 / 2);
-    let (shares, blobs) = share_a_move(|helper| helper.space().limit_moves(crawl));
-    assert_eq!(blobs, NOTES);
-    assert!(shares[3] < NOTES / 12 && shares.iter().sum::<usize>() < NOTES + 10, "{shares:?}");
+    for seed in crate::script::seeds(4).map(|it| it + 9) {
+        let (shares, blobs) = share_a_move(seed, |helper| helper.space().limit_moves(crawl));
+        assert_eq!(blobs, NOTES);
+        let puts: usize = shares.iter().sum();
+        assert!(shares[3] < NOTES / 12 && puts < NOTES + 10, "seed {seed}: {shares:?}");
+    }
 }
 
 #[test]
