@@ -61,6 +61,7 @@ The next redraw gave 121 s with one in twenty refused, which led to the last row
 
 The scenario among saves is an expected failure, and now judges its cut-offs after its last seed, since a slow one came before the late file that it expects.
 So it never reaches that check, which two of its twelve seeds miss with 16 and 19 s. `limit_a_cut_off_among_saves…` makes it instead.
+Later none of its 60 seeds was slow, which looked like a cure. But of seeds 70 to 209, 23 had a late file, and 10 of the rest a cut-off of 15.1 to 31 s. So it now searches up to 210.
 
 dcae9e6d also brought back the look for grants beside a small save's blob (cb8b9664). With it `clocks_that_are_hours_apart…` cost 7.9 requests a second where 6 are allowed, so it stays out.
 

@@ -143,11 +143,11 @@ fn limit_a_revocation_among_saves_on_ten_requests_a_second_makes_news_late() {
     save_and_cut_off(1..=12, 70);
 }
 
-/// The same scenario, on the seeds that a late file does not end first.
+/// The same scenario, on the seeds that a late file does not end first. About one in twenty is slow.
 #[test]
 #[should_panic(expected = "the cut-off is slow")]
 fn limit_a_cut_off_among_saves_on_ten_requests_a_second_is_slow() {
-    for seed in 1..=60 {
+    for seed in 1..=210 {
         match catch_unwind(|| cut_off_among_saves(seed, 70)) {
             Ok((took, _)) => {
                 assert!(took <= secs(15), "the cut-off is slow with seed {seed}: {took:.1?}")
@@ -241,7 +241,8 @@ fn cut_off_among_saves(seed: u64, revoke_after_s: u64) -> (Duration, Duration) {
             deliver(&world, writer, &readers, format!("note-{turn}")).await
         });
         let cut_off = async {
-            world.sleep(secs(revoke_after_s + seed)).await;
+            // However high the seed, an early revocation is asked for before the saves end.
+            world.sleep(secs(revoke_after_s + seed % 70)).await;
             let asked = world.now();
             admin.revoke(&lost).await.unwrap();
             admin.reach(&lost, Stage::CutOff).await;
