@@ -28,3 +28,9 @@ Older programs needed no change: each takes a grant of an unknown format for one
 
 Eight cases went. Six repeated a case of the newest format with an updated admin in format 2, and two had an old admin or member at work
 beside an updated admin. Neither can happen any more.
+
+## What is left
+
+- The writers that serve only format 2 are still there (`state/wrapped.rs`, `upgrade/note_paths.rs`), and about 75 places test the format. An updated member still needs some of them until an admin is updated, so each must be judged.
+- A home's version is not raised. So 0.3.0 opens a home that has used format 4, saves nothing, and calls its database damaged. Raising it gives 0.3.0 the right words, but by reading 0.2.0 would then call the device file damaged.
+- Format 4 has no fixture or frozen vector yet. The last program of format 3 has two fixtures, `v3-last` and `v3-last-lent`.

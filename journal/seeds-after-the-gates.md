@@ -61,7 +61,7 @@ These are the first runs of 14,000 new seeds, of which 32 failed. Two small chan
 
 | seeds | what happened | outcome |
 |---|---|---|
-| 4102000361 | **`done`, but the old keys open a loan.** | [fixed](bugs/restore-during-a-lenders-sweep-leaves-a-loan.md) |
+| 4102000361 | **`done`, but the old keys open a loan.** | [fixed](bugs/second-restore-during-a-lenders-sweep-leaves-a-loan.md) |
 | 4102000086, 4102000131 | **`done`, but the old keys open a blob** that the revoked device put late. | By the narration, [the same late put](#a-put-under-a-reserved-name). |
 | 4102001504 | The same, but the put landed after the move and 173 s before `done`. | Open, by the narration. No proof covers it, since another look would have found it. |
 | 4103001282 | `undo` leaves a thief's edit. | [open](bugs/undo-leaves-an-edit-beside-a-deleted-side.md) |
