@@ -364,7 +364,7 @@ impl Shared {
 
     /// Removes the interrupted downloads, but for those that can still come at paths that `is_kept`.
     pub fn discard_partials(&self, is_kept: impl Fn(&DocPath) -> bool) -> Result<()> {
-        let tree = self.open_tree()?;
+        let (tree, _alone) = (self.open_tree()?, self.discarding.lock());
         let is_to_come = |revision: &Revision| {
             let is_here = |path| {
                 self.index
