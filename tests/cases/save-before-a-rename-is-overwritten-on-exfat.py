@@ -30,6 +30,7 @@ def check() -> str:
         ana.stop()
         ben.do("sync")
         drive.unmount()
+        rig.wait_until(drive.is_let_go, 600, "the old driver's end")
         drive.mount(flags=FLAGS)
 
         ana.write("edited", b"her edit")

@@ -1,6 +1,7 @@
 """Removable drives with the file systems that they are sold with. They need root and FUSE."""
 
 import contextlib
+import os
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -31,6 +32,14 @@ class Drive:
 
     def unmount(self) -> None:
         rig.wait_until(lambda: subprocess.run(["umount", self.place], capture_output=True).returncode == 0, 20, "unmounting")
+
+    def is_let_go(self) -> bool:
+        """A copy of the mount in another namespace keeps the old driver, which would serve the next mount too."""
+        try:
+            os.close(os.open(self.device, os.O_RDONLY | os.O_EXCL))
+        except OSError:
+            return False
+        return True
 
 
 @contextlib.contextmanager
