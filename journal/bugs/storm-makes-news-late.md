@@ -20,3 +20,7 @@ A census of 150 devices showed no difference, since processor time is free on vi
 In the first two pairs the machine's processors waited 250 to 390 s in all for their host, and in the third under 25 s.
 
 **Test.** `crates/sim/tests/work.rs`.
+
+**Afterwards.** At 08ce72ef, with failed requests repeated, the worst `done` was 34, 33 and 34 s on seeds 871921, 871923 and 871925. With 1% of puts failing and 0.5% of requests throttled it was 37, 52 and 36 s on
+871920, 871922 and 871924. At 7623bf7f it was 71, 57 and 51 s, and rose from each revocation to the next. Nothing was late in any of the nine. The likely cause is e1d4399e, by which each revocation asks again
+for the names of the epochs before it. That ended a false `done`, so it stays. It was not bisected or profiled.
