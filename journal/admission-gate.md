@@ -49,3 +49,32 @@ A pickup has a random name, which only its device's disk and its sealed ticket h
 device that had read them is gone, no honest device can name the pickup, and such stores cannot list it. Tickets in the chain would be a
 second copy for the same thief to erase, under keys that it holds as well, and would change the format. That was not built. The part that it
 would mend is the one in which the chain's record survives and the papers do not.
+
+## Details that the design page leaves out
+
+- A pairing key must be canonical and of prime order.
+- A joiner with logins of its own first puts what they can do beside its request, and waits S. The sponsor notes that in its log before it answers.
+- With a home store out, a joiner's pickup uses only two stores until it can move.
+- In format 3, many who join together get the chain from one *preface*, which each welcome names with its hash. It holds no key.
+- An admin's invite may name an existing member. The joiner gets that member's id and a new member key, as a signed remark says. Her devices under the two keys may ask to revoke each other, and an admin cuts them off.
+
+**The gate.** A sponsor notes with each invite which revocations it knew of. Before it saves a joiner's papers, and
+again before it answers, it waits S and reads the news of all its spaces. It refuses a joiner if the invite is *closed* to it: cancelled,
+spent on another, or barred to its tag or member. It also refuses one whose device, known by its tag:
+
+- has since been revoked in this space, by anyone;
+- has since been revoked in another space by another device, or by this one with a request that covers this space;
+- has since been revoked in any space, has come in another way, or is no longer paired with the sponsor, if the invite is a pairing's offer.
+
+A revoker *bars* the tags and members that it means from every unused invite, by a remark, and then reads the news again. Whoever cancels an invite does
+the same. So the sponsor sees their word, or they see the admission. A joiner takes no answer once the invite has expired by its clock.
+
+In a space that is attached to [an organisation](../docs/design/organisation.md#joining), the joiner also waits until that has been told.
+While it cannot read another of its spaces, the joiner waits. A device that loses a space unread, as by its own revocation, ends all its pairings.
+It also refuses another person once it is no admin. A refusal is an answer that admits the sponsor itself.
+It revokes a joiner whose papers are saved, unless that has written, and so was answered before the sponsor was restored.
+
+A request to revoke may name a joiner whose papers are saved, which is cut off like any device. An admin admits and
+revokes it in one rotation, so it gets no grant. It does the same if their invite is closed, and with papers from an epoch that a revoked entry
+with their tag held. A revoker that reads such papers names them too, and its `done` waits for them. A rotation gives no
+joiner more than the role that it leaves to the sponsor.

@@ -150,3 +150,54 @@ would then keep its pickup.
 Changes of home stores, tickets, requests from members to admins, the leases (`rotation.rs` has those),
 and a closer that the device has never heard of. That last case is a limit of any design: a stolen admin
 can keep a device that knows no honest admin who is still running.
+
+## Finer rules of ballots and grants
+
+[The design](../docs/design/chain.md) has the main path. These details were moved from that page.
+
+One admin's second wait and another's first must add up to 2S. So the S that moves from the one to the other is the chain's, and an admin that has raised its own
+bound waits the excess in both. In format 2 and during a fork, each step waits S.
+
+A running admin that decided the last record *leads*: it skips step 1. In format 4, above 16 devices, with another admin and an S of a second or more, it *waives* that in a letter,
+with a rotation or 10 s after any other record.
+
+Step 1 ends after S if that reading finds no other admin's vote, and the last record is this admin's own or its signer has waived. Whoever else opens a ballot has then done so
+later, and finds this one, so it gives way or waits 2S.
+
+An admin that finds another's ballot open gives it time to
+finish. Whoever asked for a change goes first, and the
+next steps in after 3S + 4 s, or S + 2 s while saves wait. All the others follow within as long again. Any one admin is enough. Above 16 devices, an admin that is rotating or
+closing says so in its log every second. The others wait while these signs go on, for up to five minutes, and the next outbids it after about S + 1.5 s of silence.
+
+The votes of an admin that is being revoked do not count, or a thief could outbid every round. If it
+has voted, the decider waits until 2S + L into its own ballot, once, and follows what that admin decided. One that
+wins unseen all the same is found when each admin reads its mailbox again, S after cutting it off. Until then
+that admin appoints no other, who would have no letter of it. An admin passes a fork on before its next ballot. After each
+start an admin waits S, sends its last letter again and then a blank one, since its disk may be a backup.
+It also puts blanks where the stores have lost the end of its mailbox.
+
+A record that begins no epoch goes in its signer's log. For a rotation, the signer:
+
+1. Puts a *grant* for each device that is in, and for the kit.
+2. Puts the *commit*, which holds the terms, the keys of all earlier epochs, and the chain (I3). A chain of
+   over 8 kB is *abridged* to its last 4 kB, and a *full commit* is put first for devices that lack the rest.
+3. Rings the old bell. A device about to write in the new epoch does so if nobody has.
+
+Only its issuer and its recipient can name a grant, so an admin that finishes another's rotation follows it
+with one of its own. A grant names the next admins, so a device can sleep through any number of epochs. An
+admin that had left a number unfinished puts its latest epoch there too. A sleeper reads every grant, many at a
+time. After a long sleep it passes over most of the commits that the newest lists as its ancestors.
+
+A device holds an **epoch lease** after it sent requests that found, from each admin, no next grant with a
+commit (I4). It may put for P, and accept what it reads for E. Writers are few, so they pay for the short
+lease, which is all that a drain waits for. While an open epoch has other home stores than the newest, each look also asks those,
+and gives them E/4. At most once in a drain's time, a look also asks for the epoch's marker. If that, the
+commit and the earlier markers are all gone, the epoch has been emptied, and the device puts nothing in it
+but a request to revoke.
+
+A member may have become an admin and revoked the only one that a device knows. So each of a space's first 16 devices, once it has known a single other admin, also
+*asks* the others of those 16 for their first grant before it saves. An answer lasts a minute. Such a grant counts only if it leads,
+on the present home stores, to a chain with that member's rotation.
+
+A device goes with the admin that signed it in only if its sponsor's own word is nowhere to be found. An
+admin that lacks that word waits S and reads the logs before it cuts the device off or rotates.

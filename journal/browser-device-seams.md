@@ -29,9 +29,9 @@ WebAssembly gets neither `platform` nor `mount`, and of `folder` only the values
 are true there: `Bare` follows nothing, holds nothing, transfers nothing and has no events. The price is `#[cfg(unix)]` on single lines of `device` and
 `service`. Some code that uses `std::fs` still compiles there, and finds nothing: the choice of a paired space's folder is one.
 
-## What is done, and what is not
+## What this step did, and did not
 
-`crates/web/tests/life.test.js` runs in Chromium. The device only reads: no request saves, invites or revokes yet, and there are no screens.
+The [next entry](browser-device-writes.md) has the rest. `crates/web/tests/life.test.js` runs in Chromium. The device only reads: no request saves, invites or revokes yet, and there are no screens.
 
 | rule | state |
 |---|---|

@@ -49,3 +49,17 @@ branches that skip them. The two builds run at the same time instead.
 
 With warm libraries, one run on 32 cores took 973 s, against 1,980 s before. A replay and a second copy of the simulator's tests ran beside it. The builds
 ended at 278 s, the untimed cases at 506 s and the Rust tests at 851 s. `cargo test` runs its programs one after another, so that is the next thing to mend.
+
+### Tests that failed by chance
+
+With 1,580 cases, several full runs each failed on a test that passes at other times. Running a failed test again would hide a race, so CI does not.
+
+| test | cause |
+|---|---|
+| a keeper that is killed while it empties a vault | [A known issue](../docs/reference/known-issues.md): `done` does not wait for another admin to delete its grant. |
+| a late end of a move | Its set-up held a request for longer than the program waits. |
+| a journey on the page | [A race in the page](bugs/page-is-blank-after-a-journey.md). |
+| the stores' suite on Garage | Garage answered one of 100 simultaneous puts with 503. That did not recur in 184 runs, with a busy or frozen disk, so its reason is not known. The client rightly leaves such a put to its caller. The suite now repeats it, as the engine does, and only after that answer. |
+
+The peak load was needlessly high, though. The cases, the browsers' tests and the Rust tests all began at once. With other work on the machine, which raised the load to 575,
+over twenty cases and Rust tests ran into their time limits. So the cases now begin when the browsers' tests have ended. No test or limit changed.

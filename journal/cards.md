@@ -1,7 +1,7 @@
 # Cards
 
 A reporter whose laptop is taken, and whose desktop is off, could cut it off only with a recovery kit. That reads everything for ever, and covers one
-space. A card has to do less and reach further: every space of one device, later ones too, and no read key. [The protocol](../docs/protocol/cards.md) has the result.
+space. A card has to do less and reach further: every space of one device, later ones too, and no read key. [The protocol](../docs/design/cards.md) has the result.
 
 ## Following a pickup that moves
 
@@ -55,3 +55,46 @@ The third was built. An admin has just let her in, so one is at hand.
 ## Not built
 
 The card does not finish a cut-off whose device has an earlier entry on stores that are gone: it stays `pending` there, and `card check` says so. `store remove` does not name the cards that are kept on that store: only each device's `status` does. See also [the trial](trial-of-cards-and-page.md).
+
+## Finer rules
+
+[The design page](../docs/design/cards.md) gives the normal path, and leaves these out. They describe format 4.
+
+| object | name derives from | put |
+|---|---|---|
+| record: mostly a space's *sheet*, with the tickets that a cut-off must destroy, their stores and the admins | its link | by the device, on the card's stores, when any of that changes; a retry sends the same bytes |
+| receipt | a secret that both keep, position | after each record, so that both can see a lost end |
+| bookmark: the position of the last record | that secret | by the device, on each space's homes unless those all keep the log; overwritten |
+| card's notice | that secret | by the card, first |
+| check-in | that secret, Argon2id of the words | by the holder and then the traveller; a count that rises with the clock |
+| trail: a later pickup's ticket, or nothing for a cancelled card | device and card's pair secret, the old ticket, the new one's number | by a mover, on the old homes, before its wait of S |
+| plea: the device and `since`, signed by the card | card and admin's pair secret; one for the kit | by the card, on the homes of every sheet |
+| the plea's copy for later admins | the content key, the device | with the pleas |
+| alarm: another copy, and only a hint | the content key | after the pleas; overwritten |
+| caveat: this place was found empty | the content key, the store | before a share is put there; deleted once an admin accepts the place |
+| succession: the device may have started anew | the content key, the card | by a later entry of the same member, folder or home directory, on the present and former homes; deleted if the card's own entry runs again |
+
+No other is deleted. A device announces its card, and its cancellation, in signed [remarks](../docs/design/documents.md#remarks), so its backups lay trails too. Before a first pickup's anchor reaches the disk, it puts
+a sheet, waits S and looks for the card's notice. After a cancellation it moves its pickup.
+
+| other record | says |
+|---|---|
+| left | The device has destroyed the pickups of its latest entry in a space, or has given up entering one. |
+| unreached, reached | The device or a backup may have keys that no sheet names, in a space that a 16-bit trace stands for; or no longer. |
+| fork | After a new passphrase the device goes on in a new chain, whose first link is the pair secret of the card and a discarded key. A restored backup goes on in the old chain, and the card reads both. |
+| cancelled | Nothing follows. A restored disk that finds it, or finds the remark, tells the card nothing more. |
+
+The sheet of a first pickup has only credentials that the card holds already, since the space's other stores are not known yet. A later sheet of that space supplies the rest.
+
+A device looks for its last receipt at each `sync`, and each minute while it runs. If that is lost, it puts every receipt again, and then its sheets. The card then sees the gap.
+
+The card reads each chain until eight names in a row are absent and no receipt follows.
+
+It says `cut off` only if the log has no gap, a pickup with no trail had shares or a notice, the last that was announced has no forward,
+enough homes showed a share, a notice or its first record and no caveat, there is no succession, nothing there is unreached, and the latest sheet is not a joiner's. An entry that has left needs no answer from its stores.
+
+An admin reads the alarm every 20 s while any other device has a card. It reads the pleas at its start, at each `sync`, hourly and after a new alarm, for a device's 64 oldest standing cards and its 64 oldest
+ended ones. A card ends when it is cancelled, or its entry leaves or is revoked, and lapses 14 days later. An admin says so in a remark, which later admins take unless the device could have let its author in.
+A plea becomes its own request to revoke. It passes `since` on only if that takes along none but the owner's devices, and no admin. Otherwise those are
+undecided, as is any other that the device let in within 14 days, until a person at any admin says who stays.
+If no other admin has counted a cancelled card's 14 days, a new admin counts them again.

@@ -4,7 +4,7 @@ One bit that changed between a device and a sole store over plain HTTP was store
 
 | store | check | other options |
 |---|---|---|
-| S3 | `Content-MD5`, signed | The receipt's ETag is no MD5 under KMS. `x-amz-checksum-crc32` is nearly free, but users of Backblaze report such headers refused, and a store that ignores one checks nothing. It would take a trial for each store, and was not built. |
+| S3 | `Content-MD5`, signed | The receipt's ETag is no MD5 under KMS. `x-amz-checksum-crc32` is nearly free, but users of Backblaze report such headers refused, and a store that ignores one checks nothing. It takes a trial for each store, [which came later](#crc32-where-it-is-checked). |
 | plain | `Cranny-Digest`, a BLAKE3 hash | The standard `Content-Digest` has no BLAKE3, which the protocol already needs. An older server ignores the header. |
 | WebDAV over `http://` | one get after the put | The protocol has no checksum that servers verify. |
 | WebDAV over TLS | none | TLS covers the way as far as the server's front. |
@@ -28,3 +28,18 @@ A web page sends no checksum. It saves no files, and every existing CORS rule an
 
 MD5 costs 2.7 s of processor time for each GiB that goes to a bucket, which is more than all the rest of a save. That is 3% of a core at 100 Mbit/s. Objects from 128 KiB are hashed on other threads.
 If uploads to a nearby bucket come to matter, CRC32 on stores that are seen to refuse a wrong one would take nearly all of that back.
+
+## CRC32 where it is checked
+
+After 32 MiB of large objects, one put also carries a wrong CRC32. A store that refuses it *for that* is sent only CRC32 from then on, for as long as its receipts repeat the value.
+Any other answer leaves MD5, and the trial is repeated once in each GiB. The put is sound on a store that ignores the header, so no object of the trial's own is left behind. It costs one blob sent twice.
+
+One file of 512 MiB on loopback, with `--release` builds in turn on a busy machine:
+
+| store | user time with MD5, s | after | wall time, s | after |
+|---|---|---|---|---|
+| MinIO | 2.55, 2.38, 2.43 | 1.58, 1.51, 1.67 | 2.4, 2.0, 2.4 | 2.7, 2.6, 2.1 |
+| Garage | 2.44 | 1.50 | 3.4 | 2.7 |
+| `rclone serve s3`, which keeps MD5 | 2.44 | 2.32 | 2.6 | 2.1 |
+
+The blobs that are under way before the trial ends still have their MD5. No gain in wall time shows, since MD5 ran on spare cores. It has not been tried on a hosted provider.

@@ -46,7 +46,7 @@ in the stores and in every database. An option in the URL would have needed no c
 
 ## What rclone found
 
-`tests/cases/drive-slows-only-the-move.py` runs two devices, a bucket with S = 3 s, and the real rclone against an imitation that takes two writes a second.
+`tests/cases/revoke/drive-slows-only-the-move.py` runs two devices, a bucket with S = 3 s, and the real rclone against an imitation that takes two writes a second.
 
 | find | change |
 |---|---|

@@ -43,7 +43,7 @@ a backup from before the move holds the same content. The request is part of the
 Three losses remain, and the same argument covers them. Take a blob that no device keeps, and a sole store that goes back to a state without it. No get returns those bytes, and no put can be made of them.
 So a client prevents the loss only if it keeps the bytes at that moment. It cannot know the moment, so it would have to keep every blob for ever, which is what a device that follows everything does.
 
-- **A save after the backup.** This is that case itself. [An open case](../tests/cases/sole-store-that-goes-back-loses-what-only-it-held.py) shows it.
+- **A save after the backup.** This is that case itself. [An open case](../tests/cases/restores/sole-store-that-goes-back-loses-what-only-it-held.py) shows it.
 - **A deletion that timed out, and lands after a later restore.** A delete has no condition and cannot be recalled, and the two together leave such a state. The argument fails for a while, since the mover knows which blobs are at risk: it [keeps those longer](bugs/deletion-with-no-answer-lands-after-a-restore.md).
 - **A restore late in a `store remove` of over 1 GiB.** It loses no blob that the same restore would spare a second after the removal's end. A larger escrow would only move that moment.
 

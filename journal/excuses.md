@@ -9,7 +9,7 @@ deleted and overwrote, and never signed. Stores failed fast, and never went sile
 ## What was decided
 
 - **Three sweeps.** A run is drawn against honest faults, a thief or clones, and may plead only that
-  threat's [excuses](../docs/testing.md#excuses).
+  threat's [excuses](../docs/contributing.md#excuses).
 - **An excuse needs evidence.** Stores keep a ledger of puts and deletes. A checker forgives one object or
   write, and only if the ledger shows who touched the name that it hung on. Sweeps count each use.
 - **No run skips the final checks.** Where no admin can mend the space, each device is checked alone.
@@ -163,3 +163,15 @@ In 9101193 one device for a moment showed a file both under its name and as a co
   sweep looked good. They are now encoded again by hand, and CI asserts that each trick is played.
 - Two thieves granted keys to each other's puppets, which no single revocation can undo.
 - Copies were judged before a restarted one had opened.
+
+## What random runs leave unjudged
+
+- `history`, a restore and an undo are not judged after a clock jump or a forgery, nor an undo after a compaction.
+- A device that comes back from a backup gets its 30 s from when the stores can serve its keys.
+- Only one store in a run loses its data.
+- If a thief has erased records that no remaining admin can put back, each device is judged alone.
+- The thief finds the fields to forge through serde, so it covers a new field with no change. It forges no archive page, and no number that is far from a true one.
+- Runs with `--naps` have no thief, clone, keeper or drive. With `--browsers`, a browser's storage may be evicted in half of the runs, and it moves no data until the faults end.
+- Two excuses exist only for scripts that pin a limit, which have `limit_` in their names. A random run that needs one fails.
+
+`tests/load` does not judge mounts, drives, credentials or the page.

@@ -1,11 +1,11 @@
 # The figures of format 1
 
 These were measured before [the agreed chain](agreed-chain.md), at the commits that they name, and have not
-been rerun. [Performance](../docs/performance.md) has today's.
+been rerun. [Performance](../docs/reference/performance.md) has today's.
 
 Unless a section says otherwise, stores are stand-in processes with real sockets and disks, 40 ms of
 latency at the median and 300 ms at p99, and answers up to S = 3 s stale. Every replay also checks
-every promise; [Promises](../docs/promises.md) defines the measures. Each figure is one run, on AMD EPYC
+every promise; [Promises](../docs/reference/promises.md) defines the measures. Each figure is one run, on AMD EPYC
 virtual machines. "The busy machine" has 32 cores and was compiling throughout, at a load of 50 to
 180. Build with `cargo build --release --workspace`.
 
@@ -40,7 +40,7 @@ while other work used a few cores. It takes nine minutes, two of them to enrol.
 
 The dark lines are the revocations. **The p99 and `done` miss their targets,** both in the last 100 s, when
 the machine was 94 to 99% busy. The devices use 20 cores, and each revocation adds crackers and a move, which
-[gives way](../docs/protocol/revocation.md#move) to everything else. The five moves put 32 GB, counting copies. Four of the 20
+[gives way](../docs/design/revocation.md#move) to everything else. The five moves put 32 GB, counting copies. Four of the 20
 cracker runs were stopped with names left to try. [The journal](news.md#the-storm-on-one-machine) has
 the other runs of this size, one of which had a p99 of 15.1 s and `done` in 58 s.
 
@@ -81,7 +81,7 @@ second, waits for its revoker. In `storm-twenty` a revocation can wait for one m
 
 `cranny-lab trace NAME --seed 31 | cranny-lab replay - --program cranny`, once each, with a development
 build of commit 41743b4. The ten traces ran side by side on one 8-core machine, with their disks in
-memory. [Promises](../docs/promises.md) says what is checked.
+memory. [Promises](../docs/reference/promises.md) says what is checked.
 
 | trace | devices | saves | breaches | save to file: median, p99 | `cut off`, worst | `done`, worst |
 |---|---|---|---|---|---|---|
@@ -340,7 +340,7 @@ spaces were late.
 
 In the flagged space the revoked device had been frozen while it copied a log entry that its thief already
 had. The copy landed 3 s before `done`, and the device deleted it 1.5 s after. That is a
-[stated limit](../docs/security.md#limits-of-cut-off-and-done), and the checker has no excuse for it.
+[stated limit](../docs/design/security.md#limits-of-cut-off-and-done), and the checker has no excuse for it.
 
 The bill is **extrapolated** from these rates and those above. It leaves out storage, egress, content and moves.
 
@@ -532,6 +532,6 @@ On a store with a rate limit, the promise needs about 2.5 requests a second for 
 and more during a revocation. Eight devices on 10 a second take minutes ([figures](silent-and-scarce-stores.md#rate-limits)).
 
 Up to 150 devices, one whose S or link is too slow for relays [reads the logs
-itself](../docs/protocol/news.md), for up to 20 gets a second while the space is active. At a 1.5 s
+itself](../docs/design/news.md), for up to 20 gets a second while the space is active. At a 1.5 s
 round trip, revocations in quick succession make news up to a minute late even in a small space.
 Past the bounds every write still arrived, and `status` warns that news is late.

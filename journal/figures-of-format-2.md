@@ -1,10 +1,10 @@
 # Earlier figures: format 2, and format 3 while it was built
 
-These were measured at the commits that they name. [Performance](../docs/performance.md) has today's.
+These were measured at the commits that they name. [Performance](../docs/reference/performance.md) has today's.
 
 Stores are stand-in processes with real sockets, 40 ms of latency at the median and 300 ms at p99, and answers
 up to S = 3 s stale, unless a row says otherwise. Every replay also checks every promise, and
-[Promises](../docs/promises.md) defines the measures. The figures are from development builds on virtual machines with
+[Promises](../docs/reference/promises.md) defines the measures. The figures are from development builds on virtual machines with
 8 AMD EPYC cores and **disks in memory**, unless a section says otherwise. They were measured on the second release, but for
 [what has changed since](#since-the-second-release).
 
@@ -129,7 +129,7 @@ A command that only reads what the device knows does not wait for the stores' st
 
 ### A card
 
-`cranny card use` cuts a device off from 30 spaces in 6.1 to 6.8 s, where S + L is 5 s. That is three runs of `tests/cases/card-cuts-off-in-thirty-spaces.py`, with a debug build on a busy 32-core machine.
+`cranny card use` cuts a device off from 30 spaces in 6.1 to 6.8 s, where S + L is 5 s. That is three runs of `tests/cases/cards/card-cuts-off-in-thirty-spaces.py`, with a debug build on a busy 32-core machine.
 
 ## Requests
 
@@ -286,12 +286,12 @@ build was level on large files, and 5 to 15% slower on small ones. The causes ar
 
 ## Not measured in format 2
 
-Each command's time, and millions of documents. The move of 107 GB is [beside the figures for lenders](../docs/large-spaces.md#what-it-saves-and-costs).
+Each command's time, and millions of documents. The move of 107 GB is [beside the figures for lenders](../docs/guide/large-spaces.md#what-it-saves-and-costs).
 [The figures of format 1](figures-of-format-1.md) have the first two, each with its command.
 
 ## Format 3 beside f2c801d8, run by run
 
-These are behind the ranges in [Performance](../docs/performance.md#figures). Cells are the worst `done` of each seed.
+These are behind the ranges in [Performance](figures-of-format-3.md#figures). Cells are the worst `done` of each seed.
 
 | case | f2c801d8 | format 3 | its build |
 |---|---|---|---|

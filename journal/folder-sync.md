@@ -120,3 +120,30 @@ The exposure report needs to know what a device followed, which only that device
 so in a `Holds` fact. A manifest for each `get` would make reading as costly as writing, so the fact
 rides on the next manifest, and the report says that it may be behind. Statements accumulate, so a
 thief cannot shrink the report. The price is that members can see what a colleague's device fetched.
+
+## Details that the guide leaves out
+
+- Contents, names, modification times, permissions and empty folders sync. Owners, access lists, extended attributes and special files do not. Hard links become separate files.
+- Merging takes UTF-8 text in `.txt`, `.md`, `.rst`, `.adoc`, `.org`, `.fountain` and `README` files. Two different renames give the file under both names.
+- A joiner's file that differs from the space's becomes a conflict copy. A name that the disk does not allow stays in the space only.
+- `.gitignore` is not obeyed. A `!` rule makes a file sync that is ignored by default. Files that a seemingly mistyped rule nearly matches are kept back.
+  A `.crannyignore` that comes back from a backup could publish private files, so it counts only once it is saved again.
+- `deletions --undo` keeps an old file that is no longer in the history in `.cranny-undone`.
+- tmpfs and some network drives hide edits as FAT does. A new folder on exFAT through FUSE is refused; the kernel's driver works.
+
+## Details that the design page leaves out
+
+- Beside the watcher, `cranny run` looks at the whole folder every 15 s to 10 minutes. Files go on syncing meanwhile, unless the watcher is known to have missed something.
+- With no `run`, `get`, `evict` and `restore` of one unchanged file look at nothing else, in a folder of 10,000 files or more.
+- A file must stay away for 0.7 s to count as deleted or moved, since editors save by moving the old file aside.
+- The inode's change time shows an edit that keeps a file's size and time. On a disk that has none, each full pass reads the next 64 MiB, and reports the rest as `unread_bytes`.
+- Cranny cannot see who has another account's file open. So it keeps such a file in `.cranny` until the next boot when it replaces it, and brings it back as `rescued.local-1` if it is written to.
+- Names that are not UTF-8 arrive byte for byte. Listings show each stray byte as one of U+10FF80 to U+10FFFF, so a name that really has one of those is skipped.
+
+To know copies that are older than the history, each device's encrypted database keeps every superseded version's size, its time, and short hashes of its path and content.
+
+A rule file is UTF-8, or UTF-16 with a byte order mark, and anything else stops the space. Unlike in Git, no `!` takes back what another rule file ignores.
+
+A deleted rule file counts until nothing has left its folder for 11 s, since `rm -r` may be at work. A new folder's files wait until it has been quiet for 1 s,
+or for 15 s at most, since `cp -r` may bring its rules last. A conflict copy is ignored with its original, and a file in transit with the name that it will have:
+`NAME.part`, `.filepart`, `.partial`, `.download`, `.opdownload`, `.!qB`, `.tmp`, `.temp`, and rsync's `.NAME.XXXXXX`.

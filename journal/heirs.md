@@ -47,3 +47,18 @@ Heirs exposed an older fault. An admin that has lost a ballot uses the same numb
 - A death between the commit and the first sign of closing costs a rotation and a second drain: 31 to 38 s.
 - A death between the last vote and its announcement costs two ballots. One run of an earlier build took 44 s, and a save waited 21.6 s.
 - A death late in the ballot makes saves wait for most of two ballots.
+
+## Finer rules of taking over
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+In format 3, one of several admins adds to its log every second while a `done` waits for its drain or its job, and less often as that ages. The others read
+it. After about S + 1.5 s of silence the next in the queue is its *heir*, and the others follow S + 1 s apart. None of this happens while requests are scarce.
+
+| the silent admin | its heir |
+|---|---|
+| had not said that step 1 of its drain was over | rotates |
+| had said so | waits a whole drain from when it read that, and closes. It must be an admin of every open epoch, and counts on no holds. |
+| had started a job | does that admin's pieces, and finishes the job |
+
+Such a closing rests on the issuer's word. So if the issuer is revoked later, `done` is withdrawn and those logs are read on, as if it had closed them itself (I8).

@@ -281,6 +281,6 @@ An earlier attempt at the joiner with two shares, on a branch (03c0ed4, 54decf1)
 
 ## Left as limits
 
-`docs/security.md` has them, under the five things that such stores make impossible, and
+`docs/design/security.md` has them, under the five things that such stores make impossible, and
 `crates/sim/src/promises` has the checkers' excuses. One more is not about safety: a removed home store
 that could not be [cleared](bugs/removed-home-holds-every-done.md) holds `done` up until it is declared destroyed, since a store that is off for good looks like one that is out.

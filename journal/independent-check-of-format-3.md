@@ -2,7 +2,7 @@
 
 A model that had written none of Cranny listed what its documents promise, ran the real programs under faults, and judged the record. No person took part, and every verdict here is model-labelled.
 
-**No run lost a saved write, leaked anything, or had a false `cut off` or `done`.** It found one wrong answer, which is fixed, and three waits, which are [known issues](../docs/known-issues.md).
+**No run lost a saved write, leaked anything, or had a false `cut off` or `done`.** It found one wrong answer, which is fixed, and three waits, which are [known issues](../docs/reference/known-issues.md).
 [A second check](#lenders-upgrades-and-the-browser) added lenders, upgrades and the browser.
 
 ## Method
@@ -61,7 +61,7 @@ A run begins with 4 to 32 devices, and 4 to 10 minutes of load unless it says ot
 | 2b897069 | one store, 7; cards, 8; bundles, 11 | none | |
 | | timed blows, 12 | 24 sightings 2 s late; a file went back | An admin woke from 86 s and three changes of keys into a move, and said that it was late. Not traced. A user had moved the file away between two looks. |
 | | crowd, 13 | an old object at `done` | It was put before any content existed. |
-| | cheating stores, 23 | one never `done` | **[A newer admin hears only the last card](../tests/cases/newer-admin-hears-only-the-last-card.py).** |
+| | cheating stores, 23 | one never `done` | **[A newer admin hears only the last card](../tests/cases/cards/newer-admin-hears-only-the-last-card.py).** |
 | 133a93f0 | mounts, 31 | `status` exited 1 | The device was locked. |
 | | bundles, 32; restored mounts, 33 | none | |
 | | one flaky store, 34 | saves, `cut off` and `done` a minute late | **[A flaky spell](bugs/flaky-spell-slows-a-later-revocation.md) holds up more than was known.** |

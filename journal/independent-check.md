@@ -1,7 +1,7 @@
 # What the checks could not see
 
 The replay checker and the simulator both passed for hours while proving less than the docs said.
-This is what a second reading found. [Promises](../docs/promises.md) describes the check as it is.
+This is what a second reading found. [Promises](../docs/reference/promises.md) describes the check as it is.
 
 ## A flag that the record could not explain
 

@@ -107,3 +107,5 @@ now that polling costs less. Reaching 50 kB/s would take both of the last two op
 
 Earlier releases' rows move into runs at the first open, 12 MB to a transaction. Those releases would then take the journal for
 the whole database, so a view with their filter's name stops them.
+
+The overlay has since grown to between 4 and 6 MB, and keeps manifests through a fold. [Processor time at the full rate](processor-time-at-the-full-rate.md) has the figures.

@@ -20,7 +20,7 @@ a second client could be had without a second copy of any workflow.
 
 ## Size
 
-[Performance](../docs/performance.md#the-page) has the figures. A folder's page reads one row of each subfolder and seeks past the rest.
+[Performance](figures-of-format-3.md#the-page) has the figures. A folder's page reads one row of each subfolder and seeks past the rest.
 Search, deleted files and history still read the whole catalogue, which takes about a second at 750,000 documents. Search decodes only keys,
 and the next letter ends it. Deleted files are sought only among documents with two versions or more. An index of deletions and one of past paths
 would make the last two instant, at the price of a write for each change and a migration. Both [came later](static-page.md#the-local-pages-slow-lists).

@@ -76,3 +76,16 @@ a slow link cannot be passed by the next read. A file over half the cache is lef
 
 The brake on mass overwriting; merging; removing freed blobs from the cache before their turn; interrupting a write that waits for its file to be copied.
 Planning a save looks through every draft while programs wait, which is the next thing to make cheaper.
+
+## Details that the design page leaves out
+
+Listing and `stat` ask no store. The first read fetches the blob that holds that part: 1 MiB for a small file, with its neighbours, and 4 or 8 MiB for a large one.
+Reading on fetches up to 96 MiB ahead. A program keeps the version that it opened, which no compaction frees meanwhile.
+
+A write survives a kill of Cranny once the file is closed, and a power cut about a second later or when `fsync` returns. A save begins 0.7 s after the last change, 5 s if the file is
+still open, and at the latest after 15 s. A reserve of 4 MiB records accepted writes if the disk fills. A closed mount's directory is read-only, so that no editor saves
+plain text there, though that does not stop root. For a file that was changed only through a memory map and never wholly fetched, `salvage` writes `NAME.changed-pages`, with each changed page in its place.
+
+A save conflicts with a version that its writer has not *seen*. A program has seen the version that it read or wrote. Any other program, and a shell, has seen the last one that was read or
+written on this device. Searches, checksums, backups, indexers and Git count only for themselves, [by their names](../crates/mount/src/programs.rs).
+The removal of an unseen version is saved only after 5 s, since some editors begin a save that way.

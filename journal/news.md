@@ -158,3 +158,106 @@ none was kept.
 
 Half a second was not worth a third more gets from each relay, in bursts, when 10,000 logs already strain
 one. The tail is made of stale answers, which cost 3 s each at the relay and at the reader.
+
+## Details that the design page leaves out
+
+These are of format 4. Views and reservations do not ring. A writer whose ring is held up may rely on another's, once it has seen the bell change on a quorum.
+
+**Pace.** A device looks for news only as eagerly as someone waits for it.
+
+| device | polls |
+|---|---|
+| *attentive*: for 70 s after its start, a save or a command, or in a space of up to 16 a colleague's change to its folder. So too after a failed poll, new keys, or a home that goes out, comes back or loses a share | every 1.5 s |
+| on duty: an admin, or one with unsaved changes or a part in a change of keys | every 1.5 to 3 s during a watch, and slows within five minutes of it |
+| in the *background* | when all that it has proved read is 18.5 s old, which leaves 8.5 s to replace a relay and fetch a file, and 3 s for a fault |
+
+Among over 150 devices, and on stores that are short of requests, more polls would hold news up. There trouble makes no device attentive, and a rest is 3 s longer.
+
+An idle device polls only its pickup and the bell. Hourly it also looks for grants and at 24 logs.
+
+**Up to 16 devices,** a watching device reads recent writers' logs at each poll, and all logs every 6 s or at each poll in the
+background. While keys change, those pauses are 0.4 and 4 s.
+
+**Up to 48, if requests take 0.7 to 2.5 s** and none has taken under 80 ms, a device reads every log itself. It asks one more store at once, and for two positions at a time.
+
+**Up to 400, with under six saves in 20 s,** whoever rang sweeps for all, every 16.5 s − 2S, until the watch ends. It puts
+the latest entries and every log's length on the first board. The others read that, and the logs that the bell names. If it is
+overdue they step in, in growing numbers, and all by the time that their news is 26 s old. A board is dated by the wall clock, so a
+device that finds one from the future uses relays for an hour. A smaller error that goes unnoticed can delay news by as much.
+
+**Otherwise** two devices relay, each in its own *lane*. A relay can delay and cannot forge, and what one
+omits the other brings. A reader's cost does not depend on the size of the space. Above 150 devices, admins relay last.
+
+| a relay | how often |
+|---|---|
+| sweeps every log on a quorum | 6 s; 8 s above 3,000 devices |
+| reads the logs of up to 500 recent writers, and takes what the other lane's board shows | just before each bulletin |
+| puts a *bulletin* in the next of its lane's 128 slots: the signed entries that it has found, and when the next is due | 1.5 s; 3 s above 3,000 devices, or where requests take over 150 ms or are scarce |
+| overwrites its *board* with the length of every log, and the number of its latest bulletin | 3 s |
+| adds the last 30 s of entries to that if they fit in 8 kB. Otherwise, in format 3 and from 64 devices, it adds those since the last round-up that three bulletins have followed | 3 s |
+| in that case also puts a *round-up* of four bulletins, in one of 16 slots. Under new keys it puts the last four again | 6 s |
+| rings for the writers | 5 s |
+
+A reader in the background takes both boards and one lane's round-ups, and rests again if both relays are at work and their clocks
+agree with its own. Any other follows one lane's bulletins. It asks for each just after its put, and again at once on another
+store if it is not there. The wall clock gives the first guess of that moment, and the reader corrects it by
+what it finds. Old slots are deleted, so asking early moves no bytes. Every 4.2 s it also reads the other lane's
+board, and fetches from the logs whatever that lists and the bulletins have not brought by the next time. When a
+bulletin does not come it looks for a new epoch, and when two do not it reads both boards.
+
+**Above 150 devices,** a reader in the background follows no bulletins, however far behind it is. One relay at work lets it rest for 6 s,
+and so do its own late polls. Attentive readers check the other lane's board every 6 s. In format 4, each device then downloads an entry about once:
+
+- The first relay's board carries at most 8 kB of entries. The second only sweeps, and follows the first's bulletins. Its board carries
+  the entries that the first has yet to publish. Both name a device from an earlier epoch by four bytes, if no other in the chain has those.
+- A reader that has rested or fallen behind takes the first lane's round-ups, and single bulletins where those would bring little that is new.
+  One that has rested reads on past the board, to the present. While more than two logs are behind, or an enrolment is lacking, it goes further back. Then it turns to the volumes,
+  to the second lane while that brings anything new, and last to the logs.
+- *Volumes* hold the newest epoch's entries, for a device that has just joined or has been away for over a minute. Each minute the first relay puts the latest in the open volume,
+  and closes that at 256 kB. The last 15 closed ones are kept. The open one says how many there are and how far they go, so the next relay carries on.
+- From the logs, a device that is no relay or admin takes one copy of each entry that another follows, and asks a quorum for the last. If it holds the entry after a gap, it reads only the gap.
+- A device that has just started reads every log before a save only if no relay is at work, or the relays have not brought it up to date in a minute. One that is asked to revoke does not wait for them.
+- Bulletins carry every entry of up to 2 MB, so that admissions and closings are not read from the homes. A closing travels without the layers,
+  heads and lengths that it repeats of the one before. A reader puts those back, and checks the signature as usual.
+- Both boards, and the first lane's bulletins, round-ups and volumes, also go to *mirrors*: three stores that are no homes and not for content only, or one for each 1,500 devices, up to eight.
+  A reader asks one, chosen by its id, and waits for as long as the answer keeps coming. If that fails it asks the next, and then the homes. It also asks the homes if the mirror's board is over S + 3 s old,
+  so no mirror can make a relay look dead. Mirrors hold manifests, and each epoch's move and look cover all eight. A space with fewer than six stores has none.
+
+**News comes before a closing,** so that a running device needs none of its pages. A revoked device's relayed entry is accepted if an acting admin's
+closing names it, or a manifest that follows it, as the head of an unforked chain. Above 150 devices, a device that lacks a few of a closing's
+manifests reads their logs first: up to four, or 300 if it relays.
+
+**Group bells.** In format 3, a writer whose chain names 500 devices also rings one of 256 group bells, unless it has saved an
+entry in the last 90 s. In an epoch that began with 600 devices, a sweep reads those bells, the groups that rang within a watch, and
+the logs that grew within 90 s + S. It reads every log only as a term begins, and every two minutes.
+
+A lane goes on from epoch to epoch, with its relay, its sweep and every wait for it. A relay looks for
+a new epoch at least every 2.5 s. A reader that is there first also reads the lane in the other open epochs, for
+2S + E or a drain, whichever is longer, even if they are closed meanwhile.
+
+A lane is vacant when it has had no bulletin for S + 2.5 s, or no new board for S + 4 s. Each device then draws a rank. Up to 48 *claim*
+the lane at once, with an empty board. About two of them begin to sweep at once, and most only after S,
+if they have seen no better claim by then, or their own sweep is due. The other devices step in after that, in growing numbers, and
+all before the 30 s run out. A newcomer yields to an established relay, and otherwise the one that began
+to sweep later does. A relay keeps its lane through an outage of up to 25 s. When the bell has been still for a whole watch, a relay publishes the rings that it has
+covered and stops. A reader goes idle once both lanes cover the rings that it sees.
+
+**Under overload** every fallback adds to the load, so each is held back by how late the device's
+own polls run, two in a row. Its wait for a vacant lane runs down up to five times slower, and only from poll to
+poll; any new board, however late, ends it. A relay looks for rivals even while its own puts hang. A
+reader keeps the entries that it cannot accept yet. While more than 12 logs are behind, it goes back to the last 112
+bulletins of each lane, and only then to the logs. It reads those a few at a time, and doubles the number only while they come
+within L. Above about 190 devices it starts with fewer, and stops once requests take L/8. A closing of up to 1 MB travels in
+the bulletins too.
+
+**Where a takeover would be late,** with S above 3 s or L above 2.5 s, a device in a space of up to 150
+sweeps every log itself whenever its news is 22 to 26 s old and the relays are behind. That sweep runs beside its polls. With S above 3 s relays
+also sweep every 3 s. Where even live relays would be late, with S above 9.75 s, or less on a slow link, or
+with requests of over a second, it always sweeps. It then pauses about as long as an idle device does, and at
+least 0.1 s for each device, which bounds the cost at 20 gets a second for each epoch that may still grow. Each
+device decides for itself, and goes back to relays when S + 2(L − 2 s) passes 25 s, since nothing keeps the
+promise then. After an outage, any device in a space of that size sweeps once if its news is 18 s old.
+
+A write pays staleness once when it is read directly, twice through a relay, and up to four times if
+every relay dies. [Performance](../docs/reference/performance.md#staleness-and-latency) gives the bounds within which the
+30 s promise holds. Past them nothing is lost, news is later, and `status` says so.

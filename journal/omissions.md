@@ -60,3 +60,54 @@ shown otherwise. It is [looked for all the same](bugs/late-put-stays-after-done.
 
 Both false `done` of the sweep before were the checker's. A forged epoch had given a store another id or
 address, and the checker looked for the thief's own put on the store that the id named.
+
+## Finer rules of closings
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+Only the issuer of an epoch closes those below it, since only it knows that every device has a grant that
+no thief can erase. Another admin takes over by a rotation of its own, or as its [heir](../docs/design/revocation.md#taking-over). After a rotation that moves nothing, a `sync` closes
+only if every home takes a trial put, and takes over only five minutes after it first found the epochs open.
+
+1. Make sure that every home store has the commit, the grants and this admin's letters. It asks for any letter that they have not all acknowledged within a minute. A full one that the space
+   is leaving does without, if the others make a quorum.
+2. Wait S for the commit to show. Then wait until no put can be sent, which is P, and until the last saved
+   one shows, which is P/4 + S (I4). That makes 7 s at S = 3 s. A revoked device that got no grant saves until it is cut off, so also wait for that, and S more.
+3. Read the older epochs' logs and every admin's mailbox on every home store. After an admin's
+   revocation, read every device's report too. A rival chain ends the drain (I7). An unanswered vote for a
+   rotation is one only if its signer has put this admin's grant, since no commit is put beside a rival's.
+   A revoked admin's vote to admit an unknown device is one too.
+4. Archive the manifests in pages, stored like content, and publish the **closing** (I5).
+
+A closing adds pages to those of the closings before it. Each page says which sequences it holds, so
+a returning device reads only what it lacks. Enrolments, tickets, revocations and links keep their
+authors' signatures. Concurrent closings merge by union. An admin that reads two checks the whole
+archive, since the one may keep pages that the other replaced as lost. A closer that finds any page
+freed writes the archive anew.
+
+A device keeps each manifest until a closing holds it. If a closing lacks one, the device copies its
+blobs to the new epoch and carries it in its own log. If the blobs are gone, and its own files do not
+hold them, a writer also brings back the version before it. If what it carries is itself a closing, it does the same for the uploads
+that only that closing recorded, and an admin writes the archive anew if any of it is gone.
+The new epoch need not be clean, since that manifest may be what tells the admins of a revocation.
+Above 32 devices a carrier first reads only the admins' logs and the author's, and lets its turn pass while its
+own news is over 15 s old. An admin whose next closing waits for that takes no turn, and goes at once.
+
+A closing whose pages are gone is waited for while another admin could write it anew. An admin that lacks it, or a device's papers, tells each other admin in a *lack*, and
+goes on without once all have said the same. It publishes the papers that another lacks. A device whose chain does not follow the closing goes on at once. A device says so when it
+has lacked for five minutes what such a closing held, or what other manifests wait for.
+
+A stolen admin can close an epoch without a drain, call it empty, or leave manifests out of its pages. So
+after an admin's revocation:
+
+- The closer first reads on in the logs of every epoch that it did not drain itself, and takes what it finds
+  for manifests that a closing missed. Only devices that are not closed out yet are heard.
+- Once the move is over, each writer reads the pages that cover it, and says again what they lack of its own.
+- Each admin reads the whole archive. If that lacks anything that it holds, it writes the archive anew, and
+  names those chains as forked so that every device reads them again.
+
+An admin that has a device's papers only from a letter publishes them with its closing, or after another's.
+The chain names them by hash, so they need nobody's word.
+
+A job knows only what its closing held. An admin that reads a second closing of an epoch therefore
+copies out the uploads that are new to it, and deletes the log entries that only one of the two counts.

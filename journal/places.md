@@ -93,3 +93,23 @@ So the refill stays, and the design took only the permanent sign. The ten ended 
 | a damaged keepsake | [It counts.](bugs/removed-store-with-a-damaged-sign-is-called-empty.md) |
 | a restore takes a traveller's farewell | [It is put again.](bugs/travel-cannot-finish-once-a-restore-takes-its-farewell.md) |
 | a `travel` that release 0.3.0 began on several stores | It stays. The device has no keys, and that release left nothing that a mount point could not have. The command says so, and names `--offline` and a revocation. |
+
+## Finer rules of removed stores
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+Once the epochs that used a store are empty, and every device that is in has retired its pickups there, each admin *vacates* it. An earlier pickup that is kept for
+backups only has to have lost its share there. That is never done in a space that has had a vault.
+
+A deletion there counts only while the store shows a marker, the admin's own count or the *keepsake*. Whoever finishes the move sees to that, and says so.
+A store that an earlier release removed has none. It must show an old grant, or a share that is in use, was left by this device or is to be cut off. A device that has seen only a share puts its count there. If that is refused, the share goes all the same, and proves nothing afterwards. An admin
+that knows the place leaves a keepsake.
+During a move onto one store, admins keep their pickups. Each but the one that leads it deletes its share from the leaving store and says so, and its cut-off does without that store.
+
+1. Delete every link's copy and every pickup's share from it, wait S, and read that back. Try whether it can undelete.
+2. Ask it for every name of those epochs, so that no helper's word is needed for it.
+3. Note that in the log.
+
+While an admin that has noted this is not revoked, the store counts as destroyed whenever it does not answer. Routine work skips it after one failure. Before a job ends, a cut-off
+reaches every store or a link ends, it is asked anew, up to three times, and must then be cleared of whatever it shows. A running admin asks one that is out every minute. It keeps only grants, forwards and
+letters, which lead to no key but those of epochs that `done` empties anyway. A device that joined on it afterwards, by an old invite, still needs it to be revoked or to leave.

@@ -83,7 +83,7 @@ and handed clients keys of the server's choosing [12].
 
 **Taken:** every object is authenticated and bound to its name, every key that arrives is signed, and
 a device's view of another's chain never goes back. Withholding is stated as a limit. Each class of
-attack has a test; [the security page](../docs/security.md) lists them.
+attack has a test; [the security page](../docs/design/security.md) lists them.
 
 Truong and others showed that the lengths of content-defined chunks identify files, and broke the
 keyed chunkers of Borg, restic, Tarsnap, Bupstash and Duplicacy [13].

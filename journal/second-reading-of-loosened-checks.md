@@ -36,3 +36,39 @@ The four promises are delivery, views, revocation and retention.
 - The excuse for a hidden pickup is gone (25eb2aef). No script and none of the suite's drawn runs needed it.
 - No drawn run may plead `TwoShares`, so a wrong parity with no thief fails there. Only a script can hide it.
 - The other four stand as they were: the undone edit, the copy whose pickup moved, trusted labels, and the vandal that spares the space.
+
+## Three later changes
+
+Another model that wrote none of them read these, and planted faults.
+
+**a0505553 let `Stolen` pass any other admin's grant that was put before `done`.** That was looser than the promise. The manual and the checker of replays excused only a grant of the kit or
+of a revoked admin, and the same commit widened the stated limit. Only the simulator already judged every grant by what it leads to.
+`Stolen` now excuses a revoked admin's grant, if it was put before anyone first said `done`. The program does leave a remaining keeper's grant, so that is a known issue.
+Two cases, in which a keeper changes the keys when it likes, name that keeper and excuse its grants. They stay looser than the old promise, and no test shows the issue.
+
+Each of these was put back on the stores just after `done`, in one run each:
+
+| what was put back | the check |
+|---|---|
+| a grant of the admin that said `done` | fails |
+| a grant of another admin that remains | fails |
+| the same, where the case names that admin | passes |
+| a revoked admin's grant | passes, and the cracker gains nothing else |
+| the same, with a put after `done` added to the stores' record | fails |
+| the same grant, and the objects of its epoch | fails, with blobs, logs and the commit |
+
+**0e2bdf2a changed the set-up of overlapping moves.** It removes no demand, and adds one. With the fix of 151509e3 taken out, the case of the late end failed in 3 runs of 3, on the new demand.
+
+**f1a6c5e4 ends the cracker only when no store answers it.** No promise limits the cracker's time. A killed one still gives no report, and a case still ends after 900 s.
+
+### Set-ups that raced the clock
+
+| case | the race | now |
+|---|---|---|
+| `admin-sleeps-between-its-vote-and-the-decision` | It skipped if Ana decided before Ben's second vote. | Her puts are held until he is frozen. |
+| `bundle-takes-young-files-into-the-vault` | It skipped if the files came of age. | The old files are saved with the clocks two hours back, and `--after` is an hour. It fails with the fix taken out. |
+| `deleting-a-project-publishes-its-ignored-files` | It had to stop `rm` in time, and skipped for about one order of a directory in a hundred. | It deletes in the order that it needs. It fails on the last release of format 2. |
+| `forget-leaves-a-hidden-download`, `ignored-download-keeps-its-room` | 2 MB had to arrive in 5 s. | The download goes on, for longer each time, until they have. |
+
+These still depend on speed, by reading: `woken-helper-puts-bundled-files-past-every-move` needs its laptop to help in time, `sync-during-a-revocation-leaves-keys-on-a-removed-store` must kill an admin
+between `cut off` and `done`, and `second-lender-leaves-the-firsts-copies-in-the-vault` gives five puts 20 s. The search went by the messages of set-ups, and not through every sleep.

@@ -15,7 +15,7 @@ The worst come first. Paths are under `crates/`, without `src`.
 | [A card misses a listing key that begins to undelete](bugs/card-misses-a-replaced-key-that-undeletes-after-the-theft.md). `pending` would end many cards. | **Overlooks a true answer.** | The device knows that the key is not cancelled, and that the card cannot try it. Cancelling it ends the doubt. | `engine/cards/sheet.rs`, `sheet`: set `Flaw::Withheld` for any outstanding credential of a home. The card still deletes the shares. | 5 |
 | [A card misses a space after its store goes back](bugs/card-misses-a-space-after-a-restore-since-the-theft.md). No client can tell. | **Part.** | It holds if the card knows no other store. In the pinned case it knows a home that was not restored. | `engine/cards/keep.rs`, `keep_card`: leave the log's length on each space's homes. `using.rs`, `take_on`: a shorter log is `Doubt::Gap`. | 60 |
 | [A card says `cut off` of another member's new home](bugs/card-says-cut-off-of-a-home-under-other-names.md). It sends a new colleague's bytes. | **Part.** | It does so only because the program reads nothing else of the computer. It holds after a new installation of the system. | `device/predecessors.rs`, `note_predecessors`: each entry states a keyed hash of the machine's id. An equal one marks a predecessor. | 50 |
-| [A removed store with no keepsake is believed](places.md#removed-stores). Its share may be gone for a good reason. | **Overlooks a true answer.** | A place with no sign can give `pending`. `store destroyed` ends that. | `engine/places/claims.rs`, `require_own_contents` and `homes_to_count_on`: there, count a deletion only if the share was seen first. Keep that sight on disk. | 50 |
+| [A removed store with no keepsake is believed](places.md#removed-stores-and-full-ones). Its share may be gone for a good reason. | **Overlooks a true answer.** | A place with no sign can give `pending`. `store destroyed` ends that. | `engine/places/claims.rs`, `require_own_contents` and `homes_to_count_on`: there, count a deletion only if the share was seen first. Keep that sight on disk. | 50 |
 | [An erased tag misleads a second admin](bugs/erased-tag-hides-a-mount-point.md). A stolen admin would know any name. | **Fails.** | It does not know a name from the pair secret of two other admins. | `engine/places/mod.rs`, `judge_place`: ask for such a tag. Whoever finds a place blank puts one for each admin. | 40 |
 | [A vaulted file's first copy is lost in a restore](bugs/sole-store-goes-back-as-a-first-copy-is-deleted.md). There is no token, and an earlier release would put none. | **No proof.** | With no token the device cannot tell, yet lets the blob go. | `engine/blobs/first_copies.rs`, `may_have_gone_back`: say yes if no token lies on the blob's store. That costs room. The gap before the token needs one from the lender too. | 25 |
 | [A slow script in a mount deletes unseen work](bugs/save-that-halts-for-long-in-a-mount-deletes-unseen-work.md). Any bound fails one story. | **Overlooks a fix.** | The stories are alike, but the errors are not. With no bound, only a version that the remover never saw comes back, and only once. That is a needless copy in place of lost work. | `mount/tree/departures.rs`, `is_recent` and `note_departure`: never expire such a removal. Beyond 64, hold the deletion. | 30 |
@@ -48,7 +48,7 @@ The worst come first. Paths are under `crates/`, without `src`.
 
 ## What came of the remedies
 
-Each bug's own file has the details, and [the known issues](../docs/known-issues.md) have what is left of those that were built.
+Each bug's own file has the details, and [the known issues](../docs/reference/known-issues.md) have what is left of those that were built.
 
 | outcome | remedies |
 |---|---|

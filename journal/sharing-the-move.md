@@ -102,3 +102,52 @@ A piece is now left to its heir unless that heir is behind too. Over seeds 1 to 
 | **a piece waits for an heir that is not behind** | 0 | 3 | 35 to 45 s |
 
 The test keeps its limits and its seed, and has three more.
+
+## Finer rules of moves
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+The closing admin starts a *job* of 256 pieces, shared among up to 32 devices that volunteered during the
+ballot or the drain. They are drawn from those heard in the last minute, and from all devices if those are under 64 or the move is over 32 GiB. Eight writers do without the other admins, and twenty without any. An admin with no helper copies up to 1 GiB of large blobs during the drain. With over 2 GiB for each, it waits up to 25 s for idle ones to wake. A job is for all that has closed by its start. In format 4, a crew
+begins the next as soon as every piece of the one before is deleted, and deletes only in the later epochs. Each job's admin finishes its own, and its look covers the earlier epochs too.
+A revocation's job replaces a routine move at once. Neither happens if the stores change. Otherwise whoever finishes one job starts the next. A silent helper's pieces pass to the others, which read the crew's logs first, since news can be late. One whose own renewals queue takes one share at a time. The admin does those of one that takes twice
+as long as itself. As one of a crew of eight or more, it redoes whatever is unreported once that is at most 512 blobs and 64 MiB.
+In such a crew, with up to 8 GiB to move, each helper is also heir to one piece of several others. It takes that on once its owner has had half as long again as most of them took, unless its own renewals queue. For each blob in a piece, finished or
+only reserved:
+
+1. Rebuild it from local files, or fetch it, and check its signed hash.
+2. Put it under the newest epoch, whichever that is by now, under an epoch lease.
+3. Read the new copy back and check its hash, waiting up to S for it to show. It keeps the pieces that show, and asks again at once for the others.
+4. Delete its old name on every store that may hold it (I6). Wait S, and read that back.
+
+A helper that comes second to a piece first asks for the old names. If none is served and the new copy is read, it deletes nothing. It gives a piece up once another reports it deleted.
+
+Steps 3 and 4 are those of [every deletion of a blob](../docs/design/deletion.md). A move has no helpers if two of its stores, or its only one, may write in place.
+
+A blob that cannot be read, and has no intact copy in a later epoch, is *lost* after three looks, S and at least a second apart, from stores that serve
+another object. The device then remembers and reports the loss, and the move goes on. Its name is read back with the rest, so the blob is moved if it shows after all.
+Recalls, emptying and sweeps go by the same rule. A name that was only reserved is passed over once every store has denied it twice more, S after the first time.
+
+A letter, a grant, a commit, a deletion or a read-back that is slow is sent up to twice more, if its store has answered a later
+request, or has answered others that were sent with it and then fallen quiet. A move gives way to everything else. The helpers start with 128 requests in flight among them for each three stores,
+and from six stores on as many again for the homes' records, counting a megabyte as one. Until requests queue, and always from 320 devices on, a small one counts for less on a long link, down to a sixty-fourth. Each doubles its share every L/2 while its lease renewals take less than L/8 longer
+than its quickest, and halves it while they take more than L/4 longer.
+
+An object that is served after its deletion is deleted again, beside 16 fresh names that no thief
+knows. If those come and go within S, a thief put the object back. If they take longer, the store is
+staler than declared: the device raises its bound to twice the oldest wrong answer, an admin rotates
+to give everyone that bound, and the step starts again. A cut-off reads its deletions back in the
+same way, 16 times over. If an answer is still wrong after a minute, the revocation waits.
+
+Closed logs and hints are deleted in the same way. What was [archived or bundled](../docs/design/compaction.md#bundles) earlier is only asked for. Helpers say when they have deleted their pieces, and
+again when they have read that back. The admin begins on the first word, so that all read-backs share one wait of S.
+
+In format 4, a crew of eight or more leaves to the full look each name whose deletion a store has confirmed, and each reserved one that all have denied three times.
+A piece with no other names needs no second word, and its escrow is released afterwards. That does not hold with a store for content only, or in a move onto a single store.
+
+Every blob is put through one gate, `blobs/permit.rs`, which asks again whenever a lease is renewed. The blob must be kept, and the records must lead a later move to that name.
+An older blob also needs a saved `Copied`, or else the closing of each earlier epoch in which a vault or a bundle could have taken it. None can in an epoch that a
+revocation begins, so a move waits only for its own closing. A helper's job must not be over. Only a repair puts in an older epoch, and only while no move is owed.
+
+A reader that misses a name looks in the epochs above. It calls a blob lost only after it has asked them in
+order, S apart, and has then found no new epoch.

@@ -68,7 +68,7 @@ Quicker admissions exposed an older race. A lost device's second entry escaped i
 
 These and the next table have 30 devices and revocations 55 s apart, by an admin that did not sign last. A mean at 150 ms is of 12, and good to about a second.
 
-The holds cost six more puts for each device, and a stolen admin can [delay saves](../docs/security.md) with them. Three things went wrong when they were built:
+The holds cost six more puts for each device, and a stolen admin can [delay saves](../docs/design/security.md) with them. Three things went wrong when they were built:
 
 - The shorter drain left 6 to 11 helpers of 32 at 150 ms. Devices now offer when they hear the request, and a large move with a small crew waits out the whole drain.
 - A blob that was put under a hold was still stale when its mover looked, which probably cost one run 5 s. Content now waits.
@@ -128,3 +128,19 @@ The last row's gain is within the earlier range. Its longest save went from 15, 
 The first guess was a stale answer that the checker misdates. That cannot explain S = 0. The cracker may also count a report that holds no offer as a gain. No record was kept, so neither guess is tested.
 By reading `logs/report.rs`, what a device puts for an admin that it knows to be revoked has no epoch and no offer.
 A later record showed that [the checker was wrong](bugs/old-report-beside-a-blank-one.md).
+
+## Finer rules of holds
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+Above 16 devices, most of the drain passes during the ballot. An admin that opens one on a revocation waits S/2, unless it expects [a single wait](../docs/design/chain.md#deciding-a-record).
+If within ⅔ S of that no earlier epoch is open, and no earlier revocation's move has pieces left to delete, it puts a *hold* under the next grant name of each device that stays, on every home store.
+
+A look that finds a hold confirms no put, and the leases that it gives are ¾ P shorter. That lasts until one of the admins that stay has rotated, or for the time that the
+hold names, at most 45 s. A device obeys each admin once in an epoch. The grant lies under a second name, which a hold that lands late cannot overwrite. Both stay.
+
+The last look then begins a whole drain after the holds, and at least S after the commit. The closing follows at least P/4 later. The holds count for nothing unless:
+
+- the commit was on every home store S before the first of them could run out, and this admin had put none in that epoch before;
+- the last look finds no other admin's vote that accepts a record or outbids this ballot. A rival that finds a hold counts it as a vote;
+- the home stores, the staleness bound and the admins that stay are as they were.

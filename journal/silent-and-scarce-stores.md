@@ -93,3 +93,56 @@ makes one pass over the roster for each epoch, not each pair. That is not enough
 running devices in a roster of 2,000, unoptimised on 8 cores, saturated them. 200 s after its last save
 three devices were still busy, an admin among them, and no revocation was done. It held up to 60
 connections for each device.
+
+## Finer rules
+
+[Slow and busy stores](../docs/design/pacing.md) gives the outline of these.
+
+No read waits out a time-out while another answer would do. A read asks as few home stores as it needs, or all for a cut-off or a ballot. On a long link it also asks all for grants, its seat and its own log.
+After twice the mean time of the device's recent requests, and at least 250 ms, it asks the next. When
+none is left it asks again, after a second or more: any store that has since answered a later request,
+and otherwise with one request at a time for each store. It sends no copy to a store that has refused a request meanwhile, nor while an answer is coming in.
+A request that holds up a whole phase is sent again sooner, after three times the quickest of the last three renewals.
+
+A device sends a slow request again only while its recent repeats, those after failures included, are under a tenth of its requests and eight more. Leases, grants, letters, cut-offs and the looks
+that confirm a save are exempt.
+
+A blob is looked for in the next epoch as soon
+as the stores that have answered lack it, and again until S has passed. A small save puts a piece again after 6 s if its
+store answers a look at once. A device has one such put on its way at a time.
+
+A request that fails is repeated by itself, up to five times, so a step that needs thousands is as likely to finish as one that needs three. A store that has failed
+four of one verb, one after another, is out, and gets no repeats until it serves one. Nor is a silent store waited for twice. Each try of a put needs its leases anew, and one that
+failed may still land. So these are never put again: a pickup's share, a bid for a turn, a mark for the seat, a count, a token, and a blob on a store where a failed put can harm another.
+A rotation that is tried again puts only the grants that are missing, unless a home has been out meanwhile, or the homes lack the last grant of an earlier try. It asks for those S after the rest are out.
+
+All of an admin's looks at old names share one window of 256 to 4,096 requests, which it keeps just wide enough to fill its own line. A ballot or a save then queues for under 40 ms behind them.
+One store gets up to 256 at a time. Beside a look that a revocation waits for, the others get a sixteenth of the window.
+
+Devices cannot agree on shares of a rate limit, so each kind of work gives way by itself when a store
+refuses requests. That takes one that asks for brief pauses, or serves other requests in between. A refusal is put down to chance if it is
+the only one in 20 requests, or if at most 14% are refused and fewer than four in a row.
+
+| work | while the home stores are short of requests |
+|---|---|
+| cut-off | goes on, and asks again soonest. Its device only polls meanwhile, for up to S + 12 s. |
+| rotation | goes on |
+| saves | go on. While sweeps are shared, a save waits up to 90 s to begin if news is old, keys are new or the stores were short in the last 3 s. |
+| polls | pause four times as long as the last one took, up to 18 s − S, and longer only if polls take over a third of the time |
+| moves, upkeep | send a request every 20 ms to 8 s (3 s for a control object). While sweeps are shared, a move leaves the first 30 s to new keys. |
+| upkeep's reads of control objects | go 3 s apart for half a minute, and then twice as fast every 20 s. Any refusal within 90 s starts that again. |
+| a running device's checks of its own log | wait until 40 s after the last shortage, or for five minutes |
+
+A device that an account has served 400 requests in one second knows that its limit is large, as S3's is. Refusals then slow its moves and upkeep to between a half and a sixth of that peak, and nothing else.
+That ends once three in four of its requests are refused, or the store asks for pauses.
+
+**Shared sweeps.** In a space of 4 to 16 devices, one whose poll takes 1.5 s for want of requests stops
+sweeping for itself, until 90 s after the last shortage, or for the sweeper after its last refusal. Whoever swept last does so again every 7 to 11 s,
+and puts the latest entries and the length of every log on the first [board](../docs/design/news.md). The others
+read that just after, and hold the long epoch lease. If the board is 9 s overdue they step in, in an order
+that all compute, and 19 s later while the store is still short or keys are changing. Once it has not been short for 24 s, none
+waits past the promise. Each still sweeps for
+itself every four to eight minutes, which bounds how long a lying sweeper can hide a write.
+
+A device that is still refused after 15 s of sharing takes the limit to stand. It then counts its homes as short, and shares on, until three minutes after its last
+refusal, and at most six after the last shortage. Only the holds on saves and on a move still go by that shortage.

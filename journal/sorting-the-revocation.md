@@ -37,4 +37,24 @@ The look was rewritten, and not only moved. It used to sweep as it went, and to 
 A log that proves longer than was known is asked for again with its new entries, so that those are among the copies that are read back.
 
 Not done: the verdict still lies in `crates/protocol`, suspicions of stores are not in the ledger, and no mechanism has been tried for deletion.
-Nobody new has yet looked for planted faults with [the audit page](../docs/protocol/audit.md).
+Nobody new has yet looked for planted faults with [the audit page](../docs/design/audit.md).
+
+## The verdict and the evidence
+
+The verdict, the conclusions from a device's records, the schedule of late looks, the order of a move's end and the three partial looks have since moved into the crate.
+
+| | engine's lines | methods of `Space` | calls that run the wrong way | the crate's lines without tests |
+|---|---:|---:|---:|---:|
+| before | 77,515 | 1,809 | 151 | 1,043 |
+| after, but for the end of a move | 77,391 | 1,808 | 151 | 2,087 |
+| that too | | | | 2,180 |
+
+One thing changed with the move: a look at a lost helper's pieces now reads back what it found. The runs were not compared by their hashes.
+
+| mechanism | outcome |
+|---|---|
+| The check of a lost helper's pieces | It stays. A helper can put a name back after the look, and a test requires that its loss withdraws `done` until that is found. |
+| Writing tracks | It stays. Waymarks go to the same readers, and sooner. But until a space is upgraded its admin may run 0.3.0, which reads only tracks. |
+| The calm sweep and the shared sweep | Both stay: [each was switched off in turn](news-off-the-homes.md#the-ways-to-find-news). |
+
+The first two were decided by reading, and not by taking them out. Suspicions of stores, witnesses and the lists of names are still in the engine.

@@ -40,3 +40,46 @@ Two wrong guesses:
   that a version was dropped, 24 bytes, makes the floor unnecessary.
 - The admin's signature seemed enough for a whole archive. A stolen admin could then write "this
   honest admin enrolled my new device" into one. Membership facts keep their authors' signatures.
+
+## Finer rules
+
+[The design page](../docs/design/documents.md) gives the normal path, and leaves these out. They describe format 4.
+
+The end of a *version's* id names its author,
+so that no other writer can reuse it. In a saved file with any bytes, the start is a hash of the version, and otherwise it is random. Of two versions under one id, the one that fits
+the hash keeps it. Failing that, the earlier in its author's chain does, and then the higher hash. An id of format 2 skips the chain. From format 3 the author's part is inverted, which tells the two apart.
+The one that keeps it supersedes the other. What only the other names as a parent gets a deletion in its signer's name, which `undo` takes back.
+
+While a version is missing, what it supersedes looks live. So a file ranks last, and never has the name, if a version at its path descends from a missing
+one whose line may be longer than its own. A new save counts its line as at least that long.
+
+A database and its log are two documents, saved in one manifest with one *bond* among their
+attributes. That pairs them through renames and repacks. A log shows under the name of its own version of the
+database, two versions show as one only if their logs are equal too, and a version with a log is never merged.
+
+A side that has become another file, such as a renamed conflict copy, is deleted and goes on as an *offshoot*: a
+new document whose id is a hash of that version's. Live versions at two paths are merged only if one side alone
+was renamed, and at most one was edited.
+
+Readers refuse a manifest that says more than its author's role allows in that epoch. One that is
+carried after that epoch has closed, and whose author has been demoted, keeps only what a writer could
+say, and a drop of what is garbage anyway. A demoted writer publishes a view in each epoch, after
+which its chain takes nothing that is dated back, unless a writer carries it, or any device in an epoch that leaves the author out.
+
+The second half of an upload's id is a hash of
+the first and of its owner, whose word on it replaces anyone else's. An id of format 1 names no owner. It belongs to
+whoever a log of that format or an archive gives it to first, whatever later logs say.
+
+A store that is *for content only* is never a home, and ranks only for blobs of 4 MiB or more. No file under 2 MiB refers to one of those.
+If an epoch has as many such stores as others, or three, they alone rank for them. Their staleness bounds are no part of S. The largest takes the place
+of S wherever a large blob must have come to show or to be gone: before it is called absent, and before a move's read-back.
+
+A file of 16 MiB or more keeps its reservation if its upload is interrupted. The next attempt reads it again,
+and puts only the blobs that the stores lack. It asks for each, except those acknowledged in the last ten minutes if
+each store still has its first and last of them. An upload that has sat out an outage asks for the last four before it, and
+is resumed if one is gone. A save deletes what it has put of uploads that it neither completes nor
+leaves to be resumed. A download of 2 MiB or more keeps what has arrived, and checks
+each chunk of that before it does without it.
+
+A put of any copy that is put back needs a lease on its epoch. Objects that the page does not list need only the read lease, and a ticket's slow flag and testimony not even that.
+An entry that cannot be copied to a second store counts as absent if a quorum denies it.

@@ -1,7 +1,7 @@
 # The static page
 
 A link needed the Linux program and carried the bucket's key. A card needed a computer with Cranny on it, on the day that its owner's had been taken.
-[The manual](../docs/static-page.md) has the result. Times here are from single runs on a shared 32-core machine, unless they say otherwise.
+[The manual](../docs/guide/static-page.md) has the result. Times here are from single runs on a shared 32-core machine, unless they say otherwise.
 
 ## How much Rust runs in the page
 

@@ -35,7 +35,7 @@ issuer's epoch still contests others, and is only never written in.
 **Discarding a rival epoch once the honest closing is read** would end the last attack on a sleeper:
 a thief who revokes the revoker. But two honest admins that revoke each other both write closings,
 and devices would split by which they read first. A sleeper that meets this stops saving and says why.
-[The security page](../docs/security.md) states that limit, and a test pins it.
+[The security page](../docs/design/security.md) states that limit, and a test pins it.
 
 ## What the exhaustive model added
 

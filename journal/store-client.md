@@ -58,6 +58,15 @@ Taking turns did not win everywhere. One run that only overwrote existing names 
 906 puts a second, though it used 1.4 ms of processor time a put instead of 3.4 ms. What remains is
 the file system's: on tmpfs a put takes 0.19 ms, at 12,800 a second.
 
+These are the figures of one stand-in store with two threads, under `cranny-lab load --time 3s` (2,000 devices on loopback, 512-byte
+objects), on a shared 32-core machine with ext4:
+
+| request | a second | processor time in the store | in the client |
+|---|---|---|---|
+| get, present | 91,000 | 21 µs | 32 µs |
+| get, absent | 120,000 | 16 µs | 27 µs |
+| durable put (`--time 2s --devices 500`) | 1,100 to 2,900 | 0.9 to 2.2 ms | 0.1 ms |
+
 ## Slow links
 
 Through SOCKS5 with a 1.5 s round trip, a new connection costs three round trips before its first
@@ -132,3 +141,40 @@ every object one. On a full store nothing can be put, and any marker that has be
 
 On MinIO a key can make further keys for its user. Tried with `mc`: such a key still listed after its
 maker was removed, and was refused once the user was. The steps for other providers rest on their documentation.
+
+## Finer rules
+
+[The design page](../docs/design/stores.md) gives the normal path, and leaves these out. They describe format 4.
+
+`rate=N` counts over all of a device's stores and spaces. Cut-offs go first, then saves, news, moves and upkeep. `store add` can give `undelete=yes` to a store that the space has, and it outlasts a change of credential.
+
+| the probe finds | setting |
+|---|---|
+| round trip over 250 ms | the creating device's read lease is eight round trips instead of 2 s |
+| an early delete is ignored | `settle=2s`; on a store that is in use, a bound of at least 2 s |
+| the endpoint already leads into a bucket | a new store is refused; one that is in use goes on working |
+| a lifecycle rule will delete objects | a new store is refused; one that is in use gets a warning. `status` also warns of a later rule once the store has announced it, until `store check FOLDER` finds it gone |
+| the S3 key has a session token | a warning that it will expire, which `status` repeats on every device until the key is replaced |
+
+`create` takes as home stores the first three that have the fewest drawbacks. From worst to least, these are: undelete, listing, a flaw, sharing a server with another home, throttling, a
+slow answer and a long staleness bound.
+
+A `store remove` waits if the only store that stays is empty, or if two that stay are. A store for content only may hold the only copies, so when empty it usually counts as out until `store restored`.
+
+- An ambiguous answer to a put or a delete is read back.
+- Every request says `User-Agent: cranny`, with no version.
+- Cranny deletes for good wherever rclone can.
+- A refused token is tried again within 8 s. A refused WebDAV password waits up to 30 minutes, since Nextcloud locks a network out after ten failures.
+- S3 requests are signed with the store's time once it has refused this device's, so a wrong clock stops nothing.
+- Each store has separate windows of up to 256 requests for leases, news, content and moves, so that leases and news never wait behind content. A look at a home that serves 2,000 devices may have 512.
+
+Through SOCKS5 with a 1.5 s round trip, a join took 34 s, a `sync` with nothing to do 17 s, and a save reached another running device in 4 to 10 s.
+A device that moves to a [slower link](../docs/design/revocation.md#slow-links) takes a 16 s lease, and cutting it off then takes 14 s longer.
+
+## Details that the guide leaves out
+
+- A store for content only takes files of 16 MiB or more, and large batches of files of 2 MiB or more.
+- An admin that stays on checks up to a million stored pieces in 30 days.
+- A directory on FUSE is refused because it confirms writes too early. Mounting a server's disk with `sync` mends a server that does so.
+- `http_proxy`, `https_proxy` and `no_proxy` are obeyed too, and the proxy looks up host names.
+- A key with an `AWS_SESSION_TOKEN` works until it expires, and `status` warns until it is replaced.

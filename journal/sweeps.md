@@ -46,7 +46,7 @@ rule and never replayed, and a few later ones were redrawn by their own fix.
 
 A failure became a limit where we found no protocol on these stores that avoids it. Most need a
 thief who erases the only record of something, or two running copies of an admin. Each has a sentence
-in `docs/security.md`, and an excuse no wider than that. [Holes](holes.md) has the causes.
+in `docs/design/security.md`, and an excuse no wider than that. [Holes](holes.md) has the causes.
 
 ## What the sweep at 62b2026 covered
 

@@ -4,7 +4,7 @@ A language model that had written none of them made this trial. No person took p
 so no time here is a measurement. A scratch line let the environment lower `Env::loose_max` to 20 or 40.
 
 Each device reached the stores through a port of its own, so the record had every request, every command's answer and every folder's content. It was judged by
-[the promises](../docs/promises.md): no saved write is lost, no folder goes back, all end equal, news takes 30 s, and `cranny-lab crack` gains nothing after `cut off` and `done`.
+[the promises](../docs/reference/promises.md): no saved write is lost, no folder goes back, all end equal, news takes 30 s, and `cranny-lab crack` gains nothing after `cut off` and `done`.
 
 ## Found
 

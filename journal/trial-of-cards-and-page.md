@@ -49,7 +49,7 @@ fetching and restoring, and three through a conflict. A lock left no name or tex
 ## The checker, and four dense seeds
 
 f57d2074 has the checker take a pickup's record to be the announcement before its shares. That is the engine's order. It excuses a pickup whose own
-announcement was hidden, which [the limits](../docs/security.md#limits-of-cut-off-and-done) allow, and no longer one of which only a later announcement was. It is not
+announcement was hidden, which [the limits](../docs/design/security.md#limits-of-cut-off-and-done) allow, and no longer one of which only a later announcement was. It is not
 a pure tightening, then, but it grants no excuse beyond those limits.
 
 The seeds are of a build from before that commit, and later changes have redrawn them. Each was replayed on that build with the checker's change added, and ran alike up to its failure.

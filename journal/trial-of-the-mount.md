@@ -19,13 +19,13 @@ The stores were the harness's, on loopback, and everything ran as root. Each row
 
 | bug | cause | cure |
 |---|---|---|
-| [A save replaced a file that a colleague had archived](../tests/cases/mount-overwrites-a-file-that-was-moved-away.py). | Its base was the version last read at that path, whose document had moved away. | If another document is at the path now, the save begins a new one, and both are kept. |
-| [A database was shown beside another device's log](../tests/cases/mount-puts-database-beside-wrong-log.py), and SQLite found it corrupt. | Drafts hide single paths. | A log's draft gives its database one, and a database's draft hides other versions' logs. |
-| [Held deletions were saved after a restart](../tests/cases/mounts-held-deletions-go-after-restart.py), if 20 or fewer. | The hold was only in memory. | It is in the spool. |
-| [A spool that filled its disk could neither save nor delete](../tests/cases/mount-that-fills-its-disk-never-saves.py), even online. | Both write before they free anything. | Writes leave 16 MiB free, and the cache 32. Another program can still take that, but its files can be deleted. |
-| [A restored home saves its old spool again](../tests/cases/restored-mount-revives-deleted-file.py). Nothing is lost, but a deleted file returns. | The receipts went with the newer home. | A draft notes the device's last manifest. If a later one of its own has the same path, bytes and attributes, that stands for the receipt. |
-| [A name with U+10FFFF was listed under other bytes](../tests/cases/mount-lists-a-name-under-other-bytes.py), and opened the file that has those. | That character stands for a stray byte. | A name is refused unless it would be listed as it was given. |
-| [A mount ended, and its directory was forgotten](../tests/cases/mount-stays-off-after-it-ends.py). | Any end of the FUSE thread was taken for the user's unmounting, so a shutdown or a broken connection was too. | Only `cranny unmount` forgets it. |
+| [A save replaced a file that a colleague had archived](../tests/cases/mount/mount-overwrites-a-file-that-was-moved-away.py). | Its base was the version last read at that path, whose document had moved away. | If another document is at the path now, the save begins a new one, and both are kept. |
+| [A database was shown beside another device's log](../tests/cases/mount/mount-puts-database-beside-wrong-log.py), and SQLite found it corrupt. | Drafts hide single paths. | A log's draft gives its database one, and a database's draft hides other versions' logs. |
+| [Held deletions were saved after a restart](../tests/cases/mount/mounts-held-deletions-go-after-restart.py), if 20 or fewer. | The hold was only in memory. | It is in the spool. |
+| [A spool that filled its disk could neither save nor delete](../tests/cases/mount/mount-that-fills-its-disk-never-saves.py), even online. | Both write before they free anything. | Writes leave 16 MiB free, and the cache 32. Another program can still take that, but its files can be deleted. |
+| [A restored home saves its old spool again](../tests/cases/mount/restored-mount-revives-deleted-file.py). Nothing is lost, but a deleted file returns. | The receipts went with the newer home. | A draft notes the device's last manifest. If a later one of its own has the same path, bytes and attributes, that stands for the receipt. |
+| [A name with U+10FFFF was listed under other bytes](../tests/cases/mount/mount-lists-a-name-under-other-bytes.py), and opened the file that has those. | That character stands for a stray byte. | A name is refused unless it would be listed as it was given. |
+| [A mount ended, and its directory was forgotten](../tests/cases/mount/mount-stays-off-after-it-ends.py). | Any end of the FUSE thread was taken for the user's unmounting, so a shutdown or a broken connection was too. | Only `cranny unmount` forgets it. |
 
 Each case failed before its cure, but of the database case only the half with the mount's own log did. A script showed the other half, and passes now.
 For the restored home, `Space::superseded_like` alone would also drop a file that is put back on purpose just before a restart. A draft that changed again
@@ -34,7 +34,7 @@ After the first four cures, three of the runs with two mounts, the full disks an
 
 ## Loose ends
 
-- What ended that mount, in one run of twelve with a small disk and no network, is not known for sure. [One way](../tests/cases/mount-closes-with-an-earlier-command.py) is now refused:
+- What ended that mount, in one run of twelve with a small disk and no network, is not known for sure. [One way](../tests/cases/mount/mount-closes-with-an-earlier-command.py) is now refused:
   `cranny run` had started inside another command's process, perhaps that of `mount` itself, and the mount closed as that ended.
   Later, 24 runs of 25 s wrote and deleted at random on a full disk of 64 MB with no network, and looked at the mount after each step. None ended.
 - A vaulted file gives an I/O error after 10 s without a lender, and [did so for 10 s more](bugs/vaulted-file-in-a-mount-fails-after-its-lender-is-back.md) after the lender had started.

@@ -27,3 +27,46 @@ A repeated bid that lands after another's could still let both win. A turn may h
 
 **Left.** An earlier release leaves no waymark. A card follows only its own trails, and `travel` and `passphrase` only the log. An admin whose demotion was hidden
 knows only the old homes, and finds nothing there if the mover had left them all and they took no put.
+
+## Finer rules of cut-offs
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+1. Put the notice, and delete the shares, of every pickup that the device has announced. One that it has outgrown and
+   retired is left to the later pass that reaches every store.
+2. Wait S. Look for grants, closings, new announcements, waymarks, tracks and slow flags, and read the deletions back.
+   If the device's chain has a gap, ask every home store for its logs.
+3. Wait out L. Meanwhile ask every home store for the end of the device's logs, and try whether the
+   stores can undelete, with the device's former homes that take the trial and are not cleared. An admin records such a power by a rotation,
+   and the step fails until then. If the stores refused the notice, as full ones do, look for announcements once more. If
+   another pickup has turned up, start again.
+
+A device moves its pickup when a share is lost, when the home stores change, and at leisure when a
+device that knew its ticket is revoked, which without `run` is its next `sync`. It announces the new ticket in its log, sees that every home store has all of that log,
+and leaves its waymarks. Only then does it put the shares, so any backup with a share has its record. It waits S, looks for a notice, fetches its old pickup again,
+and only then writes the ticket to disk. So the mover sees the cut-off,
+or the revoker sees the announcement and the shares. A ticket with any unacknowledged share is abandoned. The old
+shares stay, so that a disk restored from a backup still opens. A new passphrase also moves the pickup,
+and then destroys all earlier ones.
+
+A log can be erased, overwritten or lost, so a revoker also follows *waymarks* from each pickup that it knows. A waymark is the new sealed ticket, sealed again under
+the epoch's key and signed. Its names derive from the old ticket and each admin's or sibling's pair secret, the member key, the later warden's pair secret, or nothing more.
+They hold the number of a *turn*, which no two copies of a device take: the mover bids, waits S, finds the turn open, marks it taken, waits S and reads its bid back.
+It also puts a *stile* at each turn up to its own, and a revoker reads on while it finds those. A waymark that does not open counts as a track.
+
+A stolen admin can hide the announcement's epoch from a sleeper. So before its wait the mover leaves a *track* for each admin, former admin and
+device of its owner: a card's [trail](../docs/design/cards.md) with no ticket, under their pair secret. A revoker that finds one past the pickups that it knows says no
+`cut off` before `done`, and its drain reads every report.
+
+A pickup on another set of stores than the present homes is *outgrown*, and a cut-off would need those stores too. So its device
+deletes those shares, and waits S + L. Every move, but for a passphrase, first puts a *forward* on the stores that both pickups
+use: the new anchor, under the old one's key. A backup that finds its shares gone follows the forward. A new passphrase deletes the forwards.
+A pickup that a released program left has no forward, so it stays while enough of its stores are in use.
+
+A device *retires* the pickups that it destroys, as outgrown, for a passphrase or when it leaves: it announces their tickets again, with a
+lease of zero. Admins mend no retired pickup, and delete its shares from a restored store. A device that has retired as many
+pickups as it had has left, which any member can count.
+
+A device that is no admin, and did not ask, reports `cut off` once it has read a closing of the epochs
+that the revoked device held, since the drain waits for the cut-off.
+A newer admin cuts earlier revoked devices off once more when it first changes the keys, and lists them as `pending` for those seconds.

@@ -39,3 +39,29 @@ names the exception. The device that makes the cut-off works that out, since onl
 says `pending` until the keys are useless. What stays is that the disk opens for good, so that exception is said at `done` too. And a pickup was
 first taken for moved once the old one is retired, which a move never does. An announcement now counts, so a device that is
 switched off between announcing a pickup and writing it to its disk gets no exception.
+
+## Finer rules of requests
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+A revocation names a device and those of its enrolments that stay. All others that it enrolled, known or
+not, are revoked with it, and so is all that those enrolled, whatever another request spares.
+`crates/protocol/src/lineage.rs` has that rule. Unless its author was an admin then and still is, a request reaches
+only that member's own devices. If other people's would have gone along, `done` waits for the word of an admin that would not, given in knowledge of them.
+
+`--since` spares an enrolment only if both its own date and the revoker's first sight of it are earlier. If the
+revoker's clock has jumped forward, the moment is moved back by as much. The
+request is recorded locally, then in the revoker's log, where any admin takes it up. Its target could
+erase that log. So until a rotation, the revoker puts back what is gone of its own log and those of both
+devices' sponsors: after 30 to 60 s, at doubling intervals, and at each `sync`. The other devices do the
+same more rarely.
+
+The revoker says `cut off` only once the stores have its request. If they refuse that put, it says so with
+`cut off`, and keeps trying.
+
+The cut-off runs beside the other steps, which follow one another: [decide](../docs/design/chain.md#deciding-a-record) and
+[publish](../docs/design/chain.md#publishing) a rotation, drain, move. While a revoked device holds the newest key, writes queue.
+Only one that was asked for before its device knew of that revocation goes on, for at most 30 s, so that a
+stream of revocations starves none.
+
+It also asks about a login of the lost device's own, which nobody else can try. A cancellation of an invite counts only if it was seen before the loss.

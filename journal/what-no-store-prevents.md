@@ -1,6 +1,6 @@
 # What put, get and delete cannot prevent
 
-These are the arguments behind [the limits of `cut off` and `done`](../docs/security.md#limits-of-cut-off-and-done). A model wrote them, and none is machine-checked.
+These are the arguments behind [the limits of `cut off` and `done`](../docs/design/security.md#limits-of-cut-off-and-done). A model wrote them, and none is machine-checked.
 Each shows two histories that give a device the same answers and ask different things of it. The tests are in `crates/sim/tests/sim`.
 
 ## What a thief can name

@@ -74,3 +74,20 @@ waits only while a revoked device can still erase that.
 - **Both admins travel.** `travel` refuses while the kit needs a signpost. The case deletes all that the founder had put, and recovers.
 - **A backdated edit.** A read-only device that has had to carry one names its author.
 - **Found on the way.** An admin took a report of a brand-new epoch, whose marker was still stale, for a forgotten one, and rotated for nothing. It now waits S first.
+
+## Finer rules of witnesses
+
+[The design](../docs/design/revocation.md) has the main path. These details were moved from that page.
+
+| witness | is waited for if | until |
+|---|---|---|
+| an invite | the lost device's log tells of it, or a *counterfoil* that it left for the finishing admin and can no longer name. Both are saved before its code is shown. | it expires or is cancelled, or its joiner has written or is revoked. One from before `--since` whose joiner goes with the lost device stays open. |
+| a sleeper | the lost device was an admin, and every line of grants from the last epoch that the sleeper is known to have passes a revoked issuer | its log or report shows a later epoch, or an admin that it knows has rotated, which that admin does unasked |
+| a writer | its *tally*, the last sequence that it saved in each epoch, is beyond the closing | those manifests are carried, and their old copies deleted |
+| a writer, or the lost device itself | an admin has found a [gap](../docs/design/repair.md#gaps) in its log | the same |
+| an admin that the kit let in | it has yet to ask a home that was out whether it knows of an earlier recovery | it has, and says so in a remark |
+
+The admin that finishes a job reads the reports and tallies beside its read-backs, and marks the absent in its log before it calls the epochs empty. Any admin marks
+them heard. A sleeper that would find the keys by [asking](../docs/design/chain.md#publishing) is not marked: the job lasts a minute instead. Marks and waivers are signed [remarks](../docs/design/documents.md#remarks), so
+in format 2 they count only on the device that made them. A writer puts a tally at most once a second, or above 16 devices once a minute, and also before a `sync` returns and as it closes.
+It puts one for each admin, new ones included, and a second later, unless requests are scarce, for the kit. That hands them to the admin that it lets in.

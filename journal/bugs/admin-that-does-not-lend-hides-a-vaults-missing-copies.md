@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/admin-that-does-not-lend-hides-a-vaults-missing-copies.py`.
+**Tests.** `tests/cases/vault/admin-that-does-not-lend-hides-a-vaults-missing-copies.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None in requests.
 
-**Tests.** `tests/cases/admins-queued-change-leaves-no-history.py`.
+**Tests.** `tests/cases/history/admins-queued-change-leaves-no-history.py`.

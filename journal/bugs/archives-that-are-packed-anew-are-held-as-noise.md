@@ -10,4 +10,4 @@
 
 **Cost.** One in 64 files of noise behind a gzip header goes uncounted, and so does one whose end is spared too.
 
-**Tests.** [`archives-that-are-packed-anew-are-held-as-noise`](../../tests/cases/archives-that-are-packed-anew-are-held-as-noise.py).
+**Tests.** [`archives-that-are-packed-anew-are-held-as-noise`](../../tests/cases/folder/archives-that-are-packed-anew-are-held-as-noise.py).

@@ -8,4 +8,4 @@
 
 **Fix.** When the rules are asked about a file, it forgets the earlier paths that they allow.
 
-**Test.** [The case of this name](../../tests/cases/backup-moved-back-in-a-mount-makes-a-false-conflict.py).
+**Test.** [The case of this name](../../tests/cases/mount/backup-moved-back-in-a-mount-makes-a-false-conflict.py).

@@ -9,4 +9,4 @@ but then backups and Git would fetch every file again after each restart.
 
 **Cost.** One more row is read for each `stat` of a new name. A version that has just come can be up to a second ahead of the clock.
 
-**Test.** [The case of this name](../../tests/cases/backup-of-a-mount-misses-an-edit-that-keeps-its-time.py).
+**Test.** [The case of this name](../../tests/cases/mount/backup-of-a-mount-misses-an-edit-that-keeps-its-time.py).

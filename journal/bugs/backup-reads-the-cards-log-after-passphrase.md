@@ -10,4 +10,4 @@
 
 **Cost.** Two more round trips for each fork when the card is read. Release 0.3.0 cannot follow one, and says `pending`.
 
-**Tests.** `tests/cases/backup-reads-the-cards-log-after-passphrase.py`, and `a_card_reads_past_a_fork_and_a_copy_from_before_it_does_not`.
+**Tests.** `tests/cases/cards/backup-reads-the-cards-log-after-passphrase.py`, and `a_card_reads_past_a_fork_and_a_copy_from_before_it_does_not`.

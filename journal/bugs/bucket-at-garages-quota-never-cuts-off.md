@@ -6,4 +6,4 @@
 
 **Fix.** After a real deletion the trial does without any put that fails. Both of Garage's quotas count as full. [What a trial believes](../what-a-trial-believes.md) has the options.
 
-**Test.** [The case of this name](../../tests/cases/bucket-at-garages-quota-never-cuts-off.py), and [one for other failures](../../tests/cases/store-that-fails-every-put-never-cuts-off.py).
+**Test.** [The case of this name](../../tests/cases/revoke/bucket-at-garages-quota-never-cuts-off.py), and [one for other failures](../../tests/cases/revoke/store-that-fails-every-put-never-cuts-off.py).

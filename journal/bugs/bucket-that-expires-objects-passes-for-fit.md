@@ -9,4 +9,4 @@ and the space then needs attention until `store check FOLDER` finds the rule gon
 
 **Left.** A store that announces nothing shows no rule to a narrow key.
 
-**Test.** [The case of this name](../../tests/cases/bucket-that-expires-objects-passes-for-fit.py).
+**Test.** [The case of this name](../../tests/cases/stores/bucket-that-expires-objects-passes-for-fit.py).

@@ -6,4 +6,4 @@
 
 **Fix.** The option `style=host`, which the probe of a new store adds when the store asks for it. A list of providers' domains was rejected: it would change the host that existing links were signed for. So was a switch at run time, since a link is signed with no request.
 
-**Test.** [The case of this name](../../tests/cases/bucket-that-must-be-named-in-the-host-cannot-be-used.py).
+**Test.** [The case of this name](../../tests/cases/stores/bucket-that-must-be-named-in-the-host-cannot-be-used.py).

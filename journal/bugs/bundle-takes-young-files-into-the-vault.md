@@ -10,4 +10,4 @@
 
 **Cost.** Its older members stay common for that long.
 
-**Tests.** `tests/cases/bundle-takes-young-files-into-the-vault.py`.
+**Tests.** `tests/cases/vault/bundle-takes-young-files-into-the-vault.py`.

@@ -11,4 +11,4 @@ A store that goes back after the device was taken still leaves no sign.
 
 **Cost.** Three gets on each of the card's stores, at each `sync` and each minute of `run`.
 
-**Tests.** `tests/cases/card-exits-0-after-its-store-went-back.py`.
+**Tests.** `tests/cases/cards/card-exits-0-after-its-store-went-back.py`.

@@ -13,4 +13,4 @@ reads again. If the record is still missing, `card use` says `pending` and `card
 
 **Still open.** If every store that the card knows goes back, no client can tell. Nor can it if the device was taken before it had opened an older space again.
 
-**Tests.** The case of this name, which failed before the fix. [An open case](../../tests/cases/card-misses-a-space-if-all-its-stores-go-back.py) has every store go back.
+**Tests.** The case of this name, which failed before the fix. [An open case](../../tests/cases/cards/card-misses-a-space-if-all-its-stores-go-back.py) has every store go back.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/card-says-cut-off-after-a-forgotten-passphrase.py`.
+**Tests.** `tests/cases/cards/card-says-cut-off-after-a-forgotten-passphrase.py`.

@@ -13,4 +13,4 @@ could have drawn leaves the word for that entry's cards. No record changes, and 
 
 **Still open.** After a new installation of the system, or with another path, the home sends the very bytes that a new colleague would. Tags that earlier releases drew have no check.
 
-**Test.** The case of this name, which failed before the fix. [An open case](../../tests/cases/card-says-cut-off-of-another-members-home-at-another-path.py) shows the home at another path.
+**Test.** The case of this name, which failed before the fix. [An open case](../../tests/cases/cards/card-says-cut-off-of-another-members-home-at-another-path.py) shows the home at another path.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/changelogs-step-for-serve-loses-a-drives-file.py`.
+**Tests.** `tests/cases/stores/changelogs-step-for-serve-loses-a-drives-file.py`.

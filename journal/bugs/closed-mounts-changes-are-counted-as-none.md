@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`closed-mounts-changes-are-counted-as-none`](../../tests/cases/closed-mounts-changes-are-counted-as-none.py).
+**Tests.** [`closed-mounts-changes-are-counted-as-none`](../../tests/cases/mount/closed-mounts-changes-are-counted-as-none.py).

@@ -12,4 +12,4 @@ Fetching at each open for writing would download a video for a program that only
 
 **Cost.** The pages stay in memory until the file has been fetched. `salvage` can write only the pages of such a file.
 
-**Tests.** [`closing-mount-drops-a-mapped-write`](../../tests/cases/closing-mount-drops-a-mapped-write.py).
+**Tests.** [`closing-mount-drops-a-mapped-write`](../../tests/cases/mount/closing-mount-drops-a-mapped-write.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A look at the document's history.
 
-**Test.** [`colleagues-rename-makes-a-false-conflict-in-a-mount`](../../tests/cases/colleagues-rename-makes-a-false-conflict-in-a-mount.py).
+**Test.** [`colleagues-rename-makes-a-false-conflict-in-a-mount`](../../tests/cases/mount/colleagues-rename-makes-a-false-conflict-in-a-mount.py).

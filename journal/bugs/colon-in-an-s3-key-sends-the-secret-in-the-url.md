@@ -6,4 +6,4 @@
 
 **Fix.** One type reads and writes that line. If the key or the secret has a colon, the line begins with one and its parts are escaped. No stored line begins so, and those without such a colon are unchanged. In a typed URL, all that follows the key is the secret.
 
-**Test.** [The case of this name](../../tests/cases/colon-in-an-s3-key-sends-the-secret-in-the-url.py).
+**Test.** [The case of this name](../../tests/cases/stores/colon-in-an-s3-key-sends-the-secret-in-the-url.py).

@@ -6,4 +6,4 @@
 - **Cause:** Making room deleted only common names. A vault's places went after a statement, which needs a put.
 - **Fix:** A lender that makes room deletes the garbage's places on that store too.
 - **Cost:** More deletions when a lender makes room. Not measured.
-- **Tests:** `tests/cases/compact-frees-nothing-in-full-vault.py`.
+- **Tests:** `tests/cases/vault/compact-frees-nothing-in-full-vault.py`.

@@ -12,6 +12,6 @@ device's other statements.
 
 **Cost.** A file that stays open for longer than the history period holds back the garbage of whoever superseded it. `status` names that device.
 
-**Tests.** [`compaction-frees-a-file-that-a-mount-has-renamed`](../../tests/cases/compaction-frees-a-file-that-a-mount-has-renamed.py),
-[`open-file-in-mount-fails-after-a-repack`](../../tests/cases/open-file-in-mount-fails-after-a-repack.py),
-[`open-file-in-mount-is-freed-under-its-program`](../../tests/cases/open-file-in-mount-is-freed-under-its-program.py).
+**Tests.** [`compaction-frees-a-file-that-a-mount-has-renamed`](../../tests/cases/mount/compaction-frees-a-file-that-a-mount-has-renamed.py),
+[`open-file-in-mount-fails-after-a-repack`](../../tests/cases/mount/open-file-in-mount-fails-after-a-repack.py),
+[`open-file-in-mount-is-freed-under-its-program`](../../tests/cases/mount/open-file-in-mount-is-freed-under-its-program.py).

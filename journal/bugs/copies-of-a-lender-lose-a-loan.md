@@ -14,4 +14,4 @@ that says anything, and keeps the union of what it and the stores have at each p
 
 **What is left.** Two images of a running lender can still overwrite each other's entry. Revoking that device empties the vault.
 
-**Tests.** `crates/sim/tests/sim/races/lending/copies.rs`, and `tests/cases/returning-lender-overwrites-its-copys-loan.py`.
+**Tests.** `crates/sim/tests/sim/races/lending/copies.rs`, and `tests/cases/vault/returning-lender-overwrites-its-copys-loan.py`.

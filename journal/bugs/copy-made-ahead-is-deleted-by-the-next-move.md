@@ -10,4 +10,4 @@
 
 **Cost.** That of [the gate](../deletion-gate.md).
 
-**Tests.** `tests/cases/copy-made-ahead-is-deleted-by-the-next-move.py`.
+**Tests.** `tests/cases/folder/copy-made-ahead-is-deleted-by-the-next-move.py`.

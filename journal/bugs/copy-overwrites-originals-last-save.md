@@ -15,4 +15,4 @@ round trip for a manifest that follows a pause and no upload. What is queued at 
 
 **What is left.** An image of a running machine, and a copy beside an original that runs an earlier release. See the same page.
 
-**Tests.** `tests/cases/copy-overwrites-originals-last-save.py`, and `crates/sim/tests/sim/seats.rs`.
+**Tests.** `tests/cases/stores/copy-overwrites-originals-last-save.py`, and `crates/sim/tests/sim/seats.rs`.

@@ -9,5 +9,5 @@
   moment of the request.
 - **Cost:** After a boot or a restore, `cut off` takes about 3S + 3 s in place of S + 2 s. One more row in the
   database.
-- **Tests:** `tests/cases/cut-off-then-nobody-knows.py`, `tests/cases/cut-off-names-working-accomplice.py`;
+- **Tests:** `tests/cases/revoke/cut-off-then-nobody-knows.py`, `tests/cases/revoke/cut-off-names-working-accomplice.py`;
   `crates/sim/tests/sim/wishes.rs`.

@@ -8,6 +8,6 @@
 
 **Fix.** It is kept only if the rest fits. A job that is short of room clears such remains out first, so one `sync` is enough.
 
-**Test.** [The case of this name](../../tests/cases/dead-download-keeps-out-a-file-that-fits.py).
+**Test.** [The case of this name](../../tests/cases/folder/dead-download-keeps-out-a-file-that-fits.py).
 
 **A race in that fix.** The case failed twice in about 25 runs. By reading, two jobs cleared out at once, and one read the free room after the remains' name had gone and before their blocks were free. They now take turns.

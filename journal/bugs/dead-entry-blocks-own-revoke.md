@@ -7,4 +7,4 @@
 - **Fix:** Entries are judged one by one. One that is out already stands in nobody's way. A live one that is
   refused keeps `done` from being said, and the rest still go.
 - **Cost:** None.
-- **Tests:** `tests/cases/dead-entry-blocks-own-revoke.py`.
+- **Tests:** `tests/cases/revoke/dead-entry-blocks-own-revoke.py`.

@@ -8,5 +8,5 @@
   act on is left out: revoked devices for `role`, and for `revoke` this device, where no fuller name would
   tell it from its namesake.
 - **Cost:** After a device was replaced under the same name, `revoke`, `exposure` and `undo` need ids.
-- **Tests:** `tests/cases/decoy-takes-the-revocation.py`, `tests/cases/undo-hits-the-replacement.py`,
-  `tests/cases/role-picks-colleagues-namesake.py`; `crates/cli/tests/cli/naming.rs`.
+- **Tests:** `tests/cases/revoke/decoy-takes-the-revocation.py`, `tests/cases/history/undo-hits-the-replacement.py`,
+  `tests/cases/revoke/role-picks-colleagues-namesake.py`; `crates/cli/tests/cli/naming.rs`.

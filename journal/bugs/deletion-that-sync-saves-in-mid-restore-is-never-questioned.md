@@ -9,4 +9,4 @@
 **Fix.** Both remember them for 10 minutes. Doing only that asked about a `git checkout` from several edits before, and listed a file twice that its user had put back.
 So a command's deletion is forgotten once a later pass saves an ordinary edit, or its path has a file again.
 
-**Test.** [The case of this name](../../tests/cases/deletion-that-sync-saves-in-mid-restore-is-never-questioned.py).
+**Test.** [The case of this name](../../tests/cases/restores/deletion-that-sync-saves-in-mid-restore-is-never-questioned.py).

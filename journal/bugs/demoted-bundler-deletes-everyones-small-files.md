@@ -10,4 +10,4 @@
 
 **Cost.** None in requests.
 
-**Tests.** `tests/cases/demoted-bundler-deletes-everyones-small-files.py` and `demoted-bundler-helps-a-move-past-small-files.py`.
+**Tests.** `tests/cases/compaction/demoted-bundler-deletes-everyones-small-files.py` and `demoted-bundler-helps-a-move-past-small-files.py`.

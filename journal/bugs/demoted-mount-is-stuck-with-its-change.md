@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`demoted-mount-is-stuck-with-its-change`](../../tests/cases/demoted-mount-is-stuck-with-its-change.py).
+**Tests.** [`demoted-mount-is-stuck-with-its-change`](../../tests/cases/mount/demoted-mount-is-stuck-with-its-change.py).

@@ -8,4 +8,4 @@
 
 **Fix.** [Nothing that is written under an ignored name is saved](../rules-in-a-mount.md).
 
-**Tests.** [The case of this name](../../tests/cases/document-renamed-between-ignored-names-in-a-mount-is-published.py), and [`edit-of-an-ignored-document-in-a-mount-is-published`](../../tests/cases/edit-of-an-ignored-document-in-a-mount-is-published.py).
+**Tests.** [The case of this name](../../tests/cases/mount/document-renamed-between-ignored-names-in-a-mount-is-published.py), and [`edit-of-an-ignored-document-in-a-mount-is-published`](../../tests/cases/mount/edit-of-an-ignored-document-in-a-mount-is-published.py).

@@ -12,5 +12,5 @@
 - **Cost:** After a restore, `done` waits for a lender or the former one, and up to three changes of keys. A lender
   reads and puts a marker on each store every five minutes. A new lender first asks for every place that the vault
   has left.
-- **Tests:** `tests/cases/done-while-restored-store-serves-loans.py`;
+- **Tests:** `tests/cases/vault/done-while-restored-store-serves-loans.py`;
   `crates/sim/tests/sim/races/lending/restores.rs`.

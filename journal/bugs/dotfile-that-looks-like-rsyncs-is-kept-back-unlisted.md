@@ -10,4 +10,4 @@
 
 **Cost.** About one temporary file in fifteen more is listed while it is written.
 
-**Test.** [The case of this name](../../tests/cases/dotfile-that-looks-like-rsyncs-is-kept-back-unlisted.py).
+**Test.** [The case of this name](../../tests/cases/ignore-rules/dotfile-that-looks-like-rsyncs-is-kept-back-unlisted.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A restored spool without that record saves an old draft of such a file, as that release did.
 
-**Test.** [`earlier-releases-draft-is-held-as-restored`](../../tests/cases/earlier-releases-draft-is-held-as-restored.py).
+**Test.** [`earlier-releases-draft-is-held-as-restored`](../../tests/cases/upgrade/earlier-releases-draft-is-held-as-restored.py).

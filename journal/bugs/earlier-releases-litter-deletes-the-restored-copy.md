@@ -10,4 +10,4 @@
 
 **Cost.** One pass over the uploads, once, if anything is listed.
 
-**Tests.** `tests/cases/earlier-releases-litter-deletes-the-restored-copy.py`.
+**Tests.** `tests/cases/upgrade/earlier-releases-litter-deletes-the-restored-copy.py`.

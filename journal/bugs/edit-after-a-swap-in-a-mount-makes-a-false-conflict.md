@@ -11,4 +11,4 @@
 
 **Cost.** None. A file that is removed after the swap still stays as a copy, since that looks like the end of a save.
 
-**Test.** [`edit-after-a-swap-in-a-mount-makes-a-false-conflict`](../../tests/cases/edit-after-a-swap-in-a-mount-makes-a-false-conflict.py).
+**Test.** [`edit-after-a-swap-in-a-mount-makes-a-false-conflict`](../../tests/cases/mount/edit-after-a-swap-in-a-mount-makes-a-false-conflict.py).

@@ -10,4 +10,4 @@
 
 **Cost.** Up to three more requests for each blob in flight when a store goes out.
 
-**Tests.** `tests/cases/emptying-starts-over-at-each-failed-request.py`.
+**Tests.** `tests/cases/vault/emptying-starts-over-at-each-failed-request.py`.

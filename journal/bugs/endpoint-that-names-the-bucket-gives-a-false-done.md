@@ -6,4 +6,4 @@
 
 **Fix.** Listings are also tried above the place that the URL names. A new store is refused such a URL. [What a trial believes](../what-a-trial-believes.md) has the options.
 
-**Test.** [The case of this name](../../tests/cases/endpoint-that-names-the-bucket-gives-a-false-done.py), and [one for spaces that have such a URL](../../tests/cases/older-space-whose-endpoint-names-the-bucket-gives-a-false-done.py).
+**Test.** [The case of this name](../../tests/cases/revoke/endpoint-that-names-the-bucket-gives-a-false-done.py), and [one for spaces that have such a URL](../../tests/cases/revoke/older-space-whose-endpoint-names-the-bucket-gives-a-false-done.py).

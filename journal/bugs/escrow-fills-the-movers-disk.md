@@ -10,4 +10,4 @@
 
 **Cost.** A move on a nearly full disk carries half as much in each S.
 
-**Tests.** `tests/cases/escrow-fills-the-movers-disk.py`.
+**Tests.** `tests/cases/revoke/escrow-fills-the-movers-disk.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such an open drops the kernel's cache of the file.
 
-**Test.** [`failed-read-in-a-mount-counts-as-seeing`](../../tests/cases/failed-read-in-a-mount-counts-as-seeing.py).
+**Test.** [`failed-read-in-a-mount-counts-as-seeing`](../../tests/cases/mount/failed-read-in-a-mount-counts-as-seeing.py).

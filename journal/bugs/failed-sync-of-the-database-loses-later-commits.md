@@ -10,4 +10,4 @@
 
 **Cost.** One `stat` for each commit. If the main file has no room to grow, commits go on in the log, and the copying is tried again at each. Pages that the kernel has dropped meanwhile cannot be had again.
 
-**Tests.** `tests/cases/failed-sync-of-the-database-loses-later-commits.py`.
+**Tests.** `tests/cases/databases/failed-sync-of-the-database-loses-later-commits.py`.

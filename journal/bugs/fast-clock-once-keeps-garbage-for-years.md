@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over the catalogue in each compaction.
 
-**Tests.** `tests/cases/fast-clock-once-keeps-garbage-for-years.py`.
+**Tests.** `tests/cases/compaction/fast-clock-once-keeps-garbage-for-years.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`file-from-a-mounts-trash-loses-its-history`](../../tests/cases/file-from-a-mounts-trash-loses-its-history.py).
+**Test.** [`file-from-a-mounts-trash-loses-its-history`](../../tests/cases/mount/file-from-a-mounts-trash-loses-its-history.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Running programs that knew the replaced file stay in the record.
 
-**Test.** [`file-moved-over-an-open-document-in-a-mount-is-overwritten`](../../tests/cases/file-moved-over-an-open-document-in-a-mount-is-overwritten.py).
+**Test.** [`file-moved-over-an-open-document-in-a-mount-is-overwritten`](../../tests/cases/mount/file-moved-over-an-open-document-in-a-mount-is-overwritten.py).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`file-moved-under-its-own-name-in-a-mount-loses-its-history`](../../tests/cases/file-moved-under-its-own-name-in-a-mount-loses-its-history.py).
+**Tests.** [`file-moved-under-its-own-name-in-a-mount-loses-its-history`](../../tests/cases/mount/file-moved-under-its-own-name-in-a-mount-loses-its-history.py).

@@ -9,4 +9,4 @@ If she only removes the folder, his file stays in view.
 
 **Fix.** [Such files move](../rules-in-a-mount.md#a-colleagues-file-in-a-folders-place) to `NAME.local-1`, and the rules for their old paths still count.
 
-**Test.** [The case of this name](../../tests/cases/file-that-replaces-a-folder-hides-a-mounts-ignored-files.py).
+**Test.** [The case of this name](../../tests/cases/mount/file-that-replaces-a-folder-hides-a-mounts-ignored-files.py).

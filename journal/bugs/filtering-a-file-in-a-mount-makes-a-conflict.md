@@ -10,4 +10,4 @@
 
 **Cost.** Each open by `grep` reads two more entries of `/proc`. Copying back what only `tar` or Git had read still keeps both versions.
 
-**Tests.** [`filtering-a-file-in-a-mount-makes-a-conflict`](../../tests/cases/filtering-a-file-in-a-mount-makes-a-conflict.py).
+**Tests.** [`filtering-a-file-in-a-mount-makes-a-conflict`](../../tests/cases/mount/filtering-a-file-in-a-mount-makes-a-conflict.py).

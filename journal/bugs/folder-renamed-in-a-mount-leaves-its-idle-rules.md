@@ -10,4 +10,4 @@
 
 **Cost.** A folder with its own rules takes that step before each rename.
 
-**Test.** [`folder-renamed-in-a-mount-leaves-its-idle-rules`](../../tests/cases/folder-renamed-in-a-mount-leaves-its-idle-rules.py).
+**Test.** [`folder-renamed-in-a-mount-leaves-its-idle-rules`](../../tests/cases/mount/folder-renamed-in-a-mount-leaves-its-idle-rules.py).

@@ -11,4 +11,4 @@ Every other update, and one after an interruption, deletes all.
 
 **Cost.** A stale store can hide the end of a longer edition that another keeper has only just put. That stays until a later edition.
 
-**Tests.** `tests/cases/following-link-is-late-on-a-store-that-limits-requests.py`.
+**Tests.** `tests/cases/links/following-link-is-late-on-a-store-that-limits-requests.py`.

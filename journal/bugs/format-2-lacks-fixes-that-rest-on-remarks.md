@@ -19,6 +19,6 @@ Keeping each finding on one device was the other choice, and would have left the
 
 **Cost.** A remark takes about four times its size, and holdings are never forgotten. Older programs check no role, so a demoted
 admin's word counts [if they archive it](demoted-admins-wrapped-word-counts.md). As in format 3, updated devices show `cut off` until an updated admin has made its look.
-Signed remarks still need `cranny upgrade`: [the list](../../docs/security.md#spaces-of-format-2).
+Signed remarks still need `cranny upgrade`: [the list](../../docs/design/security.md#other-gaps).
 
 **Tests.** The cases `format-2-*`. `format-2-remarks-are-passed-over-by-earlier-releases` runs both earlier releases beside this one.

@@ -10,4 +10,4 @@
 
 **Cost.** A new lender looks once for the places of each emptied vault.
 
-**Tests.** `tests/cases/former-lenders-done-waits-beside-a-running-lender.py`.
+**Tests.** `tests/cases/vault/former-lenders-done-waits-beside-a-running-lender.py`.

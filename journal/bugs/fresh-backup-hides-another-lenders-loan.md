@@ -15,4 +15,4 @@
 back too. The stores and every running device are then exactly as if there had been no loan, so no protocol can tell. So `done`
 [waits for every lender](../stores-that-go-back.md). A lender that returns with its record recalls the loan.
 
-**Tests.** `tests/cases/fresh-backup-hides-another-lenders-loan.py`. `crates/sim/tests/sim/races/lending/copies.rs` has the same, and a test of the rest.
+**Tests.** `tests/cases/vault/fresh-backup-hides-another-lenders-loan.py`. `crates/sim/tests/sim/races/lending/copies.rs` has the same, and a test of the rest.

@@ -13,4 +13,4 @@ the bucket keeps no versions.
 
 **Cost.** None.
 
-**Tests.** `tests/cases/full-seaweed-never-cuts-off.py`, which failed before the fix.
+**Tests.** `tests/cases/revoke/full-seaweed-never-cuts-off.py`, which failed before the fix.

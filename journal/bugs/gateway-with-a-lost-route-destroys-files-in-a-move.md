@@ -10,4 +10,4 @@
 
 **Cost.** Two more looks at each name of a lost blob.
 
-**Tests.** `tests/cases/gateway-with-a-lost-route-destroys-files-in-a-move.py`.
+**Tests.** `tests/cases/stores/gateway-with-a-lost-route-destroys-files-in-a-move.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** A yes needs an object's name, a multistatus or S3's own listing. [What a trial believes](../what-a-trial-believes.md) has the options.
 
-**Test.** [The case of this name](../../tests/cases/gateways-empty-answer-is-taken-for-a-listing.py).
+**Test.** [The case of this name](../../tests/cases/credentials/gateways-empty-answer-is-taken-for-a-listing.py).

@@ -11,4 +11,4 @@ The first guess, that a put had been acknowledged and lost, was wrong: only 204 
 
 The trial of listing had [the same fault](gateways-empty-answer-is-taken-for-a-listing.md).
 
-**Test.** [The case of this name](../../tests/cases/gateways-empty-answer-is-taken-for-an-undelete.py).
+**Test.** [The case of this name](../../tests/cases/credentials/gateways-empty-answer-is-taken-for-an-undelete.py).

@@ -10,4 +10,4 @@
 
 **Cost.** Such a removal reaches others 4.3 s later. `sync` still saves it at once, as a deletion.
 
-**Test.** [`halting-save-in-a-mount-deletes-unseen-work`](../../tests/cases/halting-save-in-a-mount-deletes-unseen-work.py).
+**Test.** [`halting-save-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/halting-save-in-a-mount-deletes-unseen-work.py).

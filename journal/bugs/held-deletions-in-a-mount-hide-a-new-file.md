@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`held-deletions-in-a-mount-hide-a-new-file`](../../tests/cases/held-deletions-in-a-mount-hide-a-new-file.py).
+**Test.** [`held-deletions-in-a-mount-hide-a-new-file`](../../tests/cases/mount/held-deletions-in-a-mount-hide-a-new-file.py).

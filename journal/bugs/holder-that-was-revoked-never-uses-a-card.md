@@ -10,4 +10,4 @@
 
 **Cost.** Such a `run` does not exit 77.
 
-**Tests.** `tests/cases/holder-that-was-revoked-never-uses-a-card.py`.
+**Tests.** `tests/cases/cards/holder-that-was-revoked-never-uses-a-card.py`.

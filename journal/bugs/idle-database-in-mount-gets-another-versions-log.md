@@ -13,8 +13,8 @@ in use there. Empty logs and indexes are never saved.
 
 **Cost.** A colleague's version shows only once the last program has closed the database.
 
-**Tests.** [`idle-database-in-mount-gets-another-versions-log`](../../tests/cases/idle-database-in-mount-gets-another-versions-log.py),
-[`idle-duckdb-in-mount-gets-another-versions-log`](../../tests/cases/idle-duckdb-in-mount-gets-another-versions-log.py),
-[`mount-deletes-a-log-before-its-database-is-saved`](../../tests/cases/mount-deletes-a-log-before-its-database-is-saved.py),
-[`mount-parts-a-colleagues-database-from-its-log`](../../tests/cases/mount-parts-a-colleagues-database-from-its-log.py),
-[`reader-in-mount-saves-a-databases-empty-log`](../../tests/cases/reader-in-mount-saves-a-databases-empty-log.py).
+**Tests.** [`idle-database-in-mount-gets-another-versions-log`](../../tests/cases/mount/idle-database-in-mount-gets-another-versions-log.py),
+[`idle-duckdb-in-mount-gets-another-versions-log`](../../tests/cases/mount/idle-duckdb-in-mount-gets-another-versions-log.py),
+[`mount-deletes-a-log-before-its-database-is-saved`](../../tests/cases/mount/mount-deletes-a-log-before-its-database-is-saved.py),
+[`mount-parts-a-colleagues-database-from-its-log`](../../tests/cases/mount/mount-parts-a-colleagues-database-from-its-log.py),
+[`reader-in-mount-saves-a-databases-empty-log`](../../tests/cases/mount/reader-in-mount-saves-a-databases-empty-log.py).

@@ -10,4 +10,4 @@
 
 **Fix.** [Nothing that is written under an ignored name is saved](../rules-in-a-mount.md).
 
-**Tests.** [The case of this name](../../tests/cases/ignored-file-moved-back-in-a-mount-is-published.py), and [`ignored-file-moved-over-a-document-in-a-mount-is-published`](../../tests/cases/ignored-file-moved-over-a-document-in-a-mount-is-published.py).
+**Tests.** [The case of this name](../../tests/cases/mount/ignored-file-moved-back-in-a-mount-is-published.py), and [`ignored-file-moved-over-a-document-in-a-mount-is-published`](../../tests/cases/mount/ignored-file-moved-over-a-document-in-a-mount-is-published.py).

@@ -10,4 +10,4 @@
 
 **Cost.** One more read of `/proc` for a worker thread.
 
-**Test.** [`indexers-thread-in-a-mount-counts-as-seeing`](../../tests/cases/indexers-thread-in-a-mount-counts-as-seeing.py).
+**Test.** [`indexers-thread-in-a-mount-counts-as-seeing`](../../tests/cases/mount/indexers-thread-in-a-mount-counts-as-seeing.py).

@@ -10,4 +10,4 @@
 
 **Cost.** One more rename. If a kill comes just after the creation, and the user deletes or renames that empty file, the whole one still arrives.
 
-**Test.** [The case of this name](../../tests/cases/interrupted-download-on-exfat-asks-about-a-deletion.py).
+**Test.** [The case of this name](../../tests/cases/folder/interrupted-download-on-exfat-asks-about-a-deletion.py).

@@ -12,4 +12,4 @@ was stored. After the kill, they counted as having read hers.
 
 **Cost.** One more read of the spool at a start, for each draft that spares a version.
 
-**Test.** [`kill-during-a-slow-save-in-a-mount-deletes-unseen-work`](../../tests/cases/kill-during-a-slow-save-in-a-mount-deletes-unseen-work.py).
+**Test.** [`kill-during-a-slow-save-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/kill-during-a-slow-save-in-a-mount-deletes-unseen-work.py).

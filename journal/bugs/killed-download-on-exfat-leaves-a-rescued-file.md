@@ -9,4 +9,4 @@
 
 **Fix.** On a disk that cannot swap, a download's name describes nothing.
 
-**Test.** [The case of this name](../../tests/cases/killed-download-on-exfat-leaves-a-rescued-file.py).
+**Test.** [The case of this name](../../tests/cases/folder/killed-download-on-exfat-leaves-a-rescued-file.py).

@@ -10,4 +10,4 @@
 
 **Cost.** One more write to the spool's database, with no sync, for each of those.
 
-**Test.** [`killed-mount-forgets-what-it-has-seen`](../../tests/cases/killed-mount-forgets-what-it-has-seen.py).
+**Test.** [`killed-mount-forgets-what-it-has-seen`](../../tests/cases/mount/killed-mount-forgets-what-it-has-seen.py).

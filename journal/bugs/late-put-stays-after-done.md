@@ -30,4 +30,4 @@ A put that is late by some time stays for at most about eight times as long, if 
 was never sent, give every get the same answer. So a rule that says `done` in the second says it in the first.
 
 **Later.** A move now also asks for every name of the earlier epochs whose look at the last age is still owed, so a later `done` covers such a put
-(`a_later_done_looks_for_a_put_that_landed_after_the_last`). In a stream of revocations, each thus repeats the looks of the last 16 minutes.
+(`a_later_done_looks_for_a_put_that_landed_after_the_last`). In a stream of revocations, each thus repeats the looks of the last 16 minutes, [from its request on](../recent-epochs.md).

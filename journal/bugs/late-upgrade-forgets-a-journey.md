@@ -14,4 +14,4 @@ retired.
 
 **Cost.** The sweep of a restored store opens the tickets of every device that has had several pickups.
 
-**Tests.** `tests/cases/late-upgrade-forgets-a-journey.py`, which failed before the fix.
+**Tests.** `tests/cases/upgrade/late-upgrade-forgets-a-journey.py`, which failed before the fix.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/later-admin-calls-a-done-revocation-pending.py`.
+**Tests.** `tests/cases/revoke/later-admin-calls-a-done-revocation-pending.py`.

@@ -8,5 +8,5 @@
 - **Fix:** It serves everyone until no command needs this very process, and says so. Once another command
   waits, closing gets 2 s. A command that cannot reach the holder says so, and gives up after 20 s.
 - **Cost:** The process of a finished command may outlast its `--timeout`, for as long as such a guest runs.
-- **Tests:** `tests/cases/leaving-host-blocks-revoke.py`,
-  `tests/cases/timeout-of-one-command-ends-another.py`; `crates/cli/tests/cli/relay.rs`.
+- **Tests:** `tests/cases/revoke/leaving-host-blocks-revoke.py`,
+  `tests/cases/commands/timeout-of-one-command-ends-another.py`; `crates/cli/tests/cli/relay.rs`.

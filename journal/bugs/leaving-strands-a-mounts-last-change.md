@@ -11,5 +11,5 @@ of any failure.
 
 **Cost.** Files that were open must be opened again if the command fails after that.
 
-**Tests.** [`leaving-strands-a-mounts-last-change`](../../tests/cases/leaving-strands-a-mounts-last-change.py),
-[`failed-travel-forgets-the-mount`](../../tests/cases/failed-travel-forgets-the-mount.py).
+**Tests.** [`leaving-strands-a-mounts-last-change`](../../tests/cases/mount/leaving-strands-a-mounts-last-change.py),
+[`failed-travel-forgets-the-mount`](../../tests/cases/travel/failed-travel-forgets-the-mount.py).

@@ -10,4 +10,4 @@
 
 **Cost.** The removal waits until the lender's way to the drive is mended.
 
-**Tests.** `tests/cases/lender-on-another-account-calls-a-removed-drives-files-lost.py`.
+**Tests.** `tests/cases/vault/lender-on-another-account-calls-a-removed-drives-files-lost.py`.

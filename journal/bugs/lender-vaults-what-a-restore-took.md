@@ -9,5 +9,5 @@
   after its closing, and otherwise carries them.
 - **Cost:** One more get for each vaulted blob. A move with first copies to delete waits for the lender's word:
   about S, and 20 s + 3S if no lender runs. What it then carries is vaulted again.
-- **Tests:** `tests/cases/lender-vaults-what-a-restore-took.py`,
-  `tests/cases/lender-vouches-for-what-a-restore-took.py`.
+- **Tests:** `tests/cases/vault/lender-vaults-what-a-restore-took.py`,
+  `tests/cases/vault/lender-vouches-for-what-a-restore-took.py`.

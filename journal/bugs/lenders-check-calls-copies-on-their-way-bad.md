@@ -10,4 +10,4 @@
 
 **Cost.** A check that finds something amiss in a vault takes 2S longer.
 
-**Tests.** `tests/cases/lenders-check-calls-copies-on-their-way-bad.py`.
+**Tests.** `tests/cases/vault/lenders-check-calls-copies-on-their-way-bad.py`.

@@ -10,6 +10,6 @@
   is decided only while one does. `lender off` then closes the vault instead. It resigns only once another lender
   has answered it, and `role` refuses to demote the last.
 - **Cost:** `lender off` needs another lender running, unless it is the last.
-- **Tests:** `tests/cases/lenders-off-together-strand-vault.py`,
-  `tests/cases/lender-off-leaves-vault-to-restored-lender.py`, `tests/cases/demoting-last-lender-strands-vault.py`;
+- **Tests:** `tests/cases/vault/lenders-off-together-strand-vault.py`,
+  `tests/cases/vault/lender-off-leaves-vault-to-restored-lender.py`, `tests/cases/vault/demoting-last-lender-strands-vault.py`;
   `crates/sim/tests/sim/races/lending/deeds.rs`.

@@ -6,7 +6,7 @@
 - **Fix:** An appointment to a new vault is dropped once the chain has an open one, and the command joins that.
   Where there are two already, with different lenders, the younger is closed and emptied.
 - **Cost:** A device that lent only from the younger vault needs `lender on` again.
-- **Tests:** `tests/cases/lenders-on-together-split-vault.py`, `tests/cases/split-vault-of-earlier-release.py`;
+- **Tests:** `tests/cases/vault/lenders-on-together-split-vault.py`, `tests/cases/upgrade/split-vault-of-earlier-release.py`;
   `crates/sim/tests/sim/races/lending/deeds.rs`.
 
 The second case failed in CI, and in 10 of 80 runs after it. It took "a store holds under 1.5 times the file" for "the common copies

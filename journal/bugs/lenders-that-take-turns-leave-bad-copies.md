@@ -14,3 +14,6 @@ Putting again every blob that another has announced was rejected: two lenders th
 **Cost.** A look at each store for each blob that has several places. A blob that both lenders have put whole keeps both places.
 
 **Tests.** The case of this name, which failed before the fix.
+
+**The case itself failed by chance.** Its stores left one put unanswered. That is waited for nearly a minute, and sent again up to five times if later requests have overtaken it, which was so in 16 of 70 runs with uneven delays.
+The set-up allowed three minutes. The stores now hang up instead. The case then passed 16 times of 16, and failed 6 of 6 with the fix taken out.

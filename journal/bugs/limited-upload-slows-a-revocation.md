@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/limited-upload-slows-a-revocation.py`.
+**Tests.** `tests/cases/revoke/limited-upload-slows-a-revocation.py`.

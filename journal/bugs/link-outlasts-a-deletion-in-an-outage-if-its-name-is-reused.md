@@ -11,4 +11,4 @@
 **What stays.** The folder keeps that time in memory, so it needs `run` from the deletion until the save. Without that, the disk is the same as after an editor's save, which must not end a link.
 So `sync` and `status` say for a day that the file was replaced and its link stands. That includes a link that follows its file, and so shows the new one.
 
-**Tests.** [The case of this name](../../tests/cases/link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused.py), and [`link-outlasts-a-deletion-with-no-run-if-its-name-is-reused`](../../tests/cases/link-outlasts-a-deletion-with-no-run-if-its-name-is-reused.py).
+**Tests.** [The case of this name](../../tests/cases/links/link-outlasts-a-deletion-in-an-outage-if-its-name-is-reused.py), and [`link-outlasts-a-deletion-with-no-run-if-its-name-is-reused`](../../tests/cases/links/link-outlasts-a-deletion-with-no-run-if-its-name-is-reused.py).

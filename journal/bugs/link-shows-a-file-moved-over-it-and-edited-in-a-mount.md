@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`link-shows-a-file-moved-over-it-and-edited-in-a-mount`](../../tests/cases/link-shows-a-file-moved-over-it-and-edited-in-a-mount.py).
+**Test.** [`link-shows-a-file-moved-over-it-and-edited-in-a-mount`](../../tests/cases/links/link-shows-a-file-moved-over-it-and-edited-in-a-mount.py).

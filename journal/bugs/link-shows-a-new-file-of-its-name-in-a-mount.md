@@ -13,5 +13,5 @@ it is a side of that one's conflict.
 **Cost.** A program that takes longer between removing a file and making it anew begins a new history. So does one whose temporary file lay long enough to be
 saved.
 
-**Tests.** [`link-shows-a-new-file-of-its-name-in-a-mount`](../../tests/cases/link-shows-a-new-file-of-its-name-in-a-mount.py),
-[`link-shows-a-file-moved-over-it-in-a-mount`](../../tests/cases/link-shows-a-file-moved-over-it-in-a-mount.py).
+**Tests.** [`link-shows-a-new-file-of-its-name-in-a-mount`](../../tests/cases/links/link-shows-a-new-file-of-its-name-in-a-mount.py),
+[`link-shows-a-file-moved-over-it-in-a-mount`](../../tests/cases/links/link-shows-a-file-moved-over-it-in-a-mount.py).

@@ -13,5 +13,5 @@ writes may be missing.
 
 **Cost.** 4 MiB of the disk for each space that has been mounted.
 
-**Tests.** [`lock-on-a-full-disk-drops-a-mounts-writes`](../../tests/cases/lock-on-a-full-disk-drops-a-mounts-writes.py),
-[`failed-removal-in-mount-takes-effect`](../../tests/cases/failed-removal-in-mount-takes-effect.py).
+**Tests.** [`lock-on-a-full-disk-drops-a-mounts-writes`](../../tests/cases/travel/lock-on-a-full-disk-drops-a-mounts-writes.py),
+[`failed-removal-in-mount-takes-effect`](../../tests/cases/mount/failed-removal-in-mount-takes-effect.py).

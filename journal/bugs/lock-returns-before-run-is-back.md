@@ -1,6 +1,6 @@
 # `lock` returned before `run` was back
 
-**How it showed.** On a busy machine, `status` right after `lock` once gave no warning. [Holding up `execve`](../../tests/cases/lock-returns-before-run-is-back.py) shows it every time.
+**How it showed.** On a busy machine, `status` right after `lock` once gave no warning. [Holding up `execve`](../../tests/cases/travel/lock-returns-before-run-is-back.py) shows it every time.
 
 **Cause.** A locked `cranny run` replaces its process, and lets go of the home meanwhile. `lock` took the home itself and ended, and so did the next command.
 Only a daemon heeds the file that says to stay locked, so on a device with no passphrase that command opened the keys.

@@ -10,4 +10,4 @@
 
 **Cost.** Each plan makes up to three look-ups for each changed file whose size is a multiple of 512.
 
-**Tests.** [`log-copied-into-a-mount-first-is-parted-from-its-database`](../../tests/cases/log-copied-into-a-mount-first-is-parted-from-its-database.py).
+**Tests.** [`log-copied-into-a-mount-first-is-parted-from-its-database`](../../tests/cases/mount/log-copied-into-a-mount-first-is-parted-from-its-database.py).

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Tests.** [`mapped-writes-in-a-mount-fill-the-disk-and-are-lost`](../../tests/cases/mapped-writes-in-a-mount-fill-the-disk-and-are-lost.py),
-[`brief-outage-drops-a-mounts-mapped-write`](../../tests/cases/brief-outage-drops-a-mounts-mapped-write.py),
-[`mapped-write-outlasts-a-lock-offline`](../../tests/cases/mapped-write-outlasts-a-lock-offline.py).
+**Tests.** [`mapped-writes-in-a-mount-fill-the-disk-and-are-lost`](../../tests/cases/mount/mapped-writes-in-a-mount-fill-the-disk-and-are-lost.py),
+[`brief-outage-drops-a-mounts-mapped-write`](../../tests/cases/mount/brief-outage-drops-a-mounts-mapped-write.py),
+[`mapped-write-outlasts-a-lock-offline`](../../tests/cases/travel/mapped-write-outlasts-a-lock-offline.py).

@@ -10,4 +10,4 @@
 
 **Cost.** Git's housekeeping is saved only once it has ended.
 
-**Tests.** [`mount-deletes-a-repository-past-the-brake`](../../tests/cases/mount-deletes-a-repository-past-the-brake.py).
+**Tests.** [`mount-deletes-a-repository-past-the-brake`](../../tests/cases/mount/mount-deletes-a-repository-past-the-brake.py).

@@ -10,4 +10,4 @@
 
 **Cost.** The test takes 6 s longer.
 
-**Tests.** [`mount-fetches-only-what-is-read`](../../tests/cases/mount-fetches-only-what-is-read.py).
+**Tests.** [`mount-fetches-only-what-is-read`](../../tests/cases/mount/mount-fetches-only-what-is-read.py).

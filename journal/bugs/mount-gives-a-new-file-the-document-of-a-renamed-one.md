@@ -10,4 +10,4 @@
 
 **Cost.** Of files that swap names, one that is also edited before the save begins a new document.
 
-**Tests.** [`mount-gives-a-new-file-the-document-of-a-renamed-one`](../../tests/cases/mount-gives-a-new-file-the-document-of-a-renamed-one.py).
+**Tests.** [`mount-gives-a-new-file-the-document-of-a-renamed-one`](../../tests/cases/mount/mount-gives-a-new-file-the-document-of-a-renamed-one.py).

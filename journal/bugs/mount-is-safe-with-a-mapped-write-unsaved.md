@@ -11,4 +11,4 @@ since a process that is killed inside a request to its own mount hangs for good.
 
 **Cost.** One child process for each such command while such a file is open.
 
-**Tests.** [`mount-is-safe-with-a-mapped-write-unsaved`](../../tests/cases/mount-is-safe-with-a-mapped-write-unsaved.py).
+**Tests.** [`mount-is-safe-with-a-mapped-write-unsaved`](../../tests/cases/mount/mount-is-safe-with-a-mapped-write-unsaved.py).

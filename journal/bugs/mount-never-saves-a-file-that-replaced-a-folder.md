@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`mount-never-saves-a-file-that-replaced-a-folder`](../../tests/cases/mount-never-saves-a-file-that-replaced-a-folder.py).
+**Tests.** [`mount-never-saves-a-file-that-replaced-a-folder`](../../tests/cases/mount/mount-never-saves-a-file-that-replaced-a-folder.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A copy that takes longer than that is saved in parts.
 
-**Tests.** [`mount-never-saves-a-file-that-stays-open`](../../tests/cases/mount-never-saves-a-file-that-stays-open.py).
+**Tests.** [`mount-never-saves-a-file-that-stays-open`](../../tests/cases/mount/mount-never-saves-a-file-that-stays-open.py).

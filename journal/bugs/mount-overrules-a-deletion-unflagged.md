@@ -10,4 +10,4 @@
 
 **Cost.** `status` reads the history of each such file once, and again when it changes.
 
-**Test.** [`mount-overrules-a-deletion-unflagged`](../../tests/cases/mount-overrules-a-deletion-unflagged.py).
+**Test.** [`mount-overrules-a-deletion-unflagged`](../../tests/cases/mount/mount-overrules-a-deletion-unflagged.py).

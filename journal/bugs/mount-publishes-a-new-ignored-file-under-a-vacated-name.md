@@ -10,4 +10,4 @@
 
 **Cost.** One more kind of row in the spool.
 
-**Test.** [`mount-publishes-a-new-ignored-file-under-a-vacated-name`](../../tests/cases/mount-publishes-a-new-ignored-file-under-a-vacated-name.py).
+**Test.** [`mount-publishes-a-new-ignored-file-under-a-vacated-name`](../../tests/cases/mount/mount-publishes-a-new-ignored-file-under-a-vacated-name.py).

@@ -11,4 +11,4 @@ A removed file goes on only if it and the upload before it were both replaced, s
 
 **Cost.** A file that is removed and rewritten during its upload is sent again.
 
-**Test.** [`mount-publishes-an-ignored-upload-if-its-name-is-reused`](../../tests/cases/mount-publishes-an-ignored-upload-if-its-name-is-reused.py).
+**Test.** [`mount-publishes-an-ignored-upload-if-its-name-is-reused`](../../tests/cases/mount/mount-publishes-an-ignored-upload-if-its-name-is-reused.py).

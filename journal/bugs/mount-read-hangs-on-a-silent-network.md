@@ -10,4 +10,4 @@
 
 **Cost.** A read fails in a silence of over 40 s, which it used to outwait.
 
-**Tests.** [`mount-read-hangs-on-a-silent-network`](../../tests/cases/mount-read-hangs-on-a-silent-network.py).
+**Tests.** [`mount-read-hangs-on-a-silent-network`](../../tests/cases/mount/mount-read-hangs-on-a-silent-network.py).

@@ -11,7 +11,7 @@ names, each further save made another copy.
 
 **Cost.** Each open reads `/proc`. Copying over a colleague's new file that nothing here has opened keeps both.
 
-**Tests.** [`mount-replaces-an-unseen-version`](../../tests/cases/mount-replaces-an-unseen-version.py),
-[`mount-replaces-a-file-that-it-never-read`](../../tests/cases/mount-replaces-a-file-that-it-never-read.py),
-[`search-in-mount-lets-a-save-replace-unseen-work`](../../tests/cases/search-in-mount-lets-a-save-replace-unseen-work.py),
-[`each-save-in-a-mount-makes-another-conflict-copy`](../../tests/cases/each-save-in-a-mount-makes-another-conflict-copy.py).
+**Tests.** [`mount-replaces-an-unseen-version`](../../tests/cases/mount/mount-replaces-an-unseen-version.py),
+[`mount-replaces-a-file-that-it-never-read`](../../tests/cases/mount/mount-replaces-a-file-that-it-never-read.py),
+[`search-in-mount-lets-a-save-replace-unseen-work`](../../tests/cases/mount/search-in-mount-lets-a-save-replace-unseen-work.py),
+[`each-save-in-a-mount-makes-another-conflict-copy`](../../tests/cases/mount/each-save-in-a-mount-makes-another-conflict-copy.py).

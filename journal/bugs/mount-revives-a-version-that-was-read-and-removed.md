@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`mount-revives-a-version-that-was-read-and-removed`](../../tests/cases/mount-revives-a-version-that-was-read-and-removed.py).
+**Test.** [`mount-revives-a-version-that-was-read-and-removed`](../../tests/cases/mount/mount-revives-a-version-that-was-read-and-removed.py).

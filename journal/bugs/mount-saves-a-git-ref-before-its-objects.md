@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`mount-saves-a-git-ref-before-its-objects`](../../tests/cases/mount-saves-a-git-ref-before-its-objects.py).
+**Tests.** [`mount-saves-a-git-ref-before-its-objects`](../../tests/cases/mount/mount-saves-a-git-ref-before-its-objects.py).

@@ -11,5 +11,5 @@ pins.
 
 **Cost.** A large file that is replaced during its upload starts again.
 
-**Tests.** [`mount-sends-a-file-that-was-deleted`](../../tests/cases/mount-sends-a-file-that-was-deleted.py),
-[`paused-mount-goes-on-transferring`](../../tests/cases/paused-mount-goes-on-transferring.py).
+**Tests.** [`mount-sends-a-file-that-was-deleted`](../../tests/cases/mount/mount-sends-a-file-that-was-deleted.py),
+[`paused-mount-goes-on-transferring`](../../tests/cases/mount/paused-mount-goes-on-transferring.py).

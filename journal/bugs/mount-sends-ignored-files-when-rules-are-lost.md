@@ -12,7 +12,7 @@ is listed, and stops `forget` and `travel`. A log goes by its database's name to
 
 **Cost.** No new file is saved while the space's folder is missing.
 
-**Tests.** [`mount-sends-ignored-files-when-rules-are-lost`](../../tests/cases/mount-sends-ignored-files-when-rules-are-lost.py),
-[`mount-calls-a-kept-back-document-safe`](../../tests/cases/mount-calls-a-kept-back-document-safe.py),
-[`mount-is-safe-after-a-rule-is-lifted`](../../tests/cases/mount-is-safe-after-a-rule-is-lifted.py),
-[`mount-publishes-the-log-of-an-ignored-database`](../../tests/cases/mount-publishes-the-log-of-an-ignored-database.py).
+**Tests.** [`mount-sends-ignored-files-when-rules-are-lost`](../../tests/cases/mount/mount-sends-ignored-files-when-rules-are-lost.py),
+[`mount-calls-a-kept-back-document-safe`](../../tests/cases/mount/mount-calls-a-kept-back-document-safe.py),
+[`mount-is-safe-after-a-rule-is-lifted`](../../tests/cases/mount/mount-is-safe-after-a-rule-is-lifted.py),
+[`mount-publishes-the-log-of-an-ignored-database`](../../tests/cases/mount/mount-publishes-the-log-of-an-ignored-database.py).

@@ -10,4 +10,4 @@
 
 **Cost.** The first status of a run looks at each such path. Later ones look at those that have changed.
 
-**Test.** [`mounts-conflict-is-listed-nowhere`](../../tests/cases/mounts-conflict-is-listed-nowhere.py).
+**Test.** [`mounts-conflict-is-listed-nowhere`](../../tests/cases/mount/mounts-conflict-is-listed-nowhere.py).

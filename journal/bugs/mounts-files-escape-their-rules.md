@@ -11,4 +11,4 @@ disk in plain text.
 
 **Cost.** That one kind of rename takes a second step.
 
-**Tests.** [`mounts-files-escape-their-rules`](../../tests/cases/mounts-files-escape-their-rules.py).
+**Tests.** [`mounts-files-escape-their-rules`](../../tests/cases/mount/mounts-files-escape-their-rules.py).

@@ -11,4 +11,4 @@ block, `fsync` of its file fails. `status` shows the failure while it lasts.
 
 **Cost.** None without a fault.
 
-**Tests.** [`mounts-fsync-hides-a-failed-write`](../../tests/cases/mounts-fsync-hides-a-failed-write.py).
+**Tests.** [`mounts-fsync-hides-a-failed-write`](../../tests/cases/mount/mounts-fsync-hides-a-failed-write.py).

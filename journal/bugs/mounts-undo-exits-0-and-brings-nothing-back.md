@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`mounts-undo-exits-0-and-brings-nothing-back`](../../tests/cases/mounts-undo-exits-0-and-brings-nothing-back.py).
+**Tests.** [`mounts-undo-exits-0-and-brings-nothing-back`](../../tests/cases/mount/mounts-undo-exits-0-and-brings-nothing-back.py).

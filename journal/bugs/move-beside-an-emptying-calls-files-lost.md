@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/move-beside-an-emptying-calls-files-lost.py`.
+**Tests.** `tests/cases/folder/move-beside-an-emptying-calls-files-lost.py`.

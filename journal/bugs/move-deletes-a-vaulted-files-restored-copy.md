@@ -12,4 +12,4 @@ The commit alone lost the file in half of the runs, since the same admin was jus
 
 **Cost.** Such a move downloads the first copies. A token for each blob [left gaps](sole-store-goes-back-as-a-first-copy-is-deleted.md).
 
-**Tests.** `tests/cases/move-deletes-a-vaulted-files-restored-copy.py`.
+**Tests.** `tests/cases/vault/move-deletes-a-vaulted-files-restored-copy.py`.

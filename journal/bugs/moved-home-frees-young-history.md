@@ -14,5 +14,5 @@ boot, although it had begun before the last reading.
 **Cost.** The time between a boot and the first command after it counts as time switched off, so old versions may be
 freed that much later.
 
-**Tests.** `tests/cases/moved-home-frees-young-history.py`, which failed before the fix, and
+**Tests.** `tests/cases/compaction/moved-home-frees-young-history.py`, which failed before the fix, and
 `another_machines_time_since_boot_proves_nothing`.

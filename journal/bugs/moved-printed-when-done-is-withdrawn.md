@@ -6,4 +6,4 @@
 - **Cause:** The command waited only while a revocation was done and not moved.
 - **Fix:** It waits until each of its targets is moved, and otherwise says what that waits for.
 - **Cost:** The command returns later when `done` is withdrawn meanwhile.
-- **Tests:** `tests/cases/moved-printed-when-done-is-withdrawn.py`.
+- **Tests:** `tests/cases/revoke/moved-printed-when-done-is-withdrawn.py`.

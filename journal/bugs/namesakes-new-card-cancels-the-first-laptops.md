@@ -10,4 +10,4 @@
 
 **Cost.** After `card new` in a new home, admins go on heeding the card of the dead entry.
 
-**Tests.** `tests/cases/namesakes-new-card-cancels-the-first-laptops.py`.
+**Tests.** `tests/cases/cards/namesakes-new-card-cancels-the-first-laptops.py`.

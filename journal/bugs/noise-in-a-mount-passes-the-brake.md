@@ -11,6 +11,6 @@ nothing, and `--undo` also puts back what passed just before the brake closed.
 
 **Cost.** Each changed file is sampled once. Undoing a saved change fetches and sends that file again.
 
-**Tests.** [`noise-in-a-mount-passes-the-brake`](../../tests/cases/noise-in-a-mount-passes-the-brake.py),
-[`mounts-held-deletions-go-after-restart`](../../tests/cases/mounts-held-deletions-go-after-restart.py),
-[`undo-in-a-mount-takes-back-the-whole-burst`](../../tests/cases/undo-in-a-mount-takes-back-the-whole-burst.py).
+**Tests.** [`noise-in-a-mount-passes-the-brake`](../../tests/cases/mount/noise-in-a-mount-passes-the-brake.py),
+[`mounts-held-deletions-go-after-restart`](../../tests/cases/mount/mounts-held-deletions-go-after-restart.py),
+[`undo-in-a-mount-takes-back-the-whole-burst`](../../tests/cases/mount/undo-in-a-mount-takes-back-the-whole-burst.py).

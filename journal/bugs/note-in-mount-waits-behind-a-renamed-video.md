@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`note-in-mount-waits-behind-a-renamed-video`](../../tests/cases/note-in-mount-waits-behind-a-renamed-video.py).
+**Tests.** [`note-in-mount-waits-behind-a-renamed-video`](../../tests/cases/mount/note-in-mount-waits-behind-a-renamed-video.py).

@@ -10,4 +10,4 @@
 
 **Cost.** Such a save takes two manifests in place of one.
 
-**Tests.** `tests/cases/note-waits-behind-one-photo.py`.
+**Tests.** `tests/cases/folder/note-waits-behind-one-photo.py`.

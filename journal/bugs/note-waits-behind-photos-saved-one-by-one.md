@@ -10,4 +10,4 @@
 
 **Cost.** Up to eight more small jobs can run at once in each direction.
 
-**Tests.** `tests/cases/note-waits-behind-photos-saved-one-by-one.py`.
+**Tests.** `tests/cases/folder/note-waits-behind-photos-saved-one-by-one.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`offline-for-closes-a-space-that-is-unmounted`](../../tests/cases/offline-for-closes-a-space-that-is-unmounted.py).
+**Tests.** [`offline-for-closes-a-space-that-is-unmounted`](../../tests/cases/stores/offline-for-closes-a-space-that-is-unmounted.py).

@@ -7,5 +7,5 @@
 - **Fix:** It is settled once, over all its spaces, and replaced in the device file by what it means. Devices
   that were known when it was typed come first, and a later namesake is reported and left in.
 - **Cost:** A remembered name waits up to 6 s for its other spaces to open.
-- **Tests:** `tests/cases/offline-revoke-takes-namesake.py`,
-  `tests/cases/remembered-revoke-hits-replacement.py`; `crates/cli/tests/cli/naming.rs`.
+- **Tests:** `tests/cases/revoke/offline-revoke-takes-namesake.py`,
+  `tests/cases/revoke/remembered-revoke-hits-replacement.py`; `crates/cli/tests/cli/naming.rs`.

@@ -8,5 +8,5 @@
   it drops, and `forget --force` asks.
 - **Cost:** The device file shows the lost device's name until `done`. A script's `forget --force` needs
   `--yes` or `--json`.
-- **Tests:** `tests/cases/offline-travel-drops-a-revocation.py`, `tests/cases/forget-force-asks-nothing.py`;
+- **Tests:** `tests/cases/travel/offline-travel-drops-a-revocation.py`, `tests/cases/travel/forget-force-asks-nothing.py`;
   `crates/cli/tests/cli/naming.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/once-vaulted-small-files-are-never-bundled.py`.
+**Tests.** `tests/cases/vault/once-vaulted-small-files-are-never-bundled.py`.

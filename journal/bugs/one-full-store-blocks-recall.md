@@ -6,4 +6,4 @@
 - **Fix:** A quorum is enough, as for any move. The lender remembers the blob, and puts the last copy once the store
   takes it.
 - **Cost:** A vaulted blob can have two copies of three until then.
-- **Tests:** `tests/cases/one-full-store-blocks-recall.py`.
+- **Tests:** `tests/cases/stores/one-full-store-blocks-recall.py`.

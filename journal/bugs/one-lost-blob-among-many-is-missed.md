@@ -10,4 +10,4 @@
 
 **Cost.** One request to each store for each upload, once. Some stores send the whole blob.
 
-**Tests.** `tests/cases/one-lost-blob-among-many-is-missed.py`, and `crates/sim/tests/sim/witnesses.rs`.
+**Tests.** `tests/cases/revoke/one-lost-blob-among-many-is-missed.py`, and `crates/sim/tests/sim/witnesses.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** The loss of a stand-in's piece shows only once the other store is back. The refill of a store that really was wiped still waits for a silent one.
 
-**Tests.** `tests/cases/one-silent-store-of-four-holds-an-admins-sync.py`.
+**Tests.** `tests/cases/stores/one-silent-store-of-four-holds-an-admins-sync.py`.

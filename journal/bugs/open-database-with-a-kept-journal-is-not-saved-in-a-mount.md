@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`open-database-with-a-kept-journal-is-not-saved-in-a-mount`](../../tests/cases/open-database-with-a-kept-journal-is-not-saved-in-a-mount.py).
+**Test.** [`open-database-with-a-kept-journal-is-not-saved-in-a-mount`](../../tests/cases/mount/open-database-with-a-kept-journal-is-not-saved-in-a-mount.py).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [The case of this name](../../tests/cases/overwrite-after-a-move-in-a-mount-deletes-unseen-work.py).
+**Test.** [The case of this name](../../tests/cases/mount/overwrite-after-a-move-in-a-mount-deletes-unseen-work.py).

@@ -8,4 +8,4 @@
 
 **Fix.** Those leave the time alone.
 
-**Test.** [`own-save-makes-tar-fail-in-a-mount`](../../tests/cases/own-save-makes-tar-fail-in-a-mount.py).
+**Test.** [`own-save-makes-tar-fail-in-a-mount`](../../tests/cases/mount/own-save-makes-tar-fail-in-a-mount.py).

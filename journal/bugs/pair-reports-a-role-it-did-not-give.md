@@ -5,4 +5,4 @@
 - **Cause:** It described the role asked for, also in spaces that the device was in.
 - **Fix:** It reads the device's role from those spaces, and says where that differs.
 - **Cost:** None.
-- **Tests:** `tests/cases/pair-reports-a-role-it-did-not-give.py`.
+- **Tests:** `tests/cases/joining/pair-reports-a-role-it-did-not-give.py`.

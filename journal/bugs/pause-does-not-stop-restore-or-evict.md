@@ -8,4 +8,4 @@
 
 **Fix.** Every other fetch of a folder passes `Shared::fetch`, which ends with it. That covers `undo`, `travel`, merges and the comparison of a half-restored file too.
 
-**Test.** [The case of this name](../../tests/cases/pause-does-not-stop-restore-or-evict.py).
+**Test.** [The case of this name](../../tests/cases/restores/pause-does-not-stop-restore-or-evict.py).

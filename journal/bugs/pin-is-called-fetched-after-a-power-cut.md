@@ -11,4 +11,4 @@ later is fetched again within seconds.
 
 **Cost.** One read and two syncs for each pinned blob, once.
 
-**Tests.** [`pin-is-called-fetched-after-a-power-cut`](../../tests/cases/pin-is-called-fetched-after-a-power-cut.py).
+**Tests.** [`pin-is-called-fetched-after-a-power-cut`](../../tests/cases/credentials/pin-is-called-fetched-after-a-power-cut.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A database that was saved with a log has no such stand-in, since its log might be another version's.
 
-**Tests.** [`pinned-file-fails-offline-after-news`](../../tests/cases/pinned-file-fails-offline-after-news.py).
+**Tests.** [`pinned-file-fails-offline-after-news`](../../tests/cases/folder/pinned-file-fails-offline-after-news.py).

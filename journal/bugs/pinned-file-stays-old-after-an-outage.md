@@ -10,4 +10,4 @@
 
 **Cost.** While only the content is out of reach, such an open waits for that attempt.
 
-**Test.** [`pinned-file-stays-old-after-an-outage`](../../tests/cases/pinned-file-stays-old-after-an-outage.py).
+**Test.** [`pinned-file-stays-old-after-an-outage`](../../tests/cases/folder/pinned-file-stays-old-after-an-outage.py).

@@ -12,4 +12,4 @@ Writing them there unasked would put the project's name on the disk.
 
 **Cost.** Files in a new folder are saved up to 15 s later. One more kind of row in the spool.
 
-**Tests.** [The case of this name](../../tests/cases/project-copied-into-a-mount-publishes-its-ignored-files.py), [`project-copied-into-a-mounts-older-folder-publishes-its-ignored-files`](../../tests/cases/project-copied-into-a-mounts-older-folder-publishes-its-ignored-files.py) and [`sync-during-a-copy-into-a-mount-publishes-ignored-files`](../../tests/cases/sync-during-a-copy-into-a-mount-publishes-ignored-files.py).
+**Tests.** [The case of this name](../../tests/cases/mount/project-copied-into-a-mount-publishes-its-ignored-files.py), [`project-copied-into-a-mounts-older-folder-publishes-its-ignored-files`](../../tests/cases/mount/project-copied-into-a-mounts-older-folder-publishes-its-ignored-files.py) and [`sync-during-a-copy-into-a-mount-publishes-ignored-files`](../../tests/cases/mount/sync-during-a-copy-into-a-mount-publishes-ignored-files.py).

@@ -6,4 +6,4 @@
 
 **Fix.** A refusal must have the `Server` of the store's other answers, and no proxy's mark. `store check` asks before it drops such a finding. [What a trial believes](../what-a-trial-believes.md) has the options.
 
-**Test.** [The case of this name](../../tests/cases/proxy-that-refuses-propfind-gives-a-false-done.py).
+**Test.** [The case of this name](../../tests/cases/revoke/proxy-that-refuses-propfind-gives-a-false-done.py).

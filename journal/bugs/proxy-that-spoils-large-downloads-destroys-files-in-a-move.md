@@ -10,4 +10,4 @@
 
 **Cost.** For each spoiled piece, a put and two gets of its size, and up to S. A full store's spoiled piece holds `done` up until there is room.
 
-**Tests.** `tests/cases/proxy-that-spoils-large-downloads-destroys-files-in-a-move.py` and `gateways-maintenance-ends-as-a-move-deletes.py`.
+**Tests.** `tests/cases/stores/proxy-that-spoils-large-downloads-destroys-files-in-a-move.py` and `gateways-maintenance-ends-as-a-move-deletes.py`.

@@ -17,4 +17,4 @@ is stopping may do that much, and releases no reservation. A file that is in no 
 **What is left.** A queued change that was never called saved can still be published without content, if its file has left the folder. Simulated devices
 have no folders, so the excuses `TwinOverwrote` and `TwinUnaware` stay. Refusing them to copies that take the seat failed `clones` 912000162 and 912000243 in just that way.
 
-**Tests.** `tests/cases/queued-file-outlives-its-content.py`, and `crates/sim/tests/sim/seats.rs`.
+**Tests.** `tests/cases/folder/queued-file-outlives-its-content.py`, and `crates/sim/tests/sim/seats.rs`.

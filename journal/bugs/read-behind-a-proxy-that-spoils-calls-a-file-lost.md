@@ -11,4 +11,4 @@
 **Cost.** A put and at least three gets of the piece's size, once in each run, for each spoiled piece of a blob that is lost. A device that cannot put says that the store is unavailable.
 If every store is full, [an answer that is cut short is believed](proxy-that-spoils-a-full-stores-answers-calls-a-file-lost.md). Nothing is deleted on that.
 
-**Tests.** `tests/cases/read-behind-a-proxy-that-spoils-calls-a-file-lost.py`.
+**Tests.** `tests/cases/stores/read-behind-a-proxy-that-spoils-calls-a-file-lost.py`.

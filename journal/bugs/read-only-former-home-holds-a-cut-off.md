@@ -11,4 +11,4 @@ one that served gets and refused puts failed the step for ever.
 
 **Cost.** If such a store began to keep versions before the device deleted its share, and the key can read them, `cut off` misses that, as it does for one that is out. `done` still waits for the store.
 
-**Test.** The case of this name, which failed before the fix. [Another](../../tests/cases/cut-off-misses-a-trash-on-a-read-only-former-home.py) shows that `cut off` names such a store.
+**Test.** The case of this name, which failed before the fix. [Another](../../tests/cases/credentials/cut-off-misses-a-trash-on-a-read-only-former-home.py) shows that `cut off` names such a store.

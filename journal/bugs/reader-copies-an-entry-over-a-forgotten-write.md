@@ -13,4 +13,4 @@ those on one home, could not copy them to the second, and put them over the writ
 
 **What is left.** Such a write shows only once its author runs or its epoch is closed. Until then a quorum of the homes has a whole log that says nothing of it.
 
-**Tests.** `crates/sim/tests/sim/witnesses.rs`, and `tests/cases/reader-copies-an-entry-over-a-forgotten-write.py`.
+**Tests.** `crates/sim/tests/sim/witnesses.rs`, and `tests/cases/restores/reader-copies-an-entry-over-a-forgotten-write.py`.

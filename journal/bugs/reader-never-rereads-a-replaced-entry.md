@@ -15,4 +15,4 @@ changed it knows of the fork, and carries both sides. Rotating on seeing a fork 
 **Later.** An entry that was replaced after that reading still showed only at the next closing. A reader now goes on asking: `sync` at pauses that grow eightfold up to four hours, and `run` every four hours and
 when the bell rings with no news. Growing pauses took an idle `run` over its 25 cents a month. The case is `reader-misses-an-entry-that-is-replaced-late`.
 
-**Tests.** `tests/cases/reader-never-rereads-a-replaced-entry.py`, and `crates/sim/tests/sim/seats.rs`.
+**Tests.** `tests/cases/restores/reader-never-rereads-a-replaced-entry.py`, and `crates/sim/tests/sim/seats.rs`.

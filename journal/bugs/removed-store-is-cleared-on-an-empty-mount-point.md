@@ -6,7 +6,7 @@
 
 **Cause.** A removed store has no sign, so `require_own_contents` passes it, and the clearing does not ask at all.
 
-**Fix.** A removed store is given a [keepsake](../places.md#removed-stores) before its markers go. Retiring a pickup, clearing the store and cutting off an earlier pickup all ask for a sign.
+**Fix.** A removed store is given a [keepsake](../places.md#removed-stores-and-full-ones) before its markers go. Retiring a pickup, clearing the store and cutting off an earlier pickup all ask for a sign.
 
 **Cost.** A removed store that is wiped before it is cleared needs `store destroyed`, even while it answers.
 

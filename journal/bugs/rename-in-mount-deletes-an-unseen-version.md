@@ -10,5 +10,5 @@
 
 **Cost.** None.
 
-**Tests.** [`rename-in-mount-deletes-an-unseen-version`](../../tests/cases/rename-in-mount-deletes-an-unseen-version.py),
-[`saves-and-renames-in-a-mount-add-up`](../../tests/cases/saves-and-renames-in-a-mount-add-up.py).
+**Tests.** [`rename-in-mount-deletes-an-unseen-version`](../../tests/cases/mount/rename-in-mount-deletes-an-unseen-version.py),
+[`saves-and-renames-in-a-mount-add-up`](../../tests/cases/mount/saves-and-renames-in-a-mount-add-up.py).

@@ -18,4 +18,4 @@ several merges had crossed. Nothing was lost. That had [another cause](new-name-
 
 **Cost.** Such a rename is saved one grace period later. The old path gets one more look.
 
-**Tests.** `tests/cases/rename-while-a-fetch-lands-splits-the-file.py`, which slows the swap down so that the race is certain.
+**Tests.** `tests/cases/folder/rename-while-a-fetch-lands-splits-the-file.py`, which slows the swap down so that the race is certain.

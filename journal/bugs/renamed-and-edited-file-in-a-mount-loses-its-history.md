@@ -10,5 +10,5 @@
 
 **Cost.** A new kind of row in the spool.
 
-**Tests.** [`renamed-and-edited-file-in-a-mount-loses-its-history`](../../tests/cases/renamed-and-edited-file-in-a-mount-loses-its-history.py),
-[`saves-and-renames-in-a-mount-add-up`](../../tests/cases/saves-and-renames-in-a-mount-add-up.py).
+**Tests.** [`renamed-and-edited-file-in-a-mount-loses-its-history`](../../tests/cases/mount/renamed-and-edited-file-in-a-mount-loses-its-history.py),
+[`saves-and-renames-in-a-mount-add-up`](../../tests/cases/mount/saves-and-renames-in-a-mount-add-up.py).

@@ -10,4 +10,4 @@
 
 **Cost.** A renamed device needs its user's word even after the revocation.
 
-**Tests.** `tests/cases/renamed-device-forgets-the-keys-that-it-left.py`.
+**Tests.** `tests/cases/folder/renamed-device-forgets-the-keys-that-it-left.py`.

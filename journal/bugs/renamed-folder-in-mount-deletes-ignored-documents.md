@@ -11,4 +11,4 @@ deletion.
 
 **Cost.** None.
 
-**Tests.** [`renamed-folder-in-mount-deletes-ignored-documents`](../../tests/cases/renamed-folder-in-mount-deletes-ignored-documents.py).
+**Tests.** [`renamed-folder-in-mount-deletes-ignored-documents`](../../tests/cases/mount/renamed-folder-in-mount-deletes-ignored-documents.py).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/repack-moves-photos-from-the-drive-to-the-home.py`.
+**Tests.** `tests/cases/compaction/repack-moves-photos-from-the-drive-to-the-home.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/repair-hides-a-lost-earlier-version.py`.
+**Tests.** `tests/cases/restores/repair-hides-a-lost-earlier-version.py`.

@@ -14,7 +14,7 @@ runs once.
 
 **Fix.** Every put that gives a device keys holds a token, and the withdrawal waits until none is left. That alone passed in the simulator
 and failed on the real program: a slow grant is sent again, and the copy that was overtaken was dropped with its token. It now runs to its end.
-A put that has timed out, or whose program has ended, can still land later, which is a [stated limit](../../docs/security.md#2-a-request-that-is-on-its-way-can-land-after-done).
+A put that has timed out, or whose program has ended, can still land later, which is a [stated limit](../../docs/design/security.md#2-a-request-that-is-on-its-way-can-land-after-done).
 
 **Cost.** `done` can wait for one request to time out. `cut off` does not wait.
 

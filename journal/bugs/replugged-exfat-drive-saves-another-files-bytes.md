@@ -9,4 +9,4 @@ The colleague's version became the other side of a conflict. The code from befor
 
 **Fix.** Off a local disk, a staged file must also have the size and time that were recorded, and an old one the name that was made for it. One that is not found is fetched again.
 
-**Test.** [The case of this name](../../tests/cases/replugged-exfat-drive-saves-another-files-bytes.py).
+**Test.** [The case of this name](../../tests/cases/folder/replugged-exfat-drive-saves-another-files-bytes.py).

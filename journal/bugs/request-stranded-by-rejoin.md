@@ -6,4 +6,4 @@
 - **Fix:** The new slot takes over the old one's requests. Until then `status` says that the device was NOT
   REVOKED.
 - **Cost:** None.
-- **Tests:** `tests/cases/request-stranded-by-rejoin.py`.
+- **Tests:** `tests/cases/joining/request-stranded-by-rejoin.py`.

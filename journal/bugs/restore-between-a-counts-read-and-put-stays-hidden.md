@@ -10,4 +10,4 @@
 
 **Cost.** One more get in each look, from a store's second raise on.
 
-**Tests.** `tests/cases/restore-between-a-counts-read-and-put-stays-hidden.py`.
+**Tests.** `tests/cases/history/restore-between-a-counts-read-and-put-stays-hidden.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Held changes must be answered first.
 
-**Test.** [`restore-exits-0-over-a-mounts-held-damage`](../../tests/cases/restore-exits-0-over-a-mounts-held-damage.py).
+**Test.** [`restore-exits-0-over-a-mounts-held-damage`](../../tests/cases/mount/restore-exits-0-over-a-mounts-held-damage.py).

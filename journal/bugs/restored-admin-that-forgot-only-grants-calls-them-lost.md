@@ -10,4 +10,4 @@
 
 **Cost.** One manifest.
 
-**Tests.** `tests/cases/restored-admin-that-forgot-only-grants-calls-them-lost.py`.
+**Tests.** `tests/cases/restores/restored-admin-that-forgot-only-grants-calls-them-lost.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/restored-home-revives-a-cancelled-card.py`.
+**Tests.** `tests/cases/cards/restored-home-revives-a-cancelled-card.py`.

@@ -12,5 +12,5 @@ that was only copied is vetted as its version would be.
 
 **Cost.** A hook that is written in the folder beside a mount needs one `chmod` in the mount.
 
-**Tests.** [`restored-hook-can-run-in-a-mount`](../../tests/cases/restored-hook-can-run-in-a-mount.py),
-[`renamed-folder-in-mount-disarms-colleagues-hooks`](../../tests/cases/renamed-folder-in-mount-disarms-colleagues-hooks.py).
+**Tests.** [`restored-hook-can-run-in-a-mount`](../../tests/cases/mount/restored-hook-can-run-in-a-mount.py),
+[`renamed-folder-in-mount-disarms-colleagues-hooks`](../../tests/cases/mount/renamed-folder-in-mount-disarms-colleagues-hooks.py).

@@ -13,4 +13,4 @@ until `deletions` is answered. The folder's index keeps the last manifest that t
 
 **If the device saved nothing after the backup,** [the spool's own age tells](restored-mount-saves-a-draft-that-no-save-followed.md).
 
-**Test.** [`restored-mount-saves-a-discarded-draft`](../../tests/cases/restored-mount-saves-a-discarded-draft.py).
+**Test.** [`restored-mount-saves-a-discarded-draft`](../../tests/cases/mount/restored-mount-saves-a-discarded-draft.py).

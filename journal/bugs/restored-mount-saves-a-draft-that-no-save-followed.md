@@ -11,6 +11,6 @@
 **Cost.** That question, also after a home with drafts is moved to another disk.
 
 **No fix is possible** if the backup is an image of the disk, or is written into the old files. The disk and the stores are then exactly as they were when the draft was wanted.
-A disk that keeps no times of birth gives no sign either. [A case](../../tests/cases/mount-restored-in-place-saves-a-discarded-draft.py) shows that.
+A disk that keeps no times of birth gives no sign either. [A case](../../tests/cases/mount/mount-restored-in-place-saves-a-discarded-draft.py) shows that.
 
-**Test.** [The case of this name](../../tests/cases/restored-mount-saves-a-draft-that-no-save-followed.py).
+**Test.** [The case of this name](../../tests/cases/mount/restored-mount-saves-a-draft-that-no-save-followed.py).

@@ -11,4 +11,4 @@ A draft that was deleted or renamed before any save took [another fix](restored-
 
 **Cost.** Two new kinds of row in the spool, and a question after such a restore.
 
-**Test.** [`restored-mount-saves-an-old-draft`](../../tests/cases/restored-mount-saves-an-old-draft.py).
+**Test.** [`restored-mount-saves-an-old-draft`](../../tests/cases/mount/restored-mount-saves-an-old-draft.py).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/restored-store-hides-check-ins.py`.
+**Tests.** `tests/cases/cards/restored-store-hides-check-ins.py`.

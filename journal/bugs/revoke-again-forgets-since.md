@@ -5,4 +5,4 @@
 - **Cause:** The new request replaced the old one.
 - **Fix:** Both stand, and a space is handed the earliest `since` of all that name its target.
 - **Cost:** None.
-- **Tests:** `tests/cases/revoke-again-forgets-since.py`.
+- **Tests:** `tests/cases/revoke/revoke-again-forgets-since.py`.

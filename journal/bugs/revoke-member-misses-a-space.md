@@ -8,4 +8,4 @@
   all rosters.
 - **Cost:** One reading of the logs before the cut-off begins, for 6 s at most. A new kind of target in the
   device file while a request waits.
-- **Tests:** `tests/cases/revoke-member-misses-a-space.py`, `tests/cases/revoke-member-by-id-one-space.py`.
+- **Tests:** `tests/cases/revoke/revoke-member-misses-a-space.py`, `tests/cases/revoke/revoke-member-by-id-one-space.py`.

@@ -8,5 +8,5 @@
   request is handed over. After a full catch-up, a namesake that turns up keeps `done` from being said. A
   requester that is demoted later is told that an admin must ask. See [the design](../settling-names.md).
 - **Cost:** One reading of the logs before the cut-off begins, for 6 s at most.
-- **Tests:** `tests/cases/revoke-name-hits-old-entry.py`, `tests/cases/revoke-leaves-no-admin.py`,
-  `tests/cases/demoted-admin-revoke-never-ends.py`; `crates/cli/tests/cli/naming.rs`.
+- **Tests:** `tests/cases/revoke/revoke-name-hits-old-entry.py`, `tests/cases/revoke/revoke-leaves-no-admin.py`,
+  `tests/cases/revoke/demoted-admin-revoke-never-ends.py`; `crates/cli/tests/cli/naming.rs`.

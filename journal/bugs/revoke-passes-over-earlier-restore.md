@@ -4,7 +4,7 @@
 
 **How it showed.** A store went back to a backup from before an earlier revocation, or an earlier `store remove`. A
 second device was then revoked. `revoke` said `done`, and that device's live keys opened documents that it had never
-fetched. The next `sync` swept the store. docs/security.md allows that a restored store shows what it held until a
+fetched. The next `sync` swept the store. docs/design/security.md allows that a restored store shows what it held until a
 sweep, but this `done` is a new one, and every store answered while it was reached.
 
 **Cause.** Before `done`, `sweep_if_restored_during` in engine/src/revocation/restored.rs asks only for names of the

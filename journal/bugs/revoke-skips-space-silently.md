@@ -7,4 +7,4 @@
 - **Fix:** They stay in the plan as stuck. The other spaces go ahead, and the command exits 1 and names the
   space.
 - **Cost:** A device that is revoked from one space needs `--space`, or `forget` there, to see `done`.
-- **Tests:** `tests/cases/revoke-skips-space-silently.py`; `crates/cli/tests/cli/naming.rs`.
+- **Tests:** `tests/cases/revoke/revoke-skips-space-silently.py`; `crates/cli/tests/cli/naming.rs`.

@@ -13,4 +13,4 @@ It came once the command was run again, as `revoke` says.
 
 **What stays.** A revoker that heard the word only after the loss cannot tell it from the thief's, and asks for `store restored`. With no `--since` that goes for the last 14 days. A later `revoke` with an earlier `--since` does not take the word back.
 
-**Test.** [The case of this name](../../tests/cases/revoking-the-admin-that-refilled-a-store-asks-for-it-again.py), which failed before the fix.
+**Test.** [The case of this name](../../tests/cases/restores/revoking-the-admin-that-refilled-a-store-asks-for-it-again.py), which failed before the fix.

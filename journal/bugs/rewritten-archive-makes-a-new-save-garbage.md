@@ -10,4 +10,4 @@
 
 **Cost.** One more reading of the logs in a compaction that meets a closing.
 
-**Tests.** `tests/cases/rewritten-archive-makes-a-new-save-garbage.py`.
+**Tests.** `tests/cases/compaction/rewritten-archive-makes-a-new-save-garbage.py`.

@@ -6,4 +6,4 @@
 - **Fix:** It replaces the wish that waits. The rotation still happens, since a ballot for the old wish may be
   under way. `store add`, `remove` and `credential` take each other back in the same way.
 - **Cost:** A rotation that may change nothing.
-- **Tests:** `tests/cases/role-cannot-be-taken-back.py`; `crates/sim/tests/sim/wishes.rs`.
+- **Tests:** `tests/cases/revoke/role-cannot-be-taken-back.py`; `crates/sim/tests/sim/wishes.rs`.

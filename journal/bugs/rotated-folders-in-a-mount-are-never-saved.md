@@ -10,4 +10,4 @@
 
 **Cost.** Colleagues may see a rotation in parts.
 
-**Tests.** [`rotated-folders-never-saved@ana`](../../tests/cases/rotated-folders-never-saved.py) and [`swapped-large-folders-in-a-mount-are-never-saved`](../../tests/cases/swapped-large-folders-in-a-mount-are-never-saved.py).
+**Tests.** [`rotated-folders-never-saved@ana`](../../tests/cases/folder/rotated-folders-never-saved.py) and [`swapped-large-folders-in-a-mount-are-never-saved`](../../tests/cases/mount/swapped-large-folders-in-a-mount-are-never-saved.py).

@@ -10,4 +10,4 @@
 
 **Cost.** Whoever takes a colleague's version out with one of those, and copies an edit back with another program, gets a conflict copy.
 
-**Test.** [`rsync-backup-of-a-mount-counts-as-seeing`](../../tests/cases/rsync-backup-of-a-mount-counts-as-seeing.py).
+**Test.** [`rsync-backup-of-a-mount-counts-as-seeing`](../../tests/cases/mount/rsync-backup-of-a-mount-counts-as-seeing.py).

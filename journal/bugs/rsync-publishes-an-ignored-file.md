@@ -10,4 +10,4 @@
 
 **Cost.** A document such as `.env.Backup` stays back with `.env`, until a rule with `!` names it. One in 26 of rsync's endings has no capital, and an ignored name with no extension is then still published. So are other programs' temporary files, unless they add a known ending such as `.part` or `.tmp`.
 
-**Tests.** [The case of this name](../../tests/cases/rsync-publishes-an-ignored-file.py), and [`ignored-file-is-published-under-a-temporary-name`](../../tests/cases/ignored-file-is-published-under-a-temporary-name.py).
+**Tests.** [The case of this name](../../tests/cases/ignore-rules/rsync-publishes-an-ignored-file.py), and [`ignored-file-is-published-under-a-temporary-name`](../../tests/cases/ignore-rules/ignored-file-is-published-under-a-temporary-name.py).

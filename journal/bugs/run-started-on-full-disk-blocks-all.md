@@ -5,4 +5,4 @@
 - **Cause:** It tried once.
 - **Fix:** The socket is made anew whenever it is missing. On Linux a second one needs no disk.
 - **Cost:** One look at the home each second.
-- **Tests:** `tests/cases/run-started-on-full-disk-blocks-all.py`; `crates/cli/tests/cli/relay.rs`.
+- **Tests:** `tests/cases/folder/run-started-on-full-disk-blocks-all.py`; `crates/cli/tests/cli/relay.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`save-after-a-kept-backup-in-a-mount-conflicts-with-itself`](../../tests/cases/save-after-a-kept-backup-in-a-mount-conflicts-with-itself.py).
+**Test.** [`save-after-a-kept-backup-in-a-mount-conflicts-with-itself`](../../tests/cases/mount/save-after-a-kept-backup-in-a-mount-conflicts-with-itself.py).

@@ -11,5 +11,5 @@
 
 **Fix.** [Nothing is downloaded to such a disk](../unsafe-disks.md).
 
-**Tests.** [The case of this name](../../tests/cases/save-before-a-rename-is-overwritten-on-exfat.py). For the same fault on other disks,
-[`file-that-is-put-back-overwrites-a-save`](../../tests/cases/file-that-is-put-back-overwrites-a-save.py) and [`driver-that-ignores-rename-flags-loses-a-save`](../../tests/cases/driver-that-ignores-rename-flags-loses-a-save.py).
+**Tests.** [The case of this name](../../tests/cases/folder/save-before-a-rename-is-overwritten-on-exfat.py). For the same fault on other disks,
+[`file-that-is-put-back-overwrites-a-save`](../../tests/cases/stores/file-that-is-put-back-overwrites-a-save.py) and [`driver-that-ignores-rename-flags-loses-a-save`](../../tests/cases/ignore-rules/driver-that-ignores-rename-flags-loses-a-save.py).

@@ -13,4 +13,4 @@ within a minute, or within an hour from the same process, the unseen version com
 
 **What was left.** [Longer halts, and more files](script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.md).
 
-**Test.** [`save-that-halts-for-long-in-a-mount-deletes-unseen-work`](../../tests/cases/save-that-halts-for-long-in-a-mount-deletes-unseen-work.py).
+**Test.** [`save-that-halts-for-long-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/save-that-halts-for-long-in-a-mount-deletes-unseen-work.py).

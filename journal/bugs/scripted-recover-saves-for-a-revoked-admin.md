@@ -10,4 +10,4 @@
 
 **Cost.** A script that recovers and then saves needs one of those three.
 
-**Tests.** `tests/cases/scripted-recover-saves-for-a-revoked-admin.py`.
+**Tests.** `tests/cases/recovery/scripted-recover-saves-for-a-revoked-admin.py`.

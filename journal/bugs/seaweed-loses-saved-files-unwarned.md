@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/cases/seaweed-loses-saved-files-unwarned.py`.
+**Tests.** `tests/cases/folder/seaweed-loses-saved-files-unwarned.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One read of each such blob.
 
-**Tests.** `tests/cases/second-lender-leaves-the-firsts-copies-in-the-vault.py`.
+**Tests.** `tests/cases/vault/second-lender-leaves-the-firsts-copies-in-the-vault.py`.

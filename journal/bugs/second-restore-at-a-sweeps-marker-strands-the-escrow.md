@@ -12,4 +12,4 @@ Taking any unfinished sweep for a sign of life would need no request. But a slee
 
 **Cost.** A put, a get and a deletion for each sweep of a home. A full store gets no token.
 
-**Tests.** `tests/cases/second-restore-at-a-sweeps-marker-strands-the-escrow.py`.
+**Tests.** `tests/cases/history/second-restore-at-a-sweeps-marker-strands-the-escrow.py`.

@@ -6,4 +6,4 @@
 
 **Fix.** It is accepted if it is itself among the roots, byte for byte, and has the right name and dates. A trusted authority could sign itself any certificate, so that trusts nobody new.
 
-**Test.** [The case of this name](../../tests/cases/self-signed-certificate-cannot-be-trusted.py), and [one for wrong names and dates](../../tests/cases/certificate-that-fails-is-not-explained.py).
+**Test.** [The case of this name](../../tests/cases/stores/self-signed-certificate-cannot-be-trusted.py), and [one for wrong names and dates](../../tests/cases/stores/certificate-that-fails-is-not-explained.py).

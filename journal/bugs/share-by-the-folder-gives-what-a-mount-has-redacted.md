@@ -11,4 +11,4 @@ Listing and fetching by the folder's path still do not wait, since one held file
 
 **Cost.** Those commands may wait behind an upload.
 
-**Test.** [`share-by-the-folder-gives-what-a-mount-has-redacted`](../../tests/cases/share-by-the-folder-gives-what-a-mount-has-redacted.py).
+**Test.** [`share-by-the-folder-gives-what-a-mount-has-redacted`](../../tests/cases/links/share-by-the-folder-gives-what-a-mount-has-redacted.py).

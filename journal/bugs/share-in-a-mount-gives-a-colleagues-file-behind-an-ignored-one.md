@@ -8,4 +8,4 @@
 
 **Fix.** `share` refuses a path at which the mount keeps a file back, as it does in a folder.
 
-**Test.** [`share-in-a-mount-gives-a-colleagues-file-behind-an-ignored-one`](../../tests/cases/share-in-a-mount-gives-a-colleagues-file-behind-an-ignored-one.py).
+**Test.** [`share-in-a-mount-gives-a-colleagues-file-behind-an-ignored-one`](../../tests/cases/links/share-in-a-mount-gives-a-colleagues-file-behind-an-ignored-one.py).

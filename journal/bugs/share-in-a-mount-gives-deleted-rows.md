@@ -10,4 +10,4 @@
 
 **Cost.** `share` exits 75 until the program closes the database.
 
-**Test.** [`share-gives-rows-that-were-deleted-in-the-log@ana`](../../tests/cases/share-gives-rows-that-were-deleted-in-the-log.py).
+**Test.** [`share-gives-rows-that-were-deleted-in-the-log@ana`](../../tests/cases/links/share-gives-rows-that-were-deleted-in-the-log.py).

@@ -8,4 +8,4 @@
 
 **Fix.** `share` also goes by the records at the document's earlier paths.
 
-**Test.** [`share-in-a-mount-gives-unseen-words-after-a-colleagues-rename`](../../tests/cases/share-in-a-mount-gives-unseen-words-after-a-colleagues-rename.py).
+**Test.** [`share-in-a-mount-gives-unseen-words-after-a-colleagues-rename`](../../tests/cases/links/share-in-a-mount-gives-unseen-words-after-a-colleagues-rename.py).

@@ -7,4 +7,4 @@
 - **Fix:** Where the command line says yes, the request is written before anything waits, and withdrawn if it
   is refused. The homes are asked at once, for 3 s at most.
 - **Cost:** One more write of the device file.
-- **Tests:** `tests/cases/silent-store-loses-revoke.py`.
+- **Tests:** `tests/cases/revoke/silent-store-loses-revoke.py`.

@@ -8,4 +8,4 @@
   once most homes have been silent for 10 s. A limit on the attempt would have ended slow links and long syncs
   too.
 - **Cost:** A link whose first answer takes over 10 s needs `--timeout`.
-- **Tests:** `tests/cases/silent-store-takes-four-times-the-wait.py`; `crates/store/src/silence.rs`.
+- **Tests:** `tests/cases/stores/silent-store-takes-four-times-the-wait.py`; `crates/store/src/silence.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** The answer went to the engine without the check.
 - **Fix:** Both pass the same check.
 - **Cost:** None.
-- **Tests:** `tests/cases/since-answer-leaves-no-admin.py`.
+- **Tests:** `tests/cases/revoke/since-answer-leaves-no-admin.py`.

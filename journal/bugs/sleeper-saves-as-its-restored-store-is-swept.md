@@ -6,8 +6,8 @@
 
 **Cause.** The sweep read the logs once, while the marker still let the laptop save.
 
-**Fix.** It [reads them again](../../docs/protocol/repair.md#sleepers-on-a-restored-store) after the marker has gone and the leases have ended. Deleting the marker first would have been simpler, but it is the sign by which another admin finds an interrupted sweep.
+**Fix.** It [reads them again](../stores-that-go-back.md#sleepers-on-a-restored-store) after the marker has gone and the leases have ended. Deleting the marker first would have been simpler, but it is the sign by which another admin finds an interrupted sweep.
 
 **Cost.** Such a sweep takes two drains longer, and goes over the names twice.
 
-**Tests.** `tests/cases/sleeper-saves-as-its-restored-store-is-swept.py`.
+**Tests.** `tests/cases/restores/sleeper-saves-as-its-restored-store-is-swept.py`.

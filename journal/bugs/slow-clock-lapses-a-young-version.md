@@ -10,4 +10,4 @@
 
 **Cost.** A device that has just joined reports a version as damaged, for one history period, if a lost admin deleted it on full stores and never said so.
 
-**Tests.** `tests/cases/slow-clock-lapses-a-young-version.py`.
+**Tests.** `tests/cases/history/slow-clock-lapses-a-young-version.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Moves on such stores are one device's work. A watch reads a blob up to seven more times.
 
-**Tests.** `tests/cases/slow-helper-spoils-moved-copies-in-place.py` and `failed-rclone-put-deletes-the-moved-copy.py`.
+**Tests.** `tests/cases/stores/slow-helper-spoils-moved-copies-in-place.py` and `failed-rclone-put-deletes-the-moved-copy.py`.

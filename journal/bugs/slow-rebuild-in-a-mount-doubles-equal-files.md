@@ -10,5 +10,5 @@
 
 **Cost.** One more reading of such a file. One that takes over 10 s to write, or is still open at a `sync`, is doubled as before: her version must not wait longer for the stores.
 
-**Test.** [`slow-rebuild-in-a-mount-doubles-equal-files`](../../tests/cases/slow-rebuild-in-a-mount-doubles-equal-files.py).
-Expected to fail, for what is still open: [`rebuild-that-outlasts-a-sync-in-a-mount-doubles-equal-files`](../../tests/cases/rebuild-that-outlasts-a-sync-in-a-mount-doubles-equal-files.py).
+**Test.** [`slow-rebuild-in-a-mount-doubles-equal-files`](../../tests/cases/mount/slow-rebuild-in-a-mount-doubles-equal-files.py).
+Expected to fail, for what is still open: [`rebuild-that-outlasts-a-sync-in-a-mount-doubles-equal-files`](../../tests/cases/mount/rebuild-that-outlasts-a-sync-in-a-mount-doubles-equal-files.py).

@@ -13,4 +13,4 @@ A program that has read it means to edit it, and the removal then stands. A vers
 
 **Cost.** Whoever settles a conflict by removing her side unread, and then overwrites his own without reading it, gets hers back once.
 
-**Test.** [`slow-save-during-a-conflict-in-a-mount-deletes-unseen-work`](../../tests/cases/slow-save-during-a-conflict-in-a-mount-deletes-unseen-work.py).
+**Test.** [`slow-save-during-a-conflict-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/slow-save-during-a-conflict-in-a-mount-deletes-unseen-work.py).

@@ -10,5 +10,5 @@
 
 **Cost.** An editor that keeps its backup now leaves a conflict copy too.
 
-**Tests.** [`slow-save-with-a-backup-in-a-mount-deletes-unseen-work`](../../tests/cases/slow-save-with-a-backup-in-a-mount-deletes-unseen-work.py),
-[`halting-save-in-a-mount-deletes-unseen-work`](../../tests/cases/halting-save-in-a-mount-deletes-unseen-work.py).
+**Tests.** [`slow-save-with-a-backup-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/slow-save-with-a-backup-in-a-mount-deletes-unseen-work.py),
+[`halting-save-in-a-mount-deletes-unseen-work`](../../tests/cases/mount/halting-save-in-a-mount-deletes-unseen-work.py).

@@ -13,4 +13,4 @@ What programs know of the new file follows the version that it goes on from.
 
 **Cost.** None beyond that fix's.
 
-**Test.** [`slow-saves-by-one-backup-name-in-a-mount`](../../tests/cases/slow-saves-by-one-backup-name-in-a-mount.py).
+**Test.** [`slow-saves-by-one-backup-name-in-a-mount`](../../tests/cases/mount/slow-saves-by-one-backup-name-in-a-mount.py).

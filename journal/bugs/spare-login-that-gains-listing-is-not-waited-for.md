@@ -11,4 +11,4 @@ a request with it shows what it can do.
 
 **Cost.** One trial an hour for each spare login.
 
-**Tests.** The case of this name, which failed before the fix. [An open case](../../tests/cases/login-that-gains-listing-after-a-theft-is-not-waited-for.py) shows what stays unknown.
+**Tests.** The case of this name, which failed before the fix. [An open case](../../tests/cases/credentials/login-that-gains-listing-after-a-theft-is-not-waited-for.py) shows what stays unknown.

@@ -10,4 +10,4 @@
 
 **Cost.** A piece that is cut short on a full store still holds `done` up, until there is room or the store is declared destroyed. A gateway of that full store alone which changes bytes and keeps their number would be believed.
 
-**Tests.** `tests/cases/spoiled-blob-on-a-full-drive-holds-done.py`.
+**Tests.** `tests/cases/revoke/spoiled-blob-on-a-full-drive-holds-done.py`.

@@ -8,5 +8,5 @@
   its author.
 - **Cost:** One more row in the database. Of two admins who change one thing at once, the second must ask
   again.
-- **Tests:** `tests/cases/stale-wish-undoes-demotion.py`,
-  `tests/cases/restored-admin-repeats-old-promotion.py`; `crates/sim/tests/sim/wishes.rs`.
+- **Tests:** `tests/cases/revoke/stale-wish-undoes-demotion.py`,
+  `tests/cases/restores/restored-admin-repeats-old-promotion.py`; `crates/sim/tests/sim/wishes.rs`.

@@ -19,4 +19,4 @@ To wait for as long as a new folder grows was not built. A folder with a busy lo
 **What is done instead.** When the rules change, `sync` and `status` name two kinds of file, for a day. One is newly ignored, and only this device has saved it, within the last day. The other is about to be sent,
 and a deleted rule file named it. So a user who meant either is told too. Each change of the rules reads the catalogue once.
 
-**Test.** [The case of this name](../../tests/cases/stalled-copy-publishes-files-before-their-rules.py).
+**Test.** [The case of this name](../../tests/cases/ignore-rules/stalled-copy-publishes-files-before-their-rules.py).

@@ -13,4 +13,4 @@ inspection, up to five minutes.
 
 **Cost.** None. Only a lender can know, so an admin that does not lend still says nothing of the vault's copies.
 
-**Tests.** `tests/cases/status-hides-unrefilled-vault.py`, which failed before the fix.
+**Tests.** `tests/cases/vault/status-hides-unrefilled-vault.py`, which failed before the fix.

@@ -13,4 +13,4 @@ After three such surveys, one change counts as unsaved.
 
 **Cost.** One more `stat` for each directory, and 8 bytes for each name during a walk. A directory is listed again up to 8 times, so a file would have to slip past nine listings.
 
-**Test.** [The case of this name](../../tests/cases/status-misses-a-file-that-is-renamed-as-it-looks.py).
+**Test.** [The case of this name](../../tests/cases/folder/status-misses-a-file-that-is-renamed-as-it-looks.py).

@@ -5,4 +5,4 @@
 - **Cause:** It opened each space and reported the list of devices on its disk.
 - **Fix:** All spaces read their news, for a bounded time, before any is reported.
 - **Cost:** Without `run`, `status` reads every space's logs: up to 8 s more.
-- **Tests:** `tests/cases/status-misses-laptop-still-in.py`.
+- **Tests:** `tests/cases/commands/status-misses-laptop-still-in.py`.

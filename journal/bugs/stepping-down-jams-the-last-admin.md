@@ -7,5 +7,5 @@
 - **Fix:** Wishes are reviewed whenever the chain changes, and those that would leave no admin or no store are
   dropped. The command says that another change came first.
 - **Cost:** None.
-- **Tests:** `tests/cases/stepping-down-jams-the-last-admin.py`,
-  `tests/cases/refused-store-remove-stops-the-admin.py`; `crates/sim/tests/sim/wishes.rs`.
+- **Tests:** `tests/cases/revoke/stepping-down-jams-the-last-admin.py`,
+  `tests/cases/stores/refused-store-remove-stops-the-admin.py`; `crates/sim/tests/sim/wishes.rs`.

@@ -5,4 +5,4 @@
 - **Cause:** Only `store remove` waited for a lender.
 - **Fix:** `store add` waits too, where the space had fewer than three stores.
 - **Cost:** That needs a lender running, or the command run on one.
-- **Tests:** `tests/cases/store-add-leaves-vault-on-one-store.py`.
+- **Tests:** `tests/cases/vault/store-add-leaves-vault-on-one-store.py`.

@@ -11,6 +11,6 @@ then came without the drive.
 has `create_full_put_path`, with which the server makes it by itself.
 
 **Cost.** A wiped WebDAV server is refilled only once its folder has been made again. A server that makes folders by
-itself, and rclone, still pass for wiped: see docs/stores.md.
+itself, and rclone, still pass for wiped: see docs/guide/stores.md.
 
 **Tests.** In `tests/cases`: `store-check-remakes-missing-directory`, `webdav-without-its-drive-false-done`.

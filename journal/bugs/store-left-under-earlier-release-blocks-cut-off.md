@@ -5,7 +5,7 @@
 **How it showed.** One store of two was removed while a laptop ran the second release. The laptop upgraded, every device synced twice, and the store was
 switched off, as the manual allows. The laptop's revocation then stayed at `pending`.
 
-**Cause.** It is that of [a space that grew from one store](../../tests/cases/first-store-of-upgraded-space-blocks-cut-off.py). The second release leaves no forward,
+**Cause.** It is that of [a space that grew from one store](../../tests/cases/upgrade/first-store-of-upgraded-space-blocks-cut-off.py). The second release leaves no forward,
 so `is_only_way_in` in entry/retired.rs keeps the old pickup, and the removed store is never cleared.
 
 **Fix.** The device deletes its share from the removed store in any case, and its backups open through the store that stays. So an admin clears a store on which only

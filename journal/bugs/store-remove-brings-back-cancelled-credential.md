@@ -7,5 +7,5 @@
 - **Fix:** They read the news first, and check the outcome. The engine keeps of a wish only what it changed of
   the description that it was based on.
 - **Cost:** One reading of the logs before the cut-off begins, for 6 s at most.
-- **Tests:** `tests/cases/store-remove-brings-back-cancelled-credential.py`,
-  `tests/cases/demoted-admin-store-change-reports-success.py`; `crates/sim/tests/sim/wishes.rs`.
+- **Tests:** `tests/cases/credentials/store-remove-brings-back-cancelled-credential.py`,
+  `tests/cases/revoke/demoted-admin-store-change-reports-success.py`; `crates/sim/tests/sim/wishes.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** A download of what that store holds.
 
-**Tests.** `tests/cases/store-restored-passes-a-cut-off-object.py`.
+**Tests.** `tests/cases/restores/store-restored-passes-a-cut-off-object.py`.

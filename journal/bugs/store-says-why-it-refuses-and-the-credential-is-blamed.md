@@ -6,4 +6,4 @@
 
 **Fix.** Only a code about a key, a signature or a session blames the credential. Any other is a new kind of failure, `Rejected`, with the store's code and message. Words in that which could be a name or a secret are left out.
 
-**Test.** [The case of this name](../../tests/cases/store-says-why-it-refuses-and-the-credential-is-blamed.py).
+**Test.** [The case of this name](../../tests/cases/credentials/store-says-why-it-refuses-and-the-credential-is-blamed.py).

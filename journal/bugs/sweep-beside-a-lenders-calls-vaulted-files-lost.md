@@ -10,4 +10,4 @@
 
 **Cost.** A loan for each vaulted blob that is remembered as lost.
 
-**Tests.** `tests/cases/sweep-beside-a-lenders-calls-vaulted-files-lost.py`.
+**Tests.** `tests/cases/vault/sweep-beside-a-lenders-calls-vaulted-files-lost.py`.

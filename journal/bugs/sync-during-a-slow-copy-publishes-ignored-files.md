@@ -11,4 +11,4 @@ will name. Beside `run`, the same copy keeps them back.
 
 **Cost.** Up to a second for a `sync` that follows the making of a folder at once.
 
-**Test.** [The case of this name](../../tests/cases/sync-during-a-slow-copy-publishes-ignored-files.py). It judges only the copies that never halted for a second, by their files' times.
+**Test.** [The case of this name](../../tests/cases/ignore-rules/sync-during-a-slow-copy-publishes-ignored-files.py). It judges only the copies that never halted for a second, by their files' times.

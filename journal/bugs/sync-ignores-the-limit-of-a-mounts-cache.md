@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Tests.** [`sync-ignores-the-limit-of-a-mounts-cache`](../../tests/cases/sync-ignores-the-limit-of-a-mounts-cache.py).
+**Tests.** [`sync-ignores-the-limit-of-a-mounts-cache`](../../tests/cases/mount/sync-ignores-the-limit-of-a-mounts-cache.py).

@@ -10,4 +10,4 @@
 
 **Cost.** `done` needs an admin's `revoke --since` after a card, if its device let anyone in lately.
 
-**Tests.** `tests/cases/thiefs-own-card-leaves-an-accomplice-under-done.py`.
+**Tests.** `tests/cases/cards/thiefs-own-card-leaves-an-accomplice-under-done.py`.

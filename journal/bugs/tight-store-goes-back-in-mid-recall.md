@@ -10,4 +10,4 @@
 
 **Cost.** One more read of such a blob.
 
-**Tests.** `tests/cases/tight-store-goes-back-in-mid-recall.py`.
+**Tests.** `tests/cases/restores/tight-store-goes-back-in-mid-recall.py`.

@@ -11,4 +11,4 @@ stopped.
 
 **Cost.** A script that relied on the 0 of `run --timeout`, against the help, must accept 75.
 
-**Tests.** `tests/cases/timeout-does-not-end-run-or-serve.py`, which failed before the fix.
+**Tests.** `tests/cases/stores/timeout-does-not-end-run-or-serve.py`, which failed before the fix.

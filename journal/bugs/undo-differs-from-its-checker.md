@@ -19,4 +19,4 @@ A simulated user is refused a conflict copy as a real one is.
 
 **Cost.** None to the product. `thief` 320000069, of the same sweep, has late news from another cause.
 
-**Test.** The three seeds pass. `tests/cases/undo-displaces-colleagues-new-file.py` shows the rule on the real program.
+**Test.** The three seeds pass. `tests/cases/history/undo-displaces-colleagues-new-file.py` shows the rule on the real program.

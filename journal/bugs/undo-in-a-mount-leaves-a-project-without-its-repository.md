@@ -10,4 +10,4 @@
 
 **Cost.** A repository that was slowly removed on purpose in the minute before comes back too.
 
-**Test.** [`undo-in-a-mount-leaves-a-project-without-its-repository`](../../tests/cases/undo-in-a-mount-leaves-a-project-without-its-repository.py).
+**Test.** [`undo-in-a-mount-leaves-a-project-without-its-repository`](../../tests/cases/mount/undo-in-a-mount-leaves-a-project-without-its-repository.py).

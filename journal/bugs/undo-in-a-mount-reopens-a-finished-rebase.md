@@ -10,4 +10,4 @@
 
 **Cost.** The same as in a folder.
 
-**Test.** [`undo-reopens-a-finished-rebase@ana`](../../tests/cases/undo-reopens-a-finished-rebase.py).
+**Test.** [`undo-reopens-a-finished-rebase@ana`](../../tests/cases/history/undo-reopens-a-finished-rebase.py).

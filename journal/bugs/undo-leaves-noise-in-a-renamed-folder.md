@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`undo-leaves-noise-in-a-renamed-folder`](../../tests/cases/undo-leaves-noise-in-a-renamed-folder.py).
+**Test.** [`undo-leaves-noise-in-a-renamed-folder`](../../tests/cases/history/undo-leaves-noise-in-a-renamed-folder.py).

@@ -11,5 +11,5 @@
   device that is appointed and has no key resigns by itself, and at `lender off`. A recall does not wait for the
   ledger of one that never spoke.
 - **Cost:** A lender gives one more word before it empties a vault.
-- **Tests:** `tests/cases/unfinished-lender-on-blocks-revocations.py`,
-  `tests/cases/former-lender-counts-without-its-key.py`; `crates/sim/tests/sim/races/lending/deeds.rs`.
+- **Tests:** `tests/cases/vault/unfinished-lender-on-blocks-revocations.py`,
+  `tests/cases/vault/former-lender-counts-without-its-key.py`; `crates/sim/tests/sim/races/lending/deeds.rs`.

@@ -6,7 +6,7 @@
 
 **Cause.** The removal ends the link. `require_own_contents` does not look at a store that the newest epoch lacks, and a suspicion that comes later does not reopen the ending.
 
-**Fix.** It looks at every store that should have a sign, which a removed one now [keeps](../places.md#removed-stores).
+**Fix.** It looks at every store that should have a sign, which a removed one now [keeps](../places.md#removed-stores-and-full-ones).
 
 **Cost.** A link on a removed store that was wiped ends only after `store destroyed`.
 

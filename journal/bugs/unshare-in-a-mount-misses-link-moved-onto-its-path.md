@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`unshare-in-a-mount-misses-link-moved-onto-its-path`](../../tests/cases/unshare-in-a-mount-misses-link-moved-onto-its-path.py).
+**Test.** [`unshare-in-a-mount-misses-link-moved-onto-its-path`](../../tests/cases/links/unshare-in-a-mount-misses-link-moved-onto-its-path.py).

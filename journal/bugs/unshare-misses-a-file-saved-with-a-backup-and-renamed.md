@@ -10,4 +10,4 @@
 
 **Cost.** It may name such a link for an unrelated new file. A backup that is kept in another folder is not recognised.
 
-**Test.** [`unshare-misses-a-file-saved-with-a-backup-and-renamed`](../../tests/cases/unshare-misses-a-file-saved-with-a-backup-and-renamed.py).
+**Test.** [`unshare-misses-a-file-saved-with-a-backup-and-renamed`](../../tests/cases/links/unshare-misses-a-file-saved-with-a-backup-and-renamed.py).

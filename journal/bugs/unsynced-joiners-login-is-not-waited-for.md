@@ -15,4 +15,4 @@ at that moment counts as able to list.
 **What is left.** A sponsor of an earlier release reads no such object. Nor does one that stalls for over 2 s between its look and its answer,
 just as the joiner takes a login.
 
-**Tests.** `tests/cases/unsynced-joiners-login-is-not-waited-for.py`.
+**Tests.** `tests/cases/joining/unsynced-joiners-login-is-not-waited-for.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Three puts and deletions. On full stores those revocations show as `cut off`, and say that they need room.
 
-**Tests.** `tests/cases/update-on-full-stores-stops-an-admins-sync.py`.
+**Tests.** `tests/cases/stores/update-on-full-stores-stops-an-admins-sync.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a bundle waits for the next change of keys.
 
-**Tests.** `tests/cases/compact-fills-the-room-that-it-freed.py`, `tests/cases/bundle-that-does-not-fit-takes-the-last-room.py`.
+**Tests.** `tests/cases/compaction/compact-fills-the-room-that-it-freed.py`, `tests/cases/compaction/bundle-that-does-not-fit-takes-the-last-room.py`.

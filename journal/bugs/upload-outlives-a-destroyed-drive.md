@@ -6,7 +6,7 @@
 
 **Cause.** An upload took a blob of an older epoch for moved without looking. A manifest that had waited was doubted only on a sole store.
 
-**Fix.** Both now [ask for their blobs](../../docs/protocol/repair.md#uploads-that-have-waited). The second question is not asked while the outbox is locked: proving a loss takes S, which on a drive would hold up a revocation's manifests for a minute. So others can see such a version for some seconds before its content is back. Having refills copy unfinished uploads would not have helped with a destroyed store.
+**Fix.** Both now [ask for their blobs](../scrub.md#uploads-that-have-waited). The second question is not asked while the outbox is locked: proving a loss takes S, which on a drive would hold up a revocation's manifests for a minute. So others can see such a version for some seconds before its content is back. Having refills copy unfinished uploads would not have helped with a destroyed store.
 
 **Cost.** One get for each blob of a save that has waited or met a change of keys. On a stale store that save returns up to S later.
 

@@ -10,4 +10,4 @@
 
 **Cost.** On a thin link with no queue, one piece may be sent twice in each 15 minutes. Stores for content only and moves still wait for the time-out: on a slow drive a second put landed late, and slowed a revocation.
 
-**Tests.** `tests/cases/upload-outwaits-a-brief-silence.py`.
+**Tests.** `tests/cases/folder/upload-outwaits-a-brief-silence.py`.

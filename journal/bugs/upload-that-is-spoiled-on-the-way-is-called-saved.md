@@ -6,4 +6,4 @@
 
 **Fix.** S3 and plain stores are sent one, and WebDAV with no TLS is read back. [Checksums on puts](../checksums-on-puts.md) has the options and the cost.
 
-**Test.** [The case of this name](../../tests/cases/upload-that-is-spoiled-on-the-way-is-called-saved.py).
+**Test.** [The case of this name](../../tests/cases/folder/upload-that-is-spoiled-on-the-way-is-called-saved.py).

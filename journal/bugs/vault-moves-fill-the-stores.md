@@ -10,4 +10,4 @@
 
 **Cost.** The stores are full for a moment in each round. Each round waits S, and the batch's last deletion reads the earlier rounds' blobs once more.
 
-**Tests.** `tests/cases/emptying-fills-the-stores-and-done-never-comes.py`, `tests/cases/recall-fills-the-stores-and-moved-never-comes.py`.
+**Tests.** `tests/cases/revoke/emptying-fills-the-stores-and-done-never-comes.py`, `tests/cases/stores/recall-fills-the-stores-and-moved-never-comes.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** The requests of one more ask. A read still fails until the woken lender has answered.
 
-**Test.** [`vaulted-file-in-a-mount-fails-after-its-lender-is-back`](../../tests/cases/vaulted-file-in-a-mount-fails-after-its-lender-is-back.py).
+**Test.** [`vaulted-file-in-a-mount-fails-after-its-lender-is-back`](../../tests/cases/mount/vaulted-file-in-a-mount-fails-after-its-lender-is-back.py).

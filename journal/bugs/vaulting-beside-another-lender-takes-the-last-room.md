@@ -13,4 +13,4 @@ A lock in the logs was rejected: a holder that goes offline stops the others. So
 
 **Cost.** A lender that has company changes the keys before it vaults, if another admin changed them last. Nothing is given back while one lender runs release 0.3.0, nor what was put before a change of keys in mid-batch.
 
-**Tests.** `tests/cases/vaulting-beside-another-lender-takes-the-last-room.py`.
+**Tests.** `tests/cases/vault/vaulting-beside-another-lender-takes-the-last-room.py`.

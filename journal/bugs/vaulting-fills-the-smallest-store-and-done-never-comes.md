@@ -10,4 +10,4 @@
 
 **Cost.** Until the sweep such a blob has two copies in the vault, or five shards, beside its common ones. Each piece is downloaded once more, and the one that was taken back is uploaded twice.
 
-**Tests.** `tests/cases/vaulting-fills-the-smallest-store-and-done-never-comes.py`.
+**Tests.** `tests/cases/vault/vaulting-fills-the-smallest-store-and-done-never-comes.py`.

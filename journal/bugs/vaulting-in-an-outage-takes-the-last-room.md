@@ -10,4 +10,4 @@
 
 **Cost.** What the third store had taken stays until that blob is vaulted under later keys.
 
-**Tests.** `tests/cases/vaulting-in-an-outage-takes-the-last-room.py`.
+**Tests.** `tests/cases/vault/vaulting-in-an-outage-takes-the-last-room.py`.

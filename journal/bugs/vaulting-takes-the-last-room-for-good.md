@@ -11,4 +11,4 @@
 
 **Cost.** The stores are full for a moment at each try. An upload that needs more than half of the room stays common meanwhile.
 
-**Tests.** `tests/cases/vaulting-takes-the-last-room-for-good.py`.
+**Tests.** `tests/cases/vault/vaulting-takes-the-last-room-for-good.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more reading of the news.
 
-**Test.** [`waiting-restore-of-a-version-replaces-later-work`](../../tests/cases/waiting-restore-of-a-version-replaces-later-work.py).
+**Test.** [`waiting-restore-of-a-version-replaces-later-work`](../../tests/cases/history/waiting-restore-of-a-version-replaces-later-work.py).

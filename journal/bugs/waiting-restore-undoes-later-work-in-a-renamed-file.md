@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`waiting-restore-undoes-later-work-in-a-renamed-file`](../../tests/cases/waiting-restore-undoes-later-work-in-a-renamed-file.py).
+**Test.** [`waiting-restore-undoes-later-work-in-a-renamed-file`](../../tests/cases/restores/waiting-restore-undoes-later-work-in-a-renamed-file.py).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** [`waiting-undo-discards-a-mounts-later-work`](../../tests/cases/waiting-undo-discards-a-mounts-later-work.py).
+**Test.** [`waiting-undo-discards-a-mounts-later-work`](../../tests/cases/mount/waiting-undo-discards-a-mounts-later-work.py).

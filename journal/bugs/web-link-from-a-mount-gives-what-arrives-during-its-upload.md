@@ -8,4 +8,4 @@
 
 **Fix.** It is also listed before. `share` refuses if a colleague's version came in between.
 
-**Test.** [`web-link-from-a-mount-gives-what-arrives-during-its-upload`](../../tests/cases/web-link-from-a-mount-gives-what-arrives-during-its-upload.py).
+**Test.** [`web-link-from-a-mount-gives-what-arrives-during-its-upload`](../../tests/cases/links/web-link-from-a-mount-gives-what-arrives-during-its-upload.py).

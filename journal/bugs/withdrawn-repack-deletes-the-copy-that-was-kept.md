@@ -10,4 +10,4 @@
 
 **Cost.** One more look at the database for a version that arrives after its successor. A device on 0.3.0 still shows both.
 
-**Tests.** `tests/cases/withdrawn-repack-deletes-the-copy-that-was-kept.py`.
+**Tests.** `tests/cases/compaction/withdrawn-repack-deletes-the-copy-that-was-kept.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** One change of keys for each such sweep. Any device that is still in can now cause one. Admins of release 0.3.0 do not heed the remark.
 
-**Tests.** `tests/cases/writer-that-sweeps-waits-for-lenders-for-ever.py`.
+**Tests.** `tests/cases/vault/writer-that-sweeps-waits-for-lenders-for-ever.py`.

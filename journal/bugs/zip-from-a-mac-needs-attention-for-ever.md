@@ -8,4 +8,4 @@
 
 **Fix.** Before one is listed, its first four bytes are read, in a folder and a mount alike.
 
-**Test.** [The case of this name](../../tests/cases/zip-from-a-mac-needs-attention-for-ever.py).
+**Test.** [The case of this name](../../tests/cases/ignore-rules/zip-from-a-mac-needs-attention-for-ever.py).

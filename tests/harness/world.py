@@ -450,11 +450,17 @@ class Device:
 
     def crack(self, home: Path, *options: Word) -> Line:
         began, process = self.world.now(), self.spawn([rig.program("cranny-lab"), "crack", home, *options])
-        alarm = threading.Timer(45, process.kill)
-        alarm.daemon = True
-        alarm.start()
+        has_ended, requests = threading.Event(), self.world.requests
+
+        def end_if_stuck(seen: int) -> None:
+            while not has_ended.wait(45):
+                lately, seen = requests[seen:], len(requests)
+                if not any(it.who == self.name and it.status in (200, 404) for it in lately):
+                    process.kill()
+
+        thread(end_if_stuck, len(requests))
         status, lines, text = self.finish(process)
-        alarm.cancel()
+        has_ended.set()
         report = lines[-1] if lines else {"failed": text[-200:]}
         return self.world.note("crack", dev=self.name, began=began, exit=status, **report | {"documents": len(report.get("documents", []))})
 

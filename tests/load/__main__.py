@@ -7,12 +7,16 @@
 
 CRANNY_BIN holds `cranny` and `cranny-lab`. Scratch goes under $SCRATCH or $TMPDIR. `run --help` lists the knobs.
 Exits 0 if every promise that was judged held. It needs only Python 3.11 and Linux, and uses loopback.
+`--browsers` also needs `chromium`, and CRANNY_SITE, which is what `crates/web/build` has built.
 
 How it works. Each store is a process with a directory: `cranny serve`, or `cranny-lab store` if it is to be stale. It is really
 killed, stopped, wiped and restored. Each device reaches the stores through a proxy port of its own, so the log knows who asked.
 Every user's write carries a new *token*: a whole binary file, or one line of prose. Users swap files atomically, so the record
 says exactly which tokens each of them took away. A token that no user took away must be in the last folder, and one whose
 removal was called saved must not. Folders are read from outside twice a second. The checker reads only the record.
+
+A browser's user lists the space each second, downloads each version, and uploads, moves and deletes. It is killed, frozen,
+cut off, put to sleep, taken over by a second tab, restored, evicted and stolen. Keepers are too, as far as that applies.
 
 Faults overlap, but only one hits the stores at a time, and a store that has lost its disk is repaired before the next loses
 its own. Every 130 s there are 40 s with no new fault. In the end all is healed, the daemons settle by themselves, an admin
@@ -23,6 +27,7 @@ Useful runs:
     run --history 1s --gap 1.5 --admins 3                                          compaction, dense faults
     run --aged 1200 --faults storedisk,revoke,kill,cut                             restores after bundling
     run --faults card,cards,swapstore,outage,storedisk                             cards
+    run --keepers 2 --browsers 2 --store-gap 5 --seconds 300                       keepers and browsers on failing stores
     run --faults link,versions,revoke,storedisk,outage,kill --history 30d          links, history and restore
 `--ignore PATTERN` leaves out a rule that is known to break. Check `uptime` before believing a late file.
 """
@@ -65,6 +70,10 @@ def main():
         ("aged", 0, "small saves made beforehand; from about 1100 they are bundled"),
         ("ration", 3, "requests a second for each device, on a rationed store"),
         ("lender", 0, "the founder vaults what is this many seconds old"),
+        ("keepers", 0, "further admins that hold no files, and keep a vault"),
+        ("after", 15, "they vault what is this many seconds old"),
+        ("browsers", 0, "further devices in Chromium; every other one is an admin"),
+        ("store-gap", 0.0, "if set, a store fault follows the last after this many seconds, on average"),
         ("asleep", 0, "devices that stay off until the end, while their users go on"),
         ("ignore", "^$", "a pattern of rules to leave out"),
     ]:
@@ -86,7 +95,9 @@ def main():
         return doctor(load(options.files[0]))
     if options.mode == "story":
         for event in load(options.files[0])["events"]:
-            if event["kind"] not in ("final", "inventory", "backup") and re.search("|".join(options.files[1:]), text := json.dumps(event)):
+            if event["kind"] not in ("final", "browser-final", "inventory", "backup") and re.search(
+                "|".join(options.files[1:]), text := json.dumps(event)
+            ):
                 print(text.replace('"', "")[:400])
         return 0
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))

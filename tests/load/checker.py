@@ -3,9 +3,11 @@
 import collections
 import re
 
+import judge_browsers
 import judge_commands
 import judge_contents
 import judge_delivery
+import judge_keepers
 import judge_links
 import judge_revocations
 from facts import gather
@@ -19,7 +21,7 @@ def check(record):
         counts[rule] += 1
         holds or breaches[rule].append(what)
 
-    for rules in (judge_contents, judge_delivery, judge_revocations, judge_links, judge_commands):
+    for rules in (judge_contents, judge_delivery, judge_revocations, judge_links, judge_commands, judge_keepers, judge_browsers):
         rules.apply(facts, judge)
     return counts, breaches
 
@@ -32,7 +34,8 @@ def report(records, options):
         counts.update(judged), runs.update(judged.keys()), broken.update(breaches.keys())
         kinds = collections.Counter(it["kind"] for it in record["events"])
         print(
-            f"{name}: {kinds['joined']} devices, {kinds['user']} changes, {kinds['revoke']} revocations, {record['request_count']} requests, {kinds['lag']} lags"
+            f"{name}: {kinds['joined']} devices, {kinds['user']} changes, {kinds['revoke']} revocations, {record['request_count']} requests, {kinds['lag']} lags, "
+            f"a load of {record.get('load')}, {record.get('browser_delay_ms')} ms from preflight to request"
         )
         for rule, found in breaches.items():
             print(f"  BROKEN {rule}: {len(found)} of {judged[rule]}", *(f"\n      {it[:420]}" for it in found[:3]))

@@ -75,7 +75,7 @@ class Device:
         """Runs a command and records its answer."""
         began = self.world.now()
         code, lines, text = self.finish(self.cranny("--timeout", f"{timeout}s", *args), on_line)
-        words = [] if args[0] in ("create", "join") else [str(a).replace(f"{self.folder}", ".") for a in args[1:]]
+        words = [] if args[0] in ("create", "join", "keeper") else [str(a).replace(f"{self.folder}", ".") for a in args[1:]]
         words = [digest(it.encode()) if it.startswith("cranny-") else it for it in words]
         lines = [it for it in lines if args[0] != "ls" or not it.get("path", "").startswith("aged/")]
         answer = (
@@ -95,10 +95,10 @@ class Device:
                 print(code_word, file=kit)
         for line in lines if args[0] in ("status", "sync") else []:
             for it in line.get("revocations", []):
-                self.world.claim(self, it["device"].split("/")[-1], it["state"])
+                self.world.claim(self, it["device"].split("/")[-1], "moved" if it["state"] == "done" and it["moved"] else it["state"])
         for line in lines if args[0] == "devices" else []:
-            if line.get("state") == "revoked" and self.admin and line["device"] in self.world.carded:
-                self.world.claim(self, line["device"], "done")
+            if line.get("state") == "revoked" and self.admin:
+                self.world.claim(self, line["device"], "moved" if line["moved"] else "done")
         return code, lines
 
     def start(self):
@@ -294,7 +294,7 @@ class Device:
         """Asks the daemon only, so that asking never stands in for it."""
         while not self.world.closed and not self.gone:
             time.sleep(self.dice.uniform(1, 5) * max(1, self.world.options.devices / 8))
-            if self.member and self.daemon and self.daemon.poll() is None and not self.frozen and not self.gone:
+            if self.daemon and self.daemon.poll() is None and not self.frozen and not self.gone:
                 lines = self.do("status", timeout=5)[1]
                 if causes := {
                     it["cause"]

@@ -72,6 +72,46 @@ def doctor(record):
         "`exposure` names": every("exposure", held=["own/x"]),
         "the kit restores": lambda r: [it.update(when="x") for it in events(r, "final", when="kit")],
     }
+    keeper, browser = (next((it["dev"] for it in events(record, "joined") if it.get(kind)), None) for kind in ("keeper", "browser"))
+
+    def add(r, kind, **fields):
+        r["events"].insert(-1, {"t": 0, "kind": kind} | fields)
+
+    def upload(r, acked):
+        add(r, "user", t=1, dev=browser, op="new", began=1, path="x", added=["b0"], removed=[], size=1, acked=acked)
+
+    def list_and_say_safe(r):
+        upload(r, None), add(r, "listed", t=2, dev=browser, path="x", version="v", size=1)
+        add(r, "browser-status", t=4, dev=browser, began=3, state="in-sync")
+
+    def keep_away(r):
+        add(r, "device", dev=keeper, how="off", on=True)
+        r["events"][:] = [it for it in r["events"] if it["kind"] != "revoke" or it["victim"] != keeper]
+
+    if keeper:
+        cases |= {
+            "waits for every keeper": victim and keep_away,
+            "only what it had": victim and (lambda r: r["requests"].append([1e6, 1e6, f"thief-{victim}", 0, "GET", "new", 200, 70_000])),
+            "`moved` comes": victim and (lambda r: [it.update(t=1e6) for it in events(r, "claim", state="moved")]),
+            "a keeper lists": lambda r: [it["lines"].clear() for it in events(r, "command", verb="ls")],
+            "a keeper holds no": lambda r: add(r, "file", dev=keeper, path="x", tokens=None),
+            "the vault held": lambda r: [line.update(vaulted_bytes=0) for it in events(r, "command") for line in it.get("lines", [])],
+        }
+    if browser:
+        cases |= {
+            "`Saved` lasts": lambda r: upload(r, 2),
+            "says Safe only": list_and_say_safe,
+            "did not save": lambda r: add(r, "refused", added=events(r, "final")[-1]["tree"].popitem()[1][1]),
+            "browser's list within": lambda r: [it.update(t=it["t"] + 90) for it in events(r, "listed")],
+            "bytes that were listed": every("read", tokens=["?"]),
+            "no download begins": lambda r: claim(r, browser, "cut-off"),
+            "with the folders' files": every("browser-final", tree={}),
+            "ends safe": events(record, "browser-final") and every("browser-status", state="queued"),
+            "no browser stops": every("browser-status", state="stopped"),
+            "a copied profile": lambda r: add(r, "profile-tried", began=0, started=True, got=1),
+            "a worker ends": every("worker", why="panicked"),
+            "a browser gets in": lambda r: [it.pop("browser", None) for it in events(r, "joined")],
+        }
     missed = 0
     for rule, falsify in cases.items():
         if falsify:

@@ -34,16 +34,38 @@ def brief(it):
     return f"{it['op']} of {it['path']} on {it['dev']} at {it['t']}, called saved at {it['saved']}"
 
 
+def called_safe(of, change):
+    """When a browser that showed an upload with no `Saved` said that all was saved."""
+    own = [
+        it for kind in ("listed", "restored", "browser-status") for it in of[kind] if it["dev"] == change["dev"] and it["t"] > change["t"]
+    ]
+    shown = math.inf
+    for it in sorted(own, key=lambda it: it["t"]) if change["op"] == "new" else []:
+        if it["kind"] == "restored":
+            break
+        if it["kind"] == "listed" and it["path"] == change["path"]:
+            shown = it["t"] if it["version"] else math.inf
+        elif it["kind"] == "browser-status" and it["began"] > shown and it["state"] in SAFE:
+            return it["t"]
+
+
 def gather(record):
     of = collections.defaultdict(list)
     for event in record["events"]:
         of[event["kind"]].append(event)
-    options, end, calm = of["space"][0]["options"], record["events"][-1]["t"], of["calm"][0]["t"]
+    options, end, calm = {"keepers": 0} | of["space"][0]["options"], record["events"][-1]["t"], of["calm"][0]["t"]
     claims = {(it["victim"], it["state"]): it["t"] for it in of["claim"]}
     revoked = {it["victim"]: it["t"] for it in of["revoke"]} | {it["dev"]: it["t"] for it in of["leaving"]}
     carded = {it["victim"] for it in of["revoke"] if it.get("card")}
     joined = {it["dev"]: it["t"] for it in of["joined"]}
     answers = [it for it in of["command"] if it["verb"] in ("status", "sync") and it["lines"] and "queued" in it["lines"][0]]
+
+    keepers, browsers = ({it["dev"] for it in of["joined"] if it.get(kind)} for kind in ("keeper", "browser"))
+
+    # A browser's list stands for a folder. `unread` has the versions in it that nobody downloaded.
+    held = {it["version"]: it["tokens"] for it in of["read"]}
+    unread = [it for it in of["listed"] if it["version"] and it["version"] not in held]
+    of["file"] = sorted(of["file"] + [it | {"tokens": held.get(it["version"])} for it in of["listed"]], key=lambda it: it["t"])
 
     # When devices and stores were out.
     away = spans(of["device"], lambda it: (it["dev"], it["how"]), lambda it: it["on"])
@@ -67,6 +89,9 @@ def gather(record):
     ]
     most_out = (sum(dead.values(), []) if options["stores"] < 3 else most_out) + any_out[sum(map(len, out.values())) :]
     any_out += spans(of["swap"], lambda it: (0,), lambda it: it["on"])[0]  # `done` waits until the old store is destroyed
+    absent = {dev: away[dev] + [(0, joined[dev]), (revoked.get(dev, math.inf), math.inf)] for dev in keepers}
+    edges = sorted({t for it in absent.values() for span in it for t in span})
+    no_keeper = [(a, b) for a, b in zip(edges, edges[1:]) if all(overlaps(it, a, b) for it in absent.values())]
     dirty = [(it["t"], next((r["t"] for r in of["repaired"] if r["t"] > it["t"]), math.inf)) for it in of["storedisk"]]
     rekeying = [(t, claims.get((victim, "done"), math.inf)) for victim, t in revoked.items()]
 
@@ -84,9 +109,11 @@ def gather(record):
         )
         said = (s for s in safe[it["dev"]] if it["t"] < s["began"] and s["t"] < forgot and it["path"] not in str(s["lines"][0]["skipped"]))
         it["saved"] = min((s["t"] for s in said), default=left[it["dev"]]["t"] if it["dev"] in left and forgot == math.inf else None)
+        if it["dev"] in browsers:
+            it["saved"] = it["acked"] or called_safe(of, it)
         if overlaps(read_only[it["dev"]], it["t"], it["saved"] or it["t"]):
             it["saved"] = None  # a read-only device's changes wait, and its deletions come back
-        it["excused"] = it["saved"] is None and (forgot < math.inf or it["dev"] in revoked)
+        it["excused"] = it["saved"] is None and (forgot < math.inf or it["dev"] in revoked or it["dev"] in browsers)
         for token in it["added"]:
             carried.add(token) if token in added else added.setdefault(token, it)
         for token in it["removed"]:
@@ -119,6 +146,10 @@ def gather(record):
         revoked=revoked,
         carded=carded,
         joined=joined,
+        keepers=keepers,
+        browsers=browsers,
+        unread=unread,
+        no_keeper=no_keeper,
         answers=answers,
         away=away,
         paused=paused,

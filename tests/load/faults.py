@@ -7,7 +7,8 @@ import shutil
 import signal
 import time
 
-from common import STORE_FAULTS
+from browsers import Browser
+from common import BROWSER_FAULTS, KEEPER_FAULTS, STORE_FAULTS
 from devices import Device
 from stores import Store
 
@@ -168,6 +169,63 @@ def device_fault(world, kind, device):
         world.note("role", dev=device.name, on=False)
 
 
+def browser_fault(world, kind, browser):
+    if kind in ("kill", "freeze", "cut"):
+        device_fault(world, kind, browser)
+    elif kind == "freezetab":
+        browser.freeze(True, tab_only=True), world.pause(1, 35), browser.freeze(False)
+    elif kind == "sleep":
+        browser.chromium.run(browser.chromium.holder, 'new BroadcastChannel("sleep").postMessage(0)')
+        time.sleep(2), browser.until_up()
+    elif kind == "secondtab" and (first := browser.chromium.holder):
+        second = browser.chromium.open_tab()
+        world.pause(1, 8)
+        if world.dice.random() < 0.5:
+            browser.chromium.run(second, "useItHere()"), world.pause(0, 8)
+        world.note("device", dev=browser.name, how="down", on=browser.chromium.holder != second)
+        browser.chromium.close_tab(first), browser.until_up()
+    elif kind == "oldprofile":
+        backup, taken = browser.snapshot("backup")
+        world.pause(5, 60), browser.kill(), time.sleep(1)
+        shutil.rmtree(browser.profile), backup.rename(browser.profile)
+        browser.restored_from = taken
+        browser.start()
+    elif kind in ("evict", "revoke"):
+        browser.doomed = True
+        if kind == "evict":  # the storage goes under the running worker, as soon as it has answered
+            browser.status()
+            browser.chromium.send("Storage.clearDataForOrigin", browser.chromium.holder, origin=browser.chromium.origin, storageTypes="all")
+            world.note("leaving", dev=browser.name)
+            world.pause(0, 8), browser.kill()
+        else:
+            browser.snapshot("stolen")
+            world.stolen[browser.name] = Browser(world, f"thief-{browser.name}", False)
+        world.thread(world.revoke, browser)
+        world.ending.is_set() or world.add_browser(browser.admin)
+        while (browser.name, "done") not in world.claims and not world.ending.wait(1):
+            pass
+        world.pause(5, 6)
+        browser.gone = True
+        browser.kill()
+
+
+def keeper_fault(world, kind, keeper):
+    if kind != "revoke":
+        return device_fault(world, kind, keeper)
+    with world.changing:
+        if len(world.present(world.keepers)) < 2 or any(it.doomed and not it.gone for it in world.keepers):
+            return
+        keeper.doomed = True
+    world.thieves[keeper.name] = Device(world, f"thief-{keeper.name}", False), keeper.snapshot("stolen")[0]
+    world.crack(keeper.name, "before")
+    world.revoke(keeper)
+    keeper.gone = True
+    other = world.present(world.keepers)[0]
+    while not world.ending.is_set() and other.do("lender", "on", other.folder, *world.terms(), timeout=60)[0] not in (0, 1):
+        time.sleep(2)
+    world.ending.is_set() or world.add_keeper()
+
+
 def store_fault(world, kind):
     store, count = world.dice.choice(world.in_use), len(world.in_use)
     if kind == "alldisks":  # every store goes back to a backup of one instant
@@ -234,6 +292,18 @@ def fault(world, kind):
                 store_fault(world, kind)
             finally:
                 world.store_busy.release()
+    elif kind in ("browser", "keeper"):
+        devices, kinds, apply = (
+            (world.browsers, BROWSER_FAULTS, browser_fault) if kind == "browser" else (world.keepers, KEEPER_FAULTS, keeper_fault)
+        )
+        if (devices := world.present(devices)) and (device := world.dice.choice(devices)).busy.acquire(False):
+            try:
+                kind = world.dice.choices(kinds, [0.4 if it in ("evict", "revoke") else 1 for it in kinds])[0]
+                world.until_writing(device)
+                world.note("fault", dev=device.name, what=kind)
+                apply(world, kind, device)
+            finally:
+                device.busy.release()
     elif kind == "link":
         world.link(world.dice.choice(world.members()))
     elif kind == "cards":

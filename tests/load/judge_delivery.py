@@ -8,6 +8,10 @@ import re
 from facts import brief, first_stretch, overlaps
 
 
+def stem(event):
+    return event["path"].rpartition("/")[2].partition(".")[0]
+
+
 def apply(facts, judge):
     of, end, claims, revoked, carded = facts.of, facts.end, facts.claims, facts.revoked, facts.carded
     joined, answers, away, paused, cut_off = facts.joined, facts.answers, facts.away, facts.paused, facts.cut_off
@@ -17,12 +21,19 @@ def apply(facts, judge):
     waits = [(it["dev"], it["t"], w["path"]) for it in answers for w in it["lines"][0]["waiting"]]
     for token, it in added.items():
         known = min([it["saved"] or math.inf, *(t for dev, t in sighted[token].items() if dev != it["dev"])])
-        for dev in joined if known < math.inf and it["size"] <= 1e6 and token in kept | removed and token not in again else []:
-            due = first_stretch(max(known, joined[dev]), away[dev] + most_out)
+        for dev in (
+            joined.keys() - facts.keepers
+            if known < math.inf and it["size"] <= 1e6 and token in kept | removed and token not in again
+            else []
+        ):
+            vaulted = it["began"] + facts.options.get("after", 0)
+            unlent = [(max(a, vaulted), b) for a, b in facts.no_keeper if b > vaulted and dev not in facts.browsers]
+            due = first_stretch(max(known, joined[dev]), away[dev] + most_out + unlent)
             if due < min(finals[0]["t"], revoked.get(dev, end), *(r["t"] for r in removed.get(token, []))):
                 listed = any(d == dev and known < t < due and re.sub(r"\.conflict-\w+", "", path) == it["path"] for d, t, path in waits)
+                listed |= any(u["dev"] == dev and it["began"] < u["t"] <= due and stem(u) == stem(it) for u in facts.unread)
                 judge(
-                    "in every folder within 30 s",
+                    "in every browser's list within 30 s" if dev in facts.browsers else "in every folder within 30 s",
                     sighted[token].get(dev, end) <= due or listed,
                     f"{token} reached {dev} at {sighted[token].get(dev)}, due at {due:.1f}: {brief(it)}",
                 )

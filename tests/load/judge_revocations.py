@@ -29,14 +29,18 @@ def apply(facts, judge):
             ]
             judge("`done` waits for every store", not silent, f"{victim} at {t}, with store {silent} out")
             stay = {it[5] for it in own if it[7] > 60_000} & set(of["inventory"][0]["names"])
-            judge("the blobs that it touched are gone", not stay, f"{victim}: {sorted(stay)[:3]}")
+            if state == "moved" or not options["keepers"]:
+                judge("the blobs that it touched are gone", not stay, f"{victim}: {sorted(stay)[:3]}")
     for it in of["crack"]:
         if it["when"] != "before" and not overlaps(dirty, it["began"] - options["stale"], it["t"]):
-            gains = {kind: n for kind, n in it["gains_by_kind"].items() if kind not in ("grant", "report")}  # as docs/promises.md excuses
+            gains = {
+                kind: n for kind, n in it["gains_by_kind"].items() if kind not in ("grant", "report")
+            }  # as docs/reference/promises.md excuses
             rule = "a disk yields nothing after `cut off`" if it["when"] == "cut-off" else "live keys yield nothing after `done`"
+            may_reread = options["keepers"] and it["when"] == "done" and it["victim"] not in facts.keepers
             judge(
                 rule,
-                not gains and not it["documents"],
+                not gains and (may_reread or not it["documents"] and not it.get("served_again")),
                 f"{it['victim']} {it['when']} at {it['t']}: {gains} gains, {it['documents']} documents",
             )
 

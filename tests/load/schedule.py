@@ -1,14 +1,16 @@
 """One run: set up, load and faults, and reading everything back."""
 
+import os
 import time
 
-from common import digest
+from common import STORE_FAULTS, digest
 from devices import Device
 from faults import fault
 
 
 def watch(world):
     while not world.closed:
+        world.loads.append(os.getloadavg()[0])
         for device in list(world.devices.values()):
             with device.disk_lock:
                 device.gone or device.look()
@@ -26,14 +28,20 @@ def run(world):
     if options.lender:
         founder.do("lender", "on", founder.folder, "--kit-file", world.kit, "--after", f"{options.lender}s", timeout=60)
         founder.lends = True
+    world.thread(watch, world)
+    for _ in range(options.keepers):
+        world.add_keeper()
+    options.keepers and world.fill_vault()
+    [it.join() for it in [world.thread(world.add_browser, number % 2 == 1) for number in range(options.browsers)]]
     world.latency = options.latency / 1000
     for store in world.stores:
         store.make_stale(options.stale)
     world.note("load")
-    world.thread(watch, world)
     sleepers = [it for it in world.members() if not it.admin][: options.asleep]
     for device in world.members():
         world.employ(device, 0.05 if device in sleepers else None)
+    for browser in world.browsers:
+        world.employ(browser, 3)
     for device in sleepers:
         device.busy.acquire(), device.kill()
     weights = {
@@ -55,11 +63,18 @@ def run(world):
         "cards": 0.2,
         "link": 2,
         "versions": 2,
+        "browser": 8 * options.browsers,
+        "keeper": 3 * options.keepers,
     }
     end, faults = world.now() + options.seconds, []
-    while time.sleep(world.dice.expovariate(1 / options.gap)) or world.now() < end:
-        if options.faults and (end - world.now()) % 130 > 40 - 40 * (end - world.now() < 40):  # calm spells let lateness show
-            faults.append(world.thread(fault, world, world.dice.choices(options.faults, [weights.get(it, 1) for it in options.faults])[0]))
+
+    def draw(kinds, gap):
+        while time.sleep(world.dice.expovariate(1 / gap)) or world.now() < end:
+            if kinds and (end - world.now()) % 130 > 40 - 40 * (end - world.now() < 40):  # calm spells let lateness show
+                faults.append(world.thread(fault, world, world.dice.choices(kinds, [weights.get(it, 1) for it in kinds])[0]))
+
+    options.store_gap and world.thread(draw, [it for it in options.faults if it in STORE_FAULTS], options.store_gap)
+    draw(options.faults + ["browser"] * bool(options.browsers) + ["keeper"] * bool(options.keepers), options.gap)
     world.ending.set()
     [it.start() for it in sleepers]
     deadline = world.now() + 100
@@ -73,8 +88,8 @@ def finale(world):
     time.sleep(5)
 
     def is_settled():
-        trees = [it.look() for it in world.members()]
-        done = all((it["victim"], "done") in world.claims for it in world.events if it["kind"] == "revoke")
+        trees = [it.look() for it in world.members()] + [it.tree() for it in world.present(world.browsers)]
+        done = all((it["victim"], world.last_stage()) in world.claims for it in world.events if it["kind"] == "revoke")
         return (
             done
             and all(tree == trees[0] for tree in trees)
@@ -98,11 +113,16 @@ def finale(world):
         )
 
     [it.join() for it in [world.thread(report, it, "settled") for it in world.members()]]
+    for browser in world.present(world.browsers):
+        browser.status()
+        world.note("browser-final", dev=browser.name, tree=browser.tree())
+    for keeper in world.present(world.keepers):
+        keeper.do("ls", keeper.folder), keeper.do("check", keeper.folder, timeout=60)
     [it.join() for it in [world.thread(it.do, "compact", it.folder) for it in world.members()]]
     (admin := world.admin()).do("compact", admin.folder, timeout=60)
     time.sleep(world.options.stale + 1)
     admin.do("check", admin.folder, timeout=60)
-    cracks = [world.thread(world.crack, victim, "end") for victim in world.thieves if (victim, "done") in world.claims]
+    cracks = [world.thread(world.crack, victim, "end") for victim in world.thieves if (victim, world.last_stage()) in world.claims]
     cracks += [world.thread(world.open_link, link) for link in world.links]
     if recovered := world.add(admin=True, idle=True, by_kit=True):
         recovered.do("sync", timeout=60)

@@ -11,6 +11,9 @@ import time
 
 from common import TOKEN
 
+PREFLIGHT = b"Access-Control-Allow-Methods: GET, PUT, DELETE\r\nAccess-Control-Allow-Headers: authorization, cranny-digest\r\n"
+CORS = b"Access-Control-Allow-Origin: *\r\nAccess-Control-Expose-Headers: *\r\n"
+
 
 class Upstream(asyncio.Protocol):
     """One connection from the doors to a store's process."""
@@ -158,6 +161,11 @@ class Connection(asyncio.Protocol):
         if self.who in world.cut:
             return self.transport.abort() if world.cut.get(self.who) == "reset" else None
         prefix, _, name = target.split("//")[-1].partition("/")[2].partition("/")
+        if method == "OPTIONS":
+            world.preflights[self.who, target] = world.now()
+            return self.reply(200, headers=PREFLIGHT)
+        if allowed := world.preflights.pop((self.who, target), None):  # on an idle machine the request follows at once
+            world.browser_delays.append(world.now() - allowed)
         if headers.get("authorization") != f"Bearer {TOKEN}":
             return self.reply(401)
         odd = any(key.startswith(("if-", "range")) for key in headers)
@@ -165,6 +173,8 @@ class Connection(asyncio.Protocol):
             return self.reply(405)
         if world.closed or b"cranny-load-secret" in body:
             return None if world.closed else world.note("plaintext", dev=self.who, name=name)
+        if (self.who, method) in world.writing:
+            world.writing[self.who, method].release()
         delay = world.latency * world.dice.lognormvariate(0, 0.69) / 2
         world.loop.call_later(
             delay + len(body) / world.options.speed / 1e6, self.serve, world.stores[int(prefix[1:])], world.now(), method, name, body, delay
@@ -208,4 +218,4 @@ class Connection(asyncio.Protocol):
         if "reset" in faults:
             self.transport.abort()
         elif "silent" not in faults and not self.transport.is_closing():
-            self.transport.write(b"HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s" % (status, headers, len(body), body))
+            self.transport.write(b"HTTP/1.1 %d X\r\n%sContent-Length: %d\r\n\r\n%s" % (status, CORS + headers, len(body), body))

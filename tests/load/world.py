@@ -6,12 +6,15 @@ import random
 import re
 import shutil
 import signal
+import statistics
 import tempfile
 import threading
 import time
 import traceback
 from pathlib import Path
 
+from browsers import Browser
+from chromium import host_site
 from common import digest
 from devices import Device
 from stores import Connection, Store
@@ -32,6 +35,8 @@ class World:
         self.tasks, self.carded, self.links, self.aged = set(), set(), [], {}
         self.stores = [Store(self, index) for index in range(options.stores)]
         self.in_use, self.kit = list(self.stores), self.root / "kit"
+        self.writing, self.preflights, self.browser_delays, self.loads = {}, {}, [], []
+        self.keepers, self.browsers, self.stolen, self.site = [], [], {}, options.browsers and host_site(self)
 
     def now(self):
         return round(time.monotonic() - self.began, 3)
@@ -106,6 +111,49 @@ class World:
     def members(self):
         return [it for it in list(self.devices.values()) if it.member and not it.gone and not it.doomed]
 
+    def until_writing(self, device):
+        """Returns as one of a device's next few puts or deletions is on its way."""
+        sent = self.writing[device.name, self.dice.choice(["PUT", "PUT", "DELETE"])] = threading.Semaphore(0)
+        all(sent.acquire(timeout=3) for _ in range(self.dice.randint(1, 9)))
+
+    def present(self, devices):
+        return [it for it in devices if not it.gone and not it.doomed]
+
+    def add_browser(self, admin):
+        browser = Browser(self, f"w{self.serial()}", admin)
+        self.devices[browser.name] = browser
+        if browser.join():
+            self.browsers.append(browser)
+            self.latency and self.employ(browser, 3)
+
+    def add_keeper(self):
+        keeper, sponsor = Device(self, f"k{self.serial()}", True), self.admin()
+        self.devices[keeper.name], keeper.sponsor = keeper, sponsor
+        keeper.do("init", keeper.name, "--member", f"m-{keeper.name}")
+        code, lines = sponsor.do("invite", sponsor.folder, "--admin")
+        for _ in range(6 if code == 0 else 0):
+            if (code := keeper.do("keeper", lines[0]["invite"], keeper.folder, *self.terms(), timeout=60)[0]) != 75:
+                break
+        if code:
+            keeper.gone = True
+            return self.note("not-joined", dev=keeper.name)
+        self.note("joined", dev=keeper.name, admin=True, keeper=True)
+        keeper.start(), self.keepers.append(keeper), self.thread(keeper.ask)
+
+    def fill_vault(self):
+        """Saves files that nobody changes, and waits for them to be vaulted. Whoever joins later must borrow them."""
+        founder = self.members()[0]
+        size = sum(self.sizes[self.write_own(founder, f"own/c{self.serial()}.{kind}")] for kind in ["big"] * 2 + ["mid"] * 12)
+        end = self.now() + self.options.after + 120
+        while self.now() < end and not any(it.get("vaulted_bytes", 0) >= size for it in founder.do("status")[1]):
+            time.sleep(2)
+
+    def terms(self):
+        return "--kit-file", self.kit, "--after", f"{self.options.after}s"
+
+    def last_stage(self):
+        return "moved" if self.options.keepers else "done"
+
     def admin(self):
         admins = [it for it in self.members() if it.admin]
         return self.dice.choice([it for it in admins if it.daemon and not it.frozen and it.name not in self.cut] or admins)
@@ -134,7 +182,7 @@ class World:
                 timeout=60,
             )
         elif by_kit:
-            with self.store_busy:  # docs/security.md: use the kit when all stores answer, on one machine at a time
+            with self.store_busy:  # docs/design/security.md: use the kit when all stores answer, on one machine at a time
                 (other := self.admin()).do("signpost", other.folder)
                 code, _ = device.do("recover", device.folder, "--kit-file", self.kit, "--yes", timeout=120)
         else:
@@ -304,40 +352,47 @@ class World:
                     if it.get("victim", it.get("dev")) == device.sponsor.name and it["kind"] in ("revoke", "leaving")
                 ),
             )
-        for reached in {"cut-off": ["cut-off"], "done": ["cut-off", "done"]}.get(state, []):
+        stages = ["cut-off", "done", "moved"][: 3 if self.options.keepers else 2]
+        for reached in stages[: {"cut-off": 1, "done": 2, "moved": 3}.get(state, 0)]:
             with self.lock:
                 if (victim, reached) in self.claims:
                     continue
                 self.claims.add((victim, reached))
             self.note("claim", dev=by.name, victim=victim, state=reached)
-            if reached == "done":
+            if reached == self.last_stage():
                 there = {(it.index, name) for it in self.in_use for name in it.names()}
                 touched = {it[5] for it in self.requests[:] if it[2] in (victim, f"thief-{victim}") and it[7] > 60_000}
                 self.note("left-at-done", victim=victim, touched=len(touched), left=sorted(it for it in there if it[1] in touched))
             if victim in self.thieves:
                 self.thread(self.crack, victim, reached)
+            elif victim in self.stolen and reached == "cut-off":
+                self.thread(device.try_copy, self.root / f"{victim}.stolen")
 
     def crack(self, victim, when):
         thief, disk = self.thieves[victim]
         keys = thief.root / "keys"
-        options = {"before": ["--keys-only", "--save-keys", keys], "cut-off": []}.get(when, ["--keys", keys])
-        if when in ("done", "end") and not keys.exists():
+        borrow = ["--borrow", "1s"] * bool(self.options.keepers)
+        options = {"before": ["--keys-only", *borrow, "--save-keys", keys], "cut-off": []}.get(when, ["--keys", keys])
+        if when in ("done", "moved", "end") and not keys.exists():
             return
         began, process = self.now(), thief.spawn(self.bin / "cranny-lab", "crack", disk / "home", *options)
-        (alarm := threading.Timer(40, process.kill)).start()
+        (alarm := threading.Timer(90, process.kill)).start()
         lines = thief.finish(process)[1]
         alarm.cancel()
         if lines and "gains" in lines[-1]:
             self.note("crack", victim=victim, when=when, began=began, **lines[-1] | {"documents": len(lines[-1]["documents"])})
+        else:
+            self.note("crack-unfinished", victim=victim, when=when)
 
     def revoke(self, victim, again=False):
         victim.doomed = True
         again or self.note("revoke", victim=victim.name)
-        while not self.closed and (victim.name, "done") not in self.claims:
-            admin = self.admin()
-            admin.do(
-                "revoke", victim.name, "--since", "now", timeout=60, on_line=lambda it: self.claim(admin, victim.name, it.get("state"))
-            )
+        tabs = [it for it in self.present(self.browsers) if it.admin and it.chromium.holder]
+        if tabs and self.dice.random() < 0.5:
+            self.dice.choice(tabs).revoke(victim)
+        while not self.closed and (victim.name, self.last_stage()) not in self.claims:
+            admin, words = self.admin(), ["revoke", victim.name, "--since", "now", "--until", self.last_stage()]
+            admin.do(*words, timeout=60, on_line=lambda it: self.claim(admin, victim.name, it.get("state")))
             time.sleep(2)
 
     def spendable(self, device):
@@ -363,6 +418,8 @@ class World:
         self.ending.set()
         for device in [*self.devices.values(), *filter(None, [self.outsider]), *(thief for thief, _ in self.thieves.values())]:
             device.signal(signal.SIGKILL)
+        for browser in self.stolen.values():
+            browser.signal(signal.SIGKILL)
         for store in self.stores:
             store.process.kill()
         time.sleep(0.5)
@@ -370,6 +427,8 @@ class World:
         victims = {it["victim"] for it in self.events if it["kind"] == "revoke"}
         return {
             "events": sorted(self.events, key=lambda it: it["t"]),
+            "load": round(statistics.median(self.loads or [0])),
+            "browser_delay_ms": round(1000 * statistics.mean([it for it in self.browser_delays if it < 2] or [0])),
             "request_count": len(self.requests),
             "requests": [it for it in self.requests if self.options.keep or it[4] != "GET" or it[2].removeprefix("thief-") in victims],
         }

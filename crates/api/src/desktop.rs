@@ -31,6 +31,8 @@ pub enum Reply {
 pub struct About {
     pub standing: Standing,
     pub has_passphrase: bool,
+    /// Whether it keeps its spaces in folders. A browser does not.
+    pub has_directories: bool,
     /// Whether `cranny run` is keeping the spaces in step.
     pub is_running: bool,
     /// The spaces that are known to have unsaved changes. Unlike a status, this waits for no store.

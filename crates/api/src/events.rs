@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Failure, LocalPath, Text, people::Notice};
+use crate::{Failure, LocalPath, Role, Text, people::Notice};
 
 /// Follows the events, until the client hangs up. The first reply is a [`Reply::Following`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +65,8 @@ pub enum Event {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SpaceEvent {
     Opened,
+    /// The files or the status of a space with no directory may be different now.
+    Changed,
     File(FileEvent, Text),
     /// The reason may name files.
     Paused {
@@ -79,12 +81,39 @@ pub enum SpaceEvent {
         what: Text,
     },
     Noticed(Notice),
+    Store {
+        url: Text,
+        change: StoreChange,
+    },
+    Device {
+        /// The id of its entry in the space.
+        id: String,
+        name: Text,
+        change: DeviceChange,
+    },
     /// Unless the device is revoked, the space is tried again.
     Stopped {
         how: Stop,
         why: Failure,
         may_name_files: bool,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum StoreChange {
+    Added,
+    Removed,
+    /// It has failed or refused this device's requests for some seconds.
+    Failing(Text),
+    Back,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum DeviceChange {
+    Joined(Role),
+    Became(Role),
+    /// It is no longer one of the space's devices. That says nothing of `cut off` or `done`.
+    Removed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -31,6 +31,8 @@ pub enum Cure {
     JoinAgain,
     /// Ending the user's own pause.
     Resume,
+    /// Looking at what has changed since the user saw it.
+    LookAgain,
 }
 
 /// What a client can do about a failure. The numbers are the command line's exit statuses.

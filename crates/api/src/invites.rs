@@ -16,7 +16,13 @@ pub struct Invite {
     /// The existing member whose device the joiner becomes, by name or by the id of a device.
     #[serde(default)]
     pub member: Option<String>,
+    /// The one person of the space's organisation who may use it.
+    #[serde(default)]
+    pub person: Option<String>,
     pub valid_for: Duration,
+    /// Whether the code is a link to the space's site. By default it then makes no admin.
+    #[serde(default)]
+    pub web: bool,
 }
 
 /// Lists the unused ones.
@@ -37,6 +43,11 @@ pub enum Reply {
     /// Nobody is let in until this device has read the other space at this folder, which may have revoked them.
     HeldUp {
         by: LocalPath,
+        why: Text,
+    },
+    /// A browser cannot use this store, which is no home.
+    ShutsBrowsersOut {
+        url: Text,
         why: Text,
     },
     Invited {

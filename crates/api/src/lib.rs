@@ -15,11 +15,13 @@ pub mod browse;
 pub mod cards;
 pub mod desktop;
 pub mod device;
+pub mod edits;
 pub mod events;
 pub mod files;
 pub mod invites;
 pub mod links;
 pub mod mount;
+pub mod org;
 pub mod pairing;
 pub mod past;
 pub mod people;
@@ -44,5 +46,5 @@ pub use self::{
     progress::{Activity, Moving, Progress},
     question::{Answer, Confirmation, Question, Secret},
     request::{Manner, Request},
-    values::{LocalPath, Reason, Role, Stage, Text, When},
+    values::{Bytes, LocalPath, Reason, Role, Stage, Text, When},
 };

@@ -83,6 +83,13 @@ pub enum Reply {
     },
     /// The page is in this file now.
     PageWritten(LocalPath),
+    /// This computer serves the site at this address.
+    SiteServed(String),
+    /// A host has these many files, each as this release has it.
+    SiteMatches {
+        url: Text,
+        files: usize,
+    },
     /// Links to these stop working once that store's old credential is cancelled.
     ShareAgain(Vec<Text>),
     /// Links to these are on no other store than the one that is to go.

@@ -13,6 +13,9 @@ pub struct Pair {
     pub names_only: bool,
     /// The other device's role in this one's spaces.
     pub role: Option<Role>,
+    /// Whether the code that is shown is a link to the spaces' site.
+    #[serde(default)]
+    pub web: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

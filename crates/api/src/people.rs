@@ -29,6 +29,9 @@ pub struct Devices {
     /// With these, that covers no other notice.
     #[serde(default)]
     pub shown: Option<Vec<Notice>>,
+    /// Whether what this device knows will do, if the stores do not answer at once.
+    #[serde(default)]
+    pub is_hasty: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -105,6 +108,8 @@ pub struct Roster {
     pub folder: LocalPath,
     pub devices: Vec<Listed>,
     pub notices: Notices,
+    /// Whether the stores have not answered. Only a hasty request then gets one.
+    pub may_be_old: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,8 @@ pub enum Progress {
     Retrying(Text),
     ReadingHistory,
     TellingOthers,
+    TellingOperator,
+    ReadingReports,
     AwaitingNewDevice,
     AwaitingOtherDevice,
     EmptyingVault {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LocalPath, Role, Text, When, pairing, people, revoke};
+use crate::{Bytes, LocalPath, Role, Text, When, pairing, people, revoke};
 
 /// What the service waits for. Only what the user does after seeing a question may answer it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub enum Question {
     Secret(Secret),
     /// For the [`Answer::Text`] of a small file, which may be a pipe that only the client has.
     File(LocalPath),
+    /// For the [`Answer::Bytes`] of a part of an upload's file, by its position in the request.
+    Bytes { file: usize, offset: u64, length: u64 },
     /// For [`Answer::Yes`], once every reply so far has reached the user.
     CaughtUp,
     /// For the [`Answer::Moment`] when a lost device went missing. Those that it let in later go too.
@@ -25,6 +27,7 @@ pub enum Answer {
     Yes,
     No,
     Text(String),
+    Bytes(Bytes),
     Moment(When),
     /// Why the client could not find out.
     Failed(String),
@@ -86,10 +89,16 @@ pub enum Confirmation {
     DeleteUnsynced { folder: LocalPath, left: Vec<Text> },
     /// Use the held cards of these devices? That cannot be undone.
     UseCards(Vec<Text>),
+    /// Have every attached space revoke this device or person, for good?
+    OrderOut { who: Text, is_person: bool },
     /// Make a card for the spaces that stay on this device?
     MakeCard,
     /// Go on, although the cards that were just named must then be made again?
     OutdateCards,
+    /// Replace these files with the uploaded ones? With a no, the others are saved.
+    Replace { paths: Vec<Text> },
+    /// Delete this many files, for everyone?
+    Remove { files: usize, first: Vec<Text> },
     /// Stop syncing? If that is unchecked, only the recovery kit may lead back.
     Forget { folder: LocalPath, is_unchecked: bool },
 }

@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    browse, cards, desktop, device, events, files, invites, links, mount, pairing, past, people,
-    revoke, spaces, status, stores, travel, upkeep,
+    browse, cards, desktop, device, edits, events, files, invites, links, mount, org, pairing,
+    past, people, revoke, spaces, status, stores, travel, upkeep,
 };
 
 /// Everything that a client can ask for.
@@ -40,6 +40,11 @@ pub enum Request {
     UseCard(cards::UseCard),
     Init(device::Init),
     Passphrase(device::Passphrase),
+    Download(edits::Download),
+    MakeFolder(edits::MakeFolder),
+    Move(edits::Move),
+    Remove(edits::Remove),
+    Upload(edits::Upload),
     Events(events::Events),
     Deletions(files::Deletions),
     Evict(files::Evict),
@@ -57,6 +62,16 @@ pub enum Request {
     Pin(mount::Pin),
     Salvage(mount::Salvage),
     Unmount(mount::Unmount),
+    AddPeople(org::AddPeople),
+    /// Makes a space that is an organisation's office.
+    CreateOffice(spaces::Create),
+    Enrol(org::Enrol),
+    Fleet(org::Fleet),
+    /// Tells this device's part in an organisation.
+    Membership,
+    OrderOut(org::OrderOut),
+    Rekey(org::Rekey),
+    SetAttached(org::SetAttached),
     Pair(pairing::Pair),
     Exposure(past::Exposure),
     History(past::History),
@@ -71,7 +86,11 @@ pub enum Request {
     Join(spaces::Join),
     Recover(spaces::Recover),
     Signpost(spaces::Signpost),
+    /// Tells what `cranny run` knows of each space, without a look at any folder or store.
+    Glance,
     Status(status::Status),
+    /// As [`Self::Status`], and it fails unless `cranny run` is going and has each space in sync.
+    StatusCheck(status::Status),
     SyncOnce(status::SyncOnce),
     AccessCancelled(stores::AccessCancelled),
     AddStore(stores::AddStore),
@@ -89,6 +108,7 @@ pub enum Request {
     Travel(travel::Travel),
     Check(upkeep::Check),
     Compact(upkeep::Compact),
+    Keeper(upkeep::Keeper),
     LenderOff(upkeep::LenderOff),
     LenderOn(upkeep::LenderOn),
     Limit(upkeep::Limit),
@@ -125,21 +145,28 @@ impl Request {
                 Manner::Resumable
             }
             Children(_) | ListDeleted(_) | Search(_) | Settle(_) | Reveal(_) => Manner::Once,
-            Page(_) | ShareOnWeb(_) | Preview(_) | Subfolders(_) => Manner::Resumable,
+            Keeper(_) | Page(_) | ShareOnWeb(_) | Preview(_) | Subfolders(_) => Manner::Resumable,
             CancelCard | CheckIn | DropCards(_) | HoldCard(_) | ListCards | NewCard(_) => {
                 Manner::Once
             }
+            Download(_) | MakeFolder(_) | Move(_) | Remove(_) | Upload(_) => Manner::Once,
+            AddPeople(_) | CreateOffice(_) | Enrol(_) | Membership | Rekey(_) => Manner::Once,
+            Fleet(_) | OrderOut(_) | SetAttached(_) => Manner::Resumable,
             Mount(_) | Pin(_) => Manner::Resumable,
+            StatusCheck(_) => Manner::Once,
             Salvage(_) | Unmount(_) => Manner::Once,
             CheckCard(_) | UseCard(_) => Manner::Keyless,
-            Lock | Unlock | About | Ui(_) => Manner::Keyless,
+            Lock | Unlock | About | Glance | Ui(_) => Manner::Keyless,
             Run | Stay => Manner::Daemon,
         }
     }
 
     /// Whether every moment that it waits is a thief's gain.
     pub fn is_urgent(&self) -> bool {
-        matches!(self, Self::Lock | Self::Revoke(_) | Self::Unshare(_) | Self::UseCard(_))
+        matches!(
+            self,
+            Self::Lock | Self::Revoke(_) | Self::Unshare(_) | Self::UseCard(_) | Self::OrderOut(_)
+        )
     }
 }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Activity, Failure, LocalPath, Moving, Reason, Role, Stage, Text,
     links::Link,
+    org::AttachedSpace,
     people::Notices,
     revoke::{Remembered, Witness},
     upkeep::{HeldGarbage, Vault},
@@ -38,6 +39,9 @@ pub enum Reply {
     /// This file has changed, and its link keeps the version that was shared.
     LinkOutgrown(Text),
     Remembered(Remembered),
+    Glanced(Glance),
+    /// This device's requests to all of the reported spaces' stores. It has no `minutes`.
+    Usage(Usage),
     /// Nothing keeps the spaces in step.
     NotRunning,
     /// Keys stay in memory while the computer sleeps.
@@ -61,6 +65,16 @@ pub struct Report {
     pub queued: Option<u64>,
     pub trouble: Option<Failure>,
     pub open: Option<Details>,
+}
+
+/// What `cranny run` knows of one space. A change that its watcher has missed does not show.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Glance {
+    /// As in an event: it tells this device's spaces apart, and says nothing about them.
+    pub space: String,
+    pub report: Report,
+    /// Everything that was saved this many seconds ago has been read.
+    pub news_age_s: Option<f64>,
 }
 
 /// The answer to "is my work safe?".
@@ -101,6 +115,10 @@ pub struct Details {
     pub space_warnings: Vec<Text>,
     pub folder_warnings: Vec<Text>,
     pub notices: Notices,
+    /// Whether it is an organisation's office.
+    #[serde(default)]
+    pub is_office: bool,
+    pub attached: Option<AttachedSpace>,
     /// How many are in.
     pub devices: usize,
     /// Those that wait for an admin to let them in.

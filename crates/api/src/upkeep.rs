@@ -61,6 +61,15 @@ pub struct LenderOn {
     pub after: Duration,
 }
 
+/// Enters a space by an admin's invite, keeps only names, and lends.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keeper {
+    pub invite: String,
+    pub folder: LocalPath,
+    pub kit_file: LocalPath,
+    pub after: Duration,
+}
+
 /// Stops lending. The last lender first empties the vault.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LenderOff {
@@ -94,6 +103,8 @@ pub enum Reply {
     Lending {
         folder: LocalPath,
         after: Option<Duration>,
+        /// This device, if it has just joined as a keeper.
+        keeper: Option<Text>,
         vault: Vault,
         is_running: bool,
     },
@@ -149,4 +160,28 @@ pub struct Vault {
     /// The devices of which one must sweep a restored store, if that is owed.
     pub sweepers: Option<Vec<Text>>,
     pub is_emptying: bool,
+    /// In a status, if this user should hear of keepers.
+    pub offer: Option<KeeperOffer>,
+}
+
+impl Vault {
+    /// Younger content must need no lender, or a save could take longer than 30 s to arrive.
+    pub const SAFE_AGE: Duration = Duration::from_secs(120);
+}
+
+/// Why a space would gain by a keeper, and about how long `done` takes either way.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeeperOffer {
+    pub occasion: Occasion,
+    pub done_now: Duration,
+    pub done_with_keeper: Duration,
+    /// The rate of a move that this assumes.
+    pub bytes_a_second: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Occasion {
+    Large,
+    ManyDevices,
+    AdminsSeldomOn,
 }

@@ -12,7 +12,8 @@ use js_sys::{Date, Function};
 use wasm_bindgen::prelude::*;
 
 /// A sleep that is shorter than this goes unseen.
-const JUMP_MS_MAX: f64 = 250.0;
+pub const UNSEEN_SLEEP_MAX: Duration = Duration::from_millis(250);
+const JUMP_MS_MAX: f64 = UNSEEN_SLEEP_MAX.as_millis() as f64;
 
 /// Readings that took longer than this place the steady clock's origin too roughly.
 const READING_MS_MAX: f64 = 5.0;

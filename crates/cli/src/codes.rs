@@ -3,9 +3,18 @@
 use cranny_words::for_paper;
 use qrcode::{EcLevel, QrCode, render::unicode::Dense1x2};
 
-/// The code as text for a terminal, in black on white whatever the terminal's own colours.
+/// What comes before the line that has a code for a new device, or a link.
+pub fn first_step(code: &str) -> &'static str {
+    match code.contains('#') {
+        true => "Open this in the new device's browser:\n",
+        false => "On the new device, run `cranny init DEVICE`, and then:\n",
+    }
+}
+
+/// The code or link as text for a terminal, in black on white whatever the terminal's own colours.
 pub fn qr(code: &str, columns: usize) -> Option<String> {
-    qr_after("", code, columns)
+    let (address, code) = code.split_at(code.rfind('#').map_or(0, |at| at + 1));
+    qr_after(address, code, columns)
 }
 
 fn qr_after(address: &str, code: &str, columns: usize) -> Option<String> {

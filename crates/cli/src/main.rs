@@ -6,6 +6,7 @@
 mod codes;
 mod commands;
 mod local_page;
+mod metrics;
 #[cfg(test)]
 mod reference;
 mod relay;
@@ -88,7 +89,10 @@ fn main() -> ExitCode {
         }
         Command::Hosted(command) => {
             let printer = Printer::new(globals.json, command.names_all());
-            command.check().and_then(|()| relay::attend(&globals, command.request(), printer))
+            let metrics = command.metrics();
+            command
+                .check()
+                .and_then(|()| relay::attend(&globals, command.request(), printer, metrics))
         }
     };
     outcome.map_or_else(|failure| render::failure(&failure).into(), |()| ExitCode::SUCCESS)

@@ -1,4 +1,4 @@
-//! Keeps `docs/commands.md` equal to the program's own help.
+//! Keeps `docs/reference/commands.md` equal to the program's own help.
 
 use std::{fs, path::Path};
 
@@ -41,10 +41,13 @@ fn describe(command: &clap::Command, name: &str, page: &mut String) {
 fn the_reference_matches_the_help() {
     let mut page = INTRODUCTION.to_owned();
     describe(&Cli::command(), "cranny", &mut page);
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/commands.md");
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/reference/commands.md");
     if std::env::var_os("CRANNY_WRITE_DOCS").is_some() {
         fs::write(&path, &page).unwrap();
     }
     let hint = "run `CRANNY_WRITE_DOCS=1 cargo test -p cranny reference`";
-    assert!(fs::read_to_string(path).unwrap() == page, "docs/commands.md is out of date: {hint}");
+    assert!(
+        fs::read_to_string(path).unwrap() == page,
+        "docs/reference/commands.md is out of date: {hint}"
+    );
 }

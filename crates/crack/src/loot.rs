@@ -208,6 +208,7 @@ impl Loot {
 
     pub(crate) fn learn_digest(&mut self, digest: &Digest) {
         digest.entries.iter().for_each(|entry| self.learn_entry(entry));
+        digest.closings.iter().for_each(|closing| self.learn_entry(closing.rest()));
         digest.logs.iter().for_each(|(_, lengths)| self.learn_logs(lengths));
     }
 

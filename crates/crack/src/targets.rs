@@ -10,7 +10,7 @@ use cranny_format::{
     epoch::StoreSpec,
     epoch::{EpochId, Report},
     layout::Layout,
-    news::{DIGEST_SLOTS, GROUP_BELLS_FROM, LANES, ROUND_UP_SLOTS},
+    news::{DIGEST_SLOTS, GROUP_BELLS_FROM, LANES, ROUND_UP_SLOTS, VOLUME_SLOTS},
 };
 
 use crate::{Kind, Loot};
@@ -21,6 +21,9 @@ pub(crate) const LOOKAHEAD: u32 = 4;
 /// Up to this many stores, each is asked for every blob, so that a stray copy is found too. With
 /// more, that would take millions of requests, and only those where it can be placed are asked.
 const ASK_ALL_STORES_MAX: usize = 12;
+
+/// Well under the number of devices from which relays use mirrors.
+const CROWD_MIN: usize = 100;
 
 /// A name, with what it takes to open the object there.
 pub(crate) enum Target {
@@ -125,10 +128,12 @@ impl Loot {
         &'a self,
         target: &'a Target,
     ) -> impl Iterator<Item = (usize, &'a StoreSpec)> {
-        self.stores.iter().enumerate().filter(move |(_, store)| match target {
+        self.stores.iter().enumerate().filter(move |(at, store)| match target {
             Target::Blob(.., sites) | Target::Lent(.., sites) => {
                 sites.as_ref().is_none_or(|sites| sites.contains(&store.id))
             }
+            // A crowd's bulletins also lie on the first few stores that are no homes.
+            Target::Digest(_) if self.logs.len() >= CROWD_MIN && *at < ASK_ALL_STORES_MAX => true,
             Target::Marker(_) | Target::Link(_) => true,
             _ => self.homes.contains(&store.id),
         })
@@ -167,6 +172,8 @@ impl Loot {
             targets.extend(groups.map(|group| Target::Bell(key.group_bell(group))));
 
             targets.push(Target::Log(key.spare_closing()));
+            let volumes = (0..VOLUME_SLOTS).filter(|_| self.logs.len() >= CROWD_MIN);
+            targets.extend(volumes.map(|slot| Target::Digest(key.volume(slot))));
             for lane in 0..LANES {
                 targets.push(Target::Board(key.board(lane)));
                 targets.extend(

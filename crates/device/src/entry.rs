@@ -151,6 +151,20 @@ impl Device {
         folder: &Path,
         selection: Selection,
     ) -> Result<Slot> {
+        if !invite.is_personal() {
+            return self.send_request(invite, folder, selection).await;
+        }
+        self.require_enrolment()?;
+        let slot = self.send_request(invite, folder, selection).await?;
+        self.show_badge(&slot).await.map(|()| slot)
+    }
+
+    async fn send_request(
+        &self,
+        invite: Invite,
+        folder: &Path,
+        selection: Selection,
+    ) -> Result<Slot> {
         if !self.home().has_directories() && selection.rules().next().is_some() {
             return Err(Error::Invalid("this device keeps no folders, so name no files".into()));
         }

@@ -89,6 +89,18 @@ impl From<cranny_folder::Error> for Error {
     }
 }
 
+impl From<cranny_org::Error> for Error {
+    fn from(error: cranny_org::Error) -> Self {
+        match error {
+            cranny_org::Error::Unavailable { url, cause } => {
+                Self::Engine(cranny_engine::Error::Unavailable { url, cause })
+            }
+            cranny_org::Error::Invalid(why) => Self::Invalid(why),
+            cranny_org::Error::Disk(error) => error.into(),
+        }
+    }
+}
+
 impl From<DiskError> for Error {
     fn from(error: DiskError) -> Self {
         Self::Engine(error.into())

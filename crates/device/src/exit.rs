@@ -126,6 +126,7 @@ impl Device {
             // A credential says where the space was kept, and opens its stores.
             if file.slots.is_empty() {
                 file.own_credentials.clear();
+                file.enrolment = None;
                 file.requests.clear();
             }
         })

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use async_trait::async_trait;
-use cranny_engine::{Elsewhere, OtherSpaces, RevokedEntry, Space};
+use cranny_engine::{Elsewhere, Introduction, Joiner, OtherSpaces, RevokedEntry, Space};
 use cranny_format::DeviceId;
 use futures::future::join_all;
 
@@ -143,6 +143,11 @@ impl OtherSpaces for Neighbours {
         elsewhere.is_overdue = unread.iter().any(|(_, error)| error.is_transient());
         elsewhere.has_unread = !unread.is_empty();
         is_clear()?.then_some(elsewhere)
+    }
+
+    async fn introduce(&self, joiners: &[Joiner]) -> Vec<Introduction> {
+        let said = async { (self.device)()?.introduce(self.slot, joiners).await.ok() };
+        said.await.unwrap_or_else(|| vec![Introduction::Later; joiners.len()])
     }
 }
 

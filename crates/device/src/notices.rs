@@ -67,22 +67,34 @@ impl Device {
 impl Session {
     /// The devices that the user should look at, the gravest first.
     pub fn notices(&self) -> Result<Vec<Notice>> {
-        let roster = self.space.devices();
-        self.note_roster(&roster)?;
+        let (questioned, undated, unchecked) =
+            (self.space.questioned_devices(), self.space.undated_devices(), self.space.unchecked());
+        // Every device looks again at each change of keys, and most answer only for their owner's.
+        let roster = if self.me().is_none_or(|me| me.role == Role::Admin)
+            || !(questioned.is_empty() && undated.is_empty() && unchecked.is_empty())
+            || self.home().read(|file| file.slots.len())? > 1
+            || self.space.db().get(&[Note::Checked as u8])?.is_none()
+        {
+            let roster = self.space.devices();
+            self.note_roster(&roster)?;
+            roster
+        } else {
+            self.space.owners_devices()
+        };
         let Some(checked) = self.note(Note::Checked)? else { return Ok(Vec::new()) };
         let elsewhere = self.revoked_elsewhere()?;
         let now = self.space.runtime().wall().as_secs();
-        let questioned = self.space.questioned_devices().into_iter().filter_map(|(id, witness)| {
+        let questioned = questioned.into_iter().filter_map(|(id, witness)| {
             let device = roster.iter().find(|it| it.id == id && !it.revoked)?.clone();
             let is_own = witness == self.space.device();
             let cause = if is_own { Cause::Unconfirmed } else { Cause::RevokedBefore(witness) };
             Some(Notice { device, cause })
         });
-        let undated = self.space.undated_devices().into_iter().filter_map(|(id, lost)| {
+        let undated = undated.into_iter().filter_map(|(id, lost)| {
             let device = roster.iter().find(|it| it.id == id)?.clone();
             Some(Notice { device, cause: Cause::Undated(lost) })
         });
-        let unchecked = self.space.unchecked().into_iter().filter_map(|(lost, what)| {
+        let unchecked = unchecked.into_iter().filter_map(|(lost, what)| {
             let device = roster.iter().find(|it| it.id == lost)?.clone();
             Some(Notice { device, cause: Cause::Unchecked(what) })
         });
@@ -136,7 +148,7 @@ impl Session {
     /// Remembers who was here first, and whom the other spaces should hear of as revoked.
     pub(crate) fn note_roster(&self, roster: &[DeviceInfo]) -> Result<()> {
         let has_entered = roster.iter().any(|device| device.id == self.space.device());
-        if has_entered && self.note::<Checked>(Note::Checked)?.is_none() {
+        if has_entered && self.space.db().get(&[Note::Checked as u8])?.is_none() {
             let known = roster.iter().map(|device| device.id).collect();
             self.set_note(Note::Checked, &Checked { known, ..Checked::default() }, false)?;
         }

@@ -138,7 +138,7 @@ impl Session {
     }
 
     fn cards_of_silent(&self, suspects: BTreeMap<DeviceId, u64>) -> Vec<Identity> {
-        let mut others = self.space.devices();
+        let mut others = if suspects.is_empty() { Vec::new() } else { self.space.devices() };
         others.retain(|it| suspects.get(&it.id).is_some_and(|then| it.sequence <= *then));
         self.space.earlier_cards(&Vec::from_iter(others.iter().map(|it| it.id)))
     }

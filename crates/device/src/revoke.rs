@@ -6,7 +6,10 @@ use cranny_engine::{DeviceInfo, Entrant, Stage};
 use cranny_format::DeviceId;
 
 use crate::{
-    Device, Error, Request, Result, Session, naming::Meaning, requests::Outcome, target::describe,
+    Device, Error, Request, Result, Session, Target,
+    naming::Meaning,
+    requests::Outcome,
+    target::{describe, same_name},
 };
 
 /// A roster that was read this recently need not be read again before a cut-off.
@@ -120,7 +123,16 @@ impl Session {
             let named = Vec::from_iter(others.iter().map(|it| describe(&[it]))).join(" and ");
             (!others.is_empty()).then_some(named)
         };
-        if let Some(others) = staying(request.target.passed_over(&request.label, &roster)) {
+        let mut namesakes = request.target.passed_over(&request.label, &roster);
+        // A device's name means one that its user may revoke, unless another goes by her name too.
+        if let Target::Device(_) = request.target {
+            let owner = self.me().map(|me| me.profile.member);
+            namesakes.retain(|other| {
+                owner.as_ref().is_some_and(|it| same_name(it, &other.profile.member))
+                    || self.space.check_revocable(other.id).is_ok()
+            });
+        }
+        if let Some(others) = staying(namesakes) {
             return Err(Error::Invalid(format!(
                 "that name fits {others} too, which stays in; if you meant it, revoke it by its id"
             )));

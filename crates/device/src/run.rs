@@ -50,6 +50,7 @@ impl Device {
         let _ties = self.spawn(self.clone().keep_ties());
         let _logins = self.spawn(self.clone().keep_shedding_logins());
         let _vigils = self.spawn(self.clone().keep_vigils(observe.clone()));
+        let _org = self.spawn(self.clone().keep_org());
         loop {
             let mut changed = pin!(self.changed().notified());
             changed.as_mut().enable();

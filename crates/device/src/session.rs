@@ -8,7 +8,7 @@ use std::{
 };
 
 use cranny_engine::{Batch, Check, DeviceInfo, Space};
-use cranny_folder::{Folder, FolderStatus};
+use cranny_folder::{Editor, Folder, FolderStatus};
 use cranny_format::{DeviceTag, DocPath, decode, encode, enrolment::Role, epoch::StoreState};
 #[cfg(unix)]
 use cranny_mount::Mount;
@@ -25,6 +25,10 @@ const ADMINS_PATIENCE: Duration = Duration::from_secs(3);
 /// The rows that the device itself keeps in a space's database.
 #[derive(Clone, Copy)]
 pub(crate) enum Note {
+    /// Whom each of its personal invites is for.
+    Invitees = 0xEA,
+    /// What it keeps of an organisation's orders, as an admin.
+    Orders = 0xEB,
     /// The URLs of the stores that have named a day on which they will delete an object.
     Expiring = 0xEC,
     /// How many spaces the device had lost sight of when this one's [`Self::Ties`] were made.
@@ -70,9 +74,12 @@ pub struct Session {
     pub space: Space,
     /// Its folder.
     pub folder: Folder,
+    /// Saves the changes that pass through neither its folder nor its mount.
+    pub editor: Editor,
     /// Its mount.
     #[cfg(unix)]
     pub mount: Mount,
+    pub(crate) org: Arc<crate::org::InSpace>,
     root: PathBuf,
     disk: Arc<SlotDisk>,
 }
@@ -86,10 +93,12 @@ impl Session {
         let mount = Mount::new(folder.clone(), places, crate::mounts::open_spool);
         Self {
             slot: slot.id,
+            editor: Editor::new(space.clone()),
             space,
             folder,
             #[cfg(unix)]
             mount,
+            org: Arc::default(),
             root,
             disk,
         }
@@ -98,6 +107,13 @@ impl Session {
     /// Where the folder is.
     pub fn root(&self) -> &Path {
         &self.root
+    }
+
+    /// Adds to the folder's status what is unsaved elsewhere: in the mount, and in uploads that are under way.
+    pub fn with_unsaved(&self, files: FolderStatus) -> FolderStatus {
+        #[cfg(unix)]
+        let files = self.mount.add_to(files);
+        self.editor.add_to(files)
     }
 
     /// The document that a local path stands for, or `None` for the folder itself.
@@ -130,7 +146,7 @@ impl Session {
 
     /// This device's entry in the roster, once it has read it.
     pub fn me(&self) -> Option<DeviceInfo> {
-        self.space.devices().into_iter().find(|device| device.id == self.space.device())
+        self.space.owners_devices().into_iter().find(|device| device.id == self.space.device())
     }
 
     /// Whether these enrolments include every admin that could still act.
@@ -175,7 +191,6 @@ impl Session {
     }
 
     /// One full pass both ways, and whatever else this device owes the space.
-    #[cfg(unix)]
     #[boxed]
     pub async fn sync(&self) -> Result<FolderStatus> {
         // The duties need not wait for the files: a joiner or a revocation may be waiting on them.
@@ -185,9 +200,13 @@ impl Session {
             // What this pass saves is asked for by the next look.
             self.space.look_for_restores().await
         };
+        #[cfg(unix)]
+        let mount = self.mount.sync();
+        #[cfg(target_family = "wasm")]
+        let mount = std::future::ready(Ok::<_, cranny_engine::Error>(()));
         let (status, mount_saved, tended, admitted, _) = futures::join!(
             self.folder.sync(),
-            self.mount.sync(),
+            mount,
             duties,
             self.space.admit_waiting(),
             self.space.publish_holdings(),
@@ -200,10 +219,12 @@ impl Session {
             self.space.tend().await?;
         }
         self.space.abandon_uploads()?;
+        #[cfg(unix)]
         if self.folder.has_directory() {
             self.folder.discard_outdated_downloads()?;
         }
         self.space.replenish().await?;
+        #[cfg(unix)]
         self.save_lost_files().await?;
         self.space.publish_view().await?;
         self.space.put_tally().await?;
@@ -263,7 +284,7 @@ impl Session {
         if !self.folder.has_directory() {
             return Ok(());
         }
-        let damaged = self.space.lost_files()?;
+        let damaged = self.folder.lost_copies()?;
         if !damaged.is_empty() {
             self.folder.note_losses()?;
             self.folder.mend(&Check { damaged, ..Check::default() }).await?;

@@ -12,7 +12,7 @@ impl Session {
             let footing = self.footing(&self.space.home_stores())?;
             return self.set_note(Note::Signposted, &footing, false).map(|()| None);
         };
-        let is_admin = self.space.status().role == Role::Admin;
+        let is_admin = self.space.role() == Role::Admin;
         // There is none while the keys are changing.
         let Some(signpost) = is_admin.then(|| self.space.signpost().ok()).flatten() else {
             return Ok(None);
@@ -36,9 +36,12 @@ impl Session {
     /// admin can delete those, and a store can lose them.
     fn footing(&self, homes: &[StoreSpec]) -> Result<Hash> {
         let homes: Vec<_> = homes.iter().map(|it| (&it.url, &it.credential)).collect();
-        let roster = self.space.devices();
-        let lost =
-            roster.iter().filter(|it| it.revoked && self.space.was_ever_admin(it.id)).count();
+        let lost = self
+            .space
+            .revoked_ids()
+            .into_iter()
+            .filter(|id| self.space.was_ever_admin(*id))
+            .count();
         let lost = lost + self.space.kit_doubts()? as usize;
         Ok(Hash::of(&zeroize::Zeroizing::new(encode(&(homes, lost)))))
     }

@@ -15,6 +15,9 @@ use crate::{Error, Result};
 /// Fewer leading digits of an id would too easily match the wrong device.
 pub const ID_DIGITS_MIN: usize = 6;
 
+/// How many of the devices that a name fits are listed, in the rosters' order.
+const CHOICES_LISTED: usize = 6;
+
 /// Whom to revoke, or whose role to change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Target {
@@ -114,15 +117,21 @@ impl Target {
         if let [only] = &choices[..] {
             return Ok(Some(Self::Enrolment(only[0].id)));
         }
+        let mut unlisted = 0;
         if choices.is_empty() {
             let tags = called(typed, rosters).into_iter().map(|device| device.profile.tag);
             let entries = |tag| Vec::from_iter(rosters.iter().filter(|it| it.profile.tag == tag));
-            choices.extend(BTreeSet::from_iter(tags).into_iter().map(entries));
+            let mut seen = BTreeSet::new();
+            let tags = Vec::from_iter(tags.filter(|tag| seen.insert(*tag)));
+            unlisted = tags.len().saturating_sub(CHOICES_LISTED);
+            choices.extend(tags.into_iter().take(CHOICES_LISTED).map(entries));
         }
         if choices.len() < 2 {
             return Ok(choices.pop().map(|entries| Self::Device(entries[0].profile.tag)));
         }
-        let choices = Vec::from_iter(choices.iter().map(|it| describe(it))).join(" or ");
+        let rest = (unlisted > 0).then(|| format!("{unlisted} more, which `cranny devices` lists"));
+        let choices =
+            Vec::from_iter(choices.iter().map(|it| describe(it)).chain(rest)).join(" or ");
         Err(Error::Invalid(format!(
             "{typed:?} could be {choices}: name one of those, by every id of it if need be"
         )))
@@ -282,12 +291,16 @@ fn full_name(device: &DeviceInfo) -> String {
 /// One device, with the id of each of these entries of it.
 pub(crate) fn describe(entries: &[&DeviceInfo]) -> String {
     let ids = Vec::from_iter(entries.iter().map(|it| format!("{:.8}", it.id))).join(" ");
-    let state = if entries.iter().all(|it| it.revoked) { "revoked, " } else { "" };
+    let state = match entries.iter().filter(|it| it.revoked).count() {
+        0 => "",
+        all if all == entries.len() => "revoked, ",
+        _ => "partly revoked, ",
+    };
     format!("{:?} ({state}id {ids})", full_name(entries[0]))
 }
 
 /// Whether two names differ only in what a keyboard may do to them.
-fn same_name(a: &str, b: &str) -> bool {
+pub(crate) fn same_name(a: &str, b: &str) -> bool {
     plain(a) == plain(b)
 }
 

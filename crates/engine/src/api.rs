@@ -347,7 +347,7 @@ pub struct DeviceInfo {
 }
 
 /// The state of one device's revocation. Only the engine makes one, from a
-/// [`cranny_protocol::revocation::Verdict`].
+/// [`cranny_revocation::verdict::Verdict`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[non_exhaustive]
 pub struct Revocation {

@@ -25,6 +25,16 @@ impl VersionRef {
 }
 
 impl Space {
+    /// [`crate::Status::written`] alone.
+    pub fn written(&self) -> u64 {
+        self.with(|state| state.chains.get(self.me).head.sequence)
+    }
+
+    /// [`crate::Status::saved`] alone.
+    pub fn saved(&self) -> u64 {
+        self.with(|state| self.vouched_part(state.chains.surely_saved()))
+    }
+
     /// Changes whenever a device enters, gets another role or is revoked. It costs next to nothing,
     /// where [`Self::devices`] takes milliseconds in a large space.
     pub fn roster_stamp(&self) -> impl PartialEq + Send + use<> {

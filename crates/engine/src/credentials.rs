@@ -21,7 +21,7 @@ use cranny_format::{
     DeviceId, StoreId,
     epoch::{EpochId, StoreSpec, StoreState, StrongCredential},
 };
-use cranny_protocol::revocation::{Credential, Remedy};
+use cranny_revocation::verdict::{Credential, Remedy};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 

@@ -74,6 +74,11 @@ impl Env {
         }
     }
 
+    /// Fewer small blobs than this are not worth a bundle.
+    pub(crate) fn members_min(&self) -> u64 {
+        (self.loose_max / 16).max(2)
+    }
+
     /// Whether a safeguard is in place. Outside test builds, always.
     #[cfg_attr(not(feature = "sabotage"), allow(unused_variables))]
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {
@@ -143,6 +148,8 @@ pub enum Safeguard {
     MembersAgain,
     /// A blob is put only while it is kept, and where a later move will look.
     Permit,
+    /// An older blob enters an epoch only after a record of that, or the closings that could tell of its vaulting.
+    OlderBlob,
     /// A mover deletes what it says that it has deleted.
     MoverDeletes,
     /// So does the sweep after a look. Without it, the mover deletes nothing either.

@@ -47,22 +47,33 @@ impl Space {
         self.save_holdings().await
     }
 
+    /// Returns once a saved statement covers a file or a folder. That usually takes no request.
+    #[boxed]
+    pub async fn declare_path(&self, path: Option<DocPath>) -> Result<()> {
+        if self.is_declared(&path)? {
+            return Ok(());
+        }
+        self.note_holding([path])?;
+        self.save_holdings().await
+    }
+
+    fn is_declared(&self, path: &Option<DocPath>) -> Result<bool> {
+        let is_saved = |it: &Option<DocPath>| {
+            Ok::<_, Error>(self.has(stated(self.me, it))? && self.is_confirmed(it)?)
+        };
+        lineage(path).try_fold(false, |found, it| Ok(found || is_saved(&it)?))
+    }
+
     /// Returns once saved statements cover these files. That usually takes no request.
     async fn declare(&self, fetches: &[Fetch]) -> Result<()> {
         self.reach.check_running()?;
-        let is_declared = |path: &Option<DocPath>| {
-            let is_saved = |it: &Option<DocPath>| {
-                Ok::<_, Error>(self.has(stated(self.me, it))? && self.is_confirmed(it)?)
-            };
-            lineage(path).try_fold(false, |found, it| Ok::<_, Error>(found || is_saved(&it)?))
-        };
-        if is_declared(&None)? {
+        if self.is_declared(&None)? {
             return Ok(());
         }
         let mut undeclared = Vec::new();
         for fetch in fetches {
             let path = self.revision(fetch.version)?.and_then(|revision| revision.path);
-            if path.is_some() && !is_declared(&path)? {
+            if path.is_some() && !self.is_declared(&path)? {
                 undeclared.push(path);
             }
         }

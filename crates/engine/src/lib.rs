@@ -2,7 +2,7 @@
 //!
 //! A [`Space`] is one shared folder as one device sees it. The engine does no I/O of its own: it is
 //! handed a clock, randomness, stores and a disk in an [`Env`], so a simulator runs the same code
-//! as the product. `docs/protocol.md` explains the order of operations.
+//! as the product. `docs/design/protocol.md` explains the order of operations.
 //!
 //! | module | job |
 //! |---|---|
@@ -86,18 +86,18 @@ pub use cards::{
     Told, Wallet, WalletDisk, suits_cards,
 };
 pub use cranny_env::*;
-pub use cranny_protocol::{
-    revocation::{Blocker, Exception, Remedy, Stage, Unchecked},
-    witness::{InviteId, Matter, Witness, WitnessId},
-};
+pub use cranny_protocol::witness::{InviteId, Matter, Witness, WitnessId};
+pub use cranny_revocation::verdict::{Blocker, Exception, Remedy, Stage, Unchecked};
 pub use credentials::Outstanding;
 pub use entry::{
-    Departure, Dependant, EarlierPickups, Elsewhere, Hindrance, OtherSpaces, Recovery, RevokedEntry,
+    Departure, Dependant, EarlierPickups, Elsewhere, Hindrance, Introduction, Joiner, OtherSpaces,
+    Recovery, RevokedEntry,
 };
 pub use env::*;
 pub use errands::Errand;
 pub use error::{Error, Result};
-pub use links::{Selection, SnapshotReader, open_link};
+pub use links::{Selection, SnapshotReader, name_in_zip, open_link};
+pub use revocation::OrderHold;
 pub use space::Space;
 pub use state::{
     invites::{Entrant, UnusedInvite},

@@ -15,7 +15,12 @@ impl Space {
         self.with(|state| state.remarks.all().collect())
     }
 
-    /// Those on one subject.
+    /// When a remark was first seen, by this device or by whoever archived it. Its author cannot choose that.
+    pub fn remark_seen_at<T: Remark>(&self, said: &Said<T>) -> u64 {
+        self.with(|state| state.remarks.seen_at(said))
+    }
+
+    /// The kept remarks on one subject.
     pub fn remarks_about<T: Remark>(&self, subject: &T::Subject) -> Vec<Said<T>> {
         self.with(|state| state.remarks.about(subject).collect())
     }

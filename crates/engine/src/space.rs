@@ -304,6 +304,7 @@ impl Space {
             keeps_high_water: self.keeps(Safeguard::HighWaterMark),
             judges_bundles_again: self.keeps(Safeguard::BundleJudged),
             heads: BTreeMap::new(),
+            log_lengths: BTreeMap::new(),
             versions: Vec::new(),
             paths: BTreeSet::new(),
             standing_changed: false,
@@ -312,6 +313,7 @@ impl Space {
         let (saved, bound) = (state.chains.surely_saved(), state.standing.staleness);
         let progress = Progress::of(self, &state);
         let result = change(&mut state, &mut update);
+        let result = result.and_then(|value| update.record_log_lengths().map(|()| value));
         if result.is_ok() && update.standing_changed {
             state.learn_wardens(&mut update, &self.keys);
             state.reconsider(&mut update);
@@ -385,9 +387,20 @@ impl Space {
         self.state.lock().standing.staleness.max(self.reach.staleness_seen())
     }
 
-    /// Whether this device stays online, and so should take on optional work.
+    /// Whether this device stays online, and so follows the news and does its duties.
     pub(crate) fn is_resident(&self) -> bool {
         self.duties.has_resident()
+    }
+
+    /// Whether it also stays for long enough that others may count on it.
+    pub(crate) fn takes_optional_work(&self) -> bool {
+        self.is_resident() && !self.reach.env.runtime.is_fleeting()
+    }
+
+    /// Fails on a disk that could lose a deposit. Such a device deletes no blob that is still kept (I6).
+    pub(crate) fn require_lasting_disk(&self) -> Result<()> {
+        let why = "this browser may clear its storage unasked, so it moves no data; install the app, or have another admin's device online";
+        if self.reach.env.disk.may_be_evicted() { Err(Error::Waiting(why)) } else { Ok(()) }
     }
 
     pub(crate) fn keeps(&self, safeguard: Safeguard) -> bool {

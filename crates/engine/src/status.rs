@@ -9,6 +9,8 @@ use cranny_format::{
     manifest::JOB_PIECES,
 };
 
+use cranny_revocation::evidence::Findings;
+
 use crate::{
     DeviceInfo, MoveProgress, Obstacle, Revocation, Space, Status, StoreStatus, Warning,
     promise::PROMISE,
@@ -16,6 +18,7 @@ use crate::{
         State,
         archive::GivenUp,
         chains::{ManifestId, ManifestRow},
+        member_keys::Rekeyed,
         roster::Device,
     },
     tables::{self, Table},
@@ -47,17 +50,6 @@ impl Space {
             .stores
             .values()
             .filter(|store| store.state != StoreState::Destroyed && in_use(&store.id));
-        let unfinished = state.standing.revoked.iter().filter(|device| {
-            !state.is_locked_out(**device)
-                || state.awaits_recall(**device)
-                || state.awaits_a_full_look(**device)
-                || state.restored_store(&[**device]).is_some()
-                || !state.outstanding_credentials(&[**device]).is_empty()
-                || !state.strangers(**device).is_empty()
-                || !state.absent_witnesses(&[**device], self.wall()).is_empty()
-        });
-        let revoked: std::collections::BTreeSet<_> =
-            state.local.intents.keys().chain(unfinished).collect();
         Status {
             device: self.me,
             role: state.role_to_be(),
@@ -74,10 +66,7 @@ impl Space {
                     trouble: self.reach.trouble(store.id).map(|error| error.message),
                 })
                 .collect(),
-            revocations: revoked
-                .into_iter()
-                .map(|device| self.judge_revocation(&state, *device))
-                .collect(),
+            revocations: self.open_revocations(&state),
             relaying: self.news.is_relaying(),
             rotating: self.admin.is_rotating(),
             moving: self.move_progress(&state),
@@ -85,9 +74,46 @@ impl Space {
         }
     }
 
+    /// Whether [`crate::Hindrance::Revocation`] holds. It makes no request.
+    pub fn is_needed_by_revocation(&self) -> crate::Result<bool> {
+        let state = self.state.lock();
+        // No other device is needed for one: a helper's pieces pass on.
+        let has_part = state.role(self.me) == Role::Admin || !state.local.intents.is_empty();
+        let revocations = if has_part { self.open_revocations(&state) } else { Vec::new() };
+        let role = state.role_to_be();
+        drop(state);
+        self.is_needed_among(role, &revocations)
+    }
+
+    /// [`Status::revocations`] alone.
+    fn open_revocations(&self, state: &State) -> Vec<Revocation> {
+        let unfinished = state.standing.revoked.iter().filter(|device| {
+            !state.is_locked_out(**device)
+                || state.awaits_recall(**device)
+                || state.awaits_a_full_look(**device)
+                || state.restored_store(&[**device]).is_some()
+                || !state.outstanding_credentials(&[**device]).is_empty()
+                || !state.strangers(**device).is_empty()
+                || !state.absent_witnesses(&[**device], self.wall()).is_empty()
+        });
+        let revoked: std::collections::BTreeSet<_> =
+            state.local.intents.keys().chain(unfinished).collect();
+        revoked.into_iter().map(|device| self.judge_revocation(state, *device)).collect()
+    }
+
     /// [`Status::role`] alone.
     pub fn role(&self) -> Role {
         self.state.lock().role_to_be()
+    }
+
+    /// Whether [`crate::VaultStatus::lenders`] has this device.
+    pub fn is_lender(&self) -> bool {
+        self.with(|state| state.vault_status().lenders.contains(&self.me))
+    }
+
+    /// [`Status::moving`] alone.
+    pub fn moving(&self) -> Option<MoveProgress> {
+        self.move_progress(&self.state.lock())
     }
 
     /// [`Status::relaying`] alone.
@@ -97,12 +123,24 @@ impl Space {
 
     /// Every device ever enrolled.
     pub fn devices(&self) -> Vec<DeviceInfo> {
+        self.devices_where(|_| true)
+    }
+
+    /// Those of them that have this one's owner.
+    pub fn owners_devices(&self) -> Vec<DeviceInfo> {
+        let owner = self.with(|state| state.roster.devices.get(&self.me).map(|me| me.member));
+        self.devices_where(|device| Some(device.member) == owner)
+    }
+
+    fn devices_where(&self, is_wanted: impl Fn(&Device) -> bool) -> Vec<DeviceInfo> {
         let (wall, state) = (self.wall(), self.state.lock());
+        let any_rekeyed = state.remarks.all::<Rekeyed>().next().is_some();
         let describe = |(id, device): (&DeviceId, &Device)| {
             let chain = state.chains.get(*id);
+            let member = owner_name(&state, (id, device), any_rekeyed);
             DeviceInfo {
                 id: *id,
-                profile: Profile { member: owner_name(&state, device), ..device.profile.clone() },
+                profile: Profile { member, ..device.profile.clone() },
                 member: device.member,
                 role: state.role(*id),
                 sponsor: device.sponsor,
@@ -114,7 +152,7 @@ impl Space {
                     || state.local.intents.contains_key(id),
             }
         };
-        state.roster.devices.iter().map(describe).collect()
+        state.roster.devices.iter().filter(|(_, device)| is_wanted(device)).map(describe).collect()
     }
 
     /// How far a device's revocation has come, if it is being revoked. It changes only with an
@@ -135,6 +173,12 @@ impl Space {
             .err();
         let troubles = refusal.into_iter().chain(self.duties.troubles().into_values());
         let mut warnings: Vec<_> = troubles.map(Warning::from).collect();
+        for warning in warnings.iter_mut().filter(|_| !state.is_acting_admin()) {
+            if *warning == Warning::Obstacle(Obstacle::KeysUnchanged) {
+                let admins = state.acting_admins().map(|id| state.full_name(id));
+                *warning = Warning::AwaitsAdmin(admins.collect());
+            }
+        }
         if state.authority.is_forked {
             let names = Vec::from_iter(state.feud().into_iter().map(|id| state.full_name(id)));
             if !names.is_empty() {
@@ -201,10 +245,10 @@ impl Space {
         let is_old = |since: u64| since + GAP_PATIENCE_SECONDS < self.wall();
         let is_stuck = |id: &ManifestId| {
             let row: ManifestRow = tables::get(&*self.db, &Table::Manifest.key(*id)).ok()??;
+            let row = Some(row).filter(|it| is_old(it.seen_at))?;
             let manifest = row.signed.open(self.space, &state.identity(id.0)?).ok()?;
             // A thief can leave gaps in its own chain, which no repair would fill.
-            let counts = manifest.closing.is_some() || !state.standing.revoked.contains(&id.0);
-            Some(counts && is_old(row.seen_at))
+            Some(manifest.closing.is_some() || !state.standing.revoked.contains(&id.0))
         };
         // What a closing held may have had nothing after it.
         let given_up = tables::get::<GivenUp>(&*self.db, &Table::GivenUp.key(())).ok().flatten();
@@ -235,23 +279,26 @@ impl Space {
 }
 
 /// What its owner's first device calls them. Later ones may have been given any name, or none.
-fn owner_name(state: &State, device: &Device) -> String {
+fn owner_name(state: &State, device: (&DeviceId, &Device), any_rekeyed: bool) -> String {
     let devices = &state.roster.devices;
-    let sponsor = |of: &&Device| devices.get(&of.sponsor?).filter(|it| it.member == of.member);
+    let sponsor = |(_, of): &(&DeviceId, &Device)| {
+        devices.get_key_value(&of.sponsor?).filter(|(_, it)| it.member == of.member)
+    };
     let first = std::iter::successors(Some(device), sponsor).take(devices.len()).last();
     let first = first.unwrap_or(device);
-    let is_founder = |it: &&Device| {
-        it.member == first.member && sponsor(it).is_none() && !state.is_rekeyed(it.identity.id())
+    let is_founder = |it: &(&DeviceId, &Device)| {
+        it.1.member == first.1.member && sponsor(it).is_none() && !state.is_rekeyed(*it.0)
     };
-    let founder = state.is_rekeyed(first.identity.id()).then(|| devices.values().find(is_founder));
-    founder.flatten().unwrap_or(first).profile.member.clone()
+    let is_rekeyed = any_rekeyed && state.is_rekeyed(*first.0);
+    let founder = is_rekeyed.then(|| devices.iter().find(is_founder));
+    founder.flatten().unwrap_or(first).1.profile.member.clone()
 }
 
 impl State {
     /// A device's owner and name, or else its id.
     pub(crate) fn full_name(&self, id: DeviceId) -> String {
         match self.roster.devices.get(&id) {
-            Some(it) => format!("{}/{}", owner_name(self, it), it.profile.device),
+            Some(it) => format!("{}/{}", owner_name(self, (&id, it), true), it.profile.device),
             None => format!("{id:.8}"),
         }
     }

@@ -197,6 +197,7 @@ pub enum Table {
     /// "closer", hash of a closing's manifest: its author. "unsigned", that admin, time, version: the
     /// versions that pages of its archive brought then.
     /// "called destroyed", store: the other admins that may have said so, and when this device heard it.
+    /// "carried", epoch, hash: both, of a manifest that was read as carried before its own log showed it.
     Precautions = 0x4d,
     /// `false`, hash of a path, size, hash of the content, document, version: `Superseded`. `true`, hash
     /// of a folder: that a document has left it. No key: that earlier releases' versions are among them.
@@ -300,7 +301,7 @@ pub trait KeyPart {
 impl Table {
     /// The key of the row with these fields, or the prefix of all rows that start with them.
     pub fn key(self, fields: impl KeyPart) -> Key {
-        let mut key = Vec::with_capacity(48);
+        let mut key = Vec::with_capacity(64);
         key.push(self as u8);
         fields.append(&mut key);
         Key(key)
@@ -417,11 +418,11 @@ impl Tx {
 }
 
 macro_rules! key_parts {
-    ($($kind:ty: |$field:ident| $bytes:expr;)*) => {$(
+    ($($kind:ty: |$field:ident| $($bytes:expr),+;)*) => {$(
         impl KeyPart for $kind {
             fn append(&self, key: &mut Vec<u8>) {
                 let $field = self;
-                key.extend_from_slice($bytes);
+                $(key.extend_from_slice($bytes);)+
             }
         }
     )*};
@@ -438,10 +439,10 @@ key_parts! {
     VersionId: |id| &id.0;
     Hash: |hash| &hash.0;
     Name: |name| &name.0;
-    &DocPath: |path| &[path.as_str().as_bytes(), &[0]].concat();
-    VersionRef: |version| &[version.doc.0, version.id.0].concat();
-    EpochId: |id| &[&id.depth.to_be_bytes()[..], &id.tag].concat();
-    UploadId: |id| &[&id.nonce[..], &[id.shift]].concat();
+    &DocPath: |path| path.as_str().as_bytes(), &[0];
+    VersionRef: |version| &version.doc.0, &version.id.0;
+    EpochId: |id| &id.depth.to_be_bytes(), &id.tag;
+    UploadId: |id| &id.nonce, &[id.shift];
 }
 
 impl<A: KeyPart, B: KeyPart> KeyPart for (A, B) {

@@ -21,6 +21,17 @@ pub(crate) enum Next {
     Idle,
 }
 
+impl Next {
+    /// Whichever of the two comes first.
+    pub fn or_sooner(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::After(one), Self::After(other)) => Self::After(one.min(other)),
+            (Self::Again, _) | (_, Self::Again) => Self::Again,
+            (Self::Idle, next) | (next, Self::Idle) => next,
+        }
+    }
+}
+
 /// Runs futures, at most `limit` at a time, and returns their results as they finished.
 pub(crate) fn concurrently<F: Future>(
     limit: usize,

@@ -24,6 +24,8 @@ pub(crate) enum Wait {
     /// This admin has had no piece of the job to do.
     Idle,
     Job,
+    /// All but a few pieces of the job are deleted.
+    LastPieces,
     /// The last revoked device with no grant has been cut off.
     LastSaves,
     /// The space is at rest, with emptied epochs that this admin has not looked at.
@@ -33,12 +35,16 @@ pub(crate) enum Wait {
     Pleas,
     /// The keys are due to change.
     Rotation,
+    /// No other device has reported a piece of the job.
+    Stall,
     StartJob,
     TakeOver,
     /// A move has put in an epoch of this admin's that has not drained.
     Twin,
     Omissions,
     Volunteer,
+    /// Most of the helpers whose pieces this one is heir to have deleted theirs.
+    Wards,
 }
 
 /// When each wait began.

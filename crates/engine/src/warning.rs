@@ -19,6 +19,9 @@ pub enum Warning {
         .0.join(" and ")
     )]
     Feud(Vec<String>),
+    /// [`Obstacle::KeysUnchanged`], which one of the admins with these names can end.
+    #[error("saves wait for {}: {}", .0.join(" or "), Obstacle::KeysUnchanged.words())]
+    AwaitsAdmin(Vec<String>),
     /// The space has stopped, or a duty's latest attempt failed.
     #[error("{0}")]
     Trouble(Error),
@@ -146,7 +149,7 @@ impl Obstacle {
                 "saving is paused, because a store that was out knows of an earlier use of the recovery kit. With every store up, run `cranny recover --used-before` on another computer, or with another --home"
             }
             Self::NoLender => {
-                "older files are waiting for a lender to come online; start `cranny run` on one"
+                "older files are waiting for a keeper to come online; start `cranny run` on one"
             }
             Self::UpgraderUnknown => {
                 "a device does not know this admin yet, so another admin's device or the recovery kit must upgrade the space"

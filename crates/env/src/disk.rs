@@ -31,6 +31,11 @@ pub trait Disk: Send + Sync {
 
     /// The names of those files.
     fn deposits(&self) -> Result<Vec<Name>, DiskError>;
+
+    /// Whether the system may clear it unasked, as a browser does to make room. No deposit is safe on it.
+    fn may_be_evicted(&self) -> bool {
+        false
+    }
 }
 
 /// An ordered map of bytes with atomic writes.

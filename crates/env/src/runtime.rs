@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cranny_format::Hash;
+use cranny_format::{Hash, envelope::Cipher};
 use futures::future::BoxFuture;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
@@ -23,6 +23,22 @@ pub trait Runtime: Send + Sync {
     /// The wall time less the time that the machine has been awake, if the system says. It moves only
     /// with a suspend or a jump of the clock, as when an image of a running machine is resumed.
     fn clock_origin(&self) -> Option<Duration> {
+        None
+    }
+
+    /// The longest suspend that [`Self::now`] may fail to count. Each lease is that much shorter.
+    fn unseen_suspend_max(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Whether this run lasts only while its user looks at it, as in a browser's tab. It then takes on no
+    /// work that others would wait for.
+    fn is_fleeting(&self) -> bool {
+        false
+    }
+
+    /// A faster cipher for blobs than the program's own, if there is one.
+    fn cipher(&self) -> Option<&'static dyn Cipher> {
         None
     }
 

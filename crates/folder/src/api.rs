@@ -162,7 +162,7 @@ pub enum WaitReason {
         "it is one of many files that were emptied or turned into noise at once, or a restore or a power cut may have damaged it"
     )]
     OverwriteBrake,
-    #[error("it is in the vault, and waits for a lender to come online")]
+    #[error("it is in the vault, and waits for a keeper to come online")]
     Lender,
     #[error("it changes once the files that it depends on have arrived")]
     Replacement,

@@ -1,5 +1,7 @@
 //! The user's choices: what to keep on this device, and whether held deletions go.
 
+use std::collections::HashSet;
+
 use cranny_engine::databases::logs_of;
 use cranny_format::{DocId, DocPath};
 
@@ -9,6 +11,7 @@ use crate::{
     disk::{Local, Stamp},
     folder::Shared,
     ignores::IGNORE_FILE,
+    index::Record,
     plan::Wish,
     state::State,
     workers::offload,
@@ -52,6 +55,9 @@ impl Folder {
 
     /// Whether the file at a path, or its database's log, is not as it was last synced. It looks nowhere else.
     pub fn has_unsaved_file(&self, path: &DocPath) -> Result<bool> {
+        if !self.has_directory() {
+            return Ok(false);
+        }
         let tree = self.0.open_tree()?;
         let logs = logs_of(path).filter(|log| holds_rows(&tree, log));
         for path in logs.chain([path.clone()]) {
@@ -81,6 +87,9 @@ impl Folder {
     #[boxed]
     pub async fn sync_within(&self, scope: Option<&DocPath>) -> Result<()> {
         self.0.space.refresh().await?;
+        if !self.has_directory() {
+            return Ok(());
+        }
         let _driver = self.0.driver();
         self.0.state.lock().surveys.insert(scope.cloned());
         self.settle_within(scope).await?;
@@ -92,6 +101,9 @@ impl Folder {
     /// [`Self::sync_within`] for one file. If that is surely as it was synced, it surveys nothing.
     #[boxed]
     pub async fn sync_file(&self, path: &DocPath) -> Result<()> {
+        if !self.has_directory() {
+            return self.sync_within(Some(path)).await;
+        }
         let synced = self.0.index.record(path)?.and_then(|record| record.file);
         let expected = match synced {
             None => Some(Local::Absent),
@@ -127,6 +139,9 @@ impl Folder {
         shared.space.note_holding([Some(path.clone())])?;
         if let Some((version, SkipReason::WouldRun)) = shared.index.failures()?.remove(path) {
             shared.state.lock().accepted.insert(version);
+        }
+        if count == 1 && self.settle_alone(path, Some(Wish::Get)).await? {
+            return Ok(1);
         }
         let mut deleted = None;
         while !wanted.is_empty() {
@@ -227,6 +242,9 @@ impl Folder {
 
     /// Whether the rules leave out a file or a folder at a path.
     pub fn keeps_back(&self, path: &DocPath, is_folder: bool) -> Result<bool> {
+        if !self.has_directory() {
+            return Ok(false);
+        }
         let known = self.0.state.lock().ignores.clone();
         let changed = known.changed_for(&self.0.root, [path])?;
         Ok(changed.as_ref().unwrap_or(&known).covers(path.as_str(), is_folder))
@@ -299,11 +317,26 @@ impl Folder {
         let _driver = self.0.driver();
         self.check_going()?;
         let before = self.selection();
-        self.select(|selection| selection.set(path, false))?;
+        let file = self.recorded_file(path)?;
+        match &file {
+            Some((file, _)) => self.0.unfollow_file(file)?,
+            None => self.select(|selection| selection.set(path, false))?,
+        }
         let after = self.selection();
         self.0.index.waive(|owed| path.is_none_or(|path| owed.is_within(path)))?;
         self.0.state.lock().withdraw_gets(path);
-        self.0.state.lock().surveys.insert(path.cloned());
+        if let Some(file) = file.filter(|_| self.is_large_and_unsurveyed())
+            && self.not_served(std::slice::from_ref(&file)).await?.is_empty()
+            && self.settle_alone(&file.0, Some(Wish::Evict)).await?
+        {
+            self.0.discard_partials(|other| *other != file.0)?;
+            return Ok(Evicted { removed: 1, kept: Vec::new() });
+        }
+        match is_verified {
+            // Beside a space of which nothing is followed, every file would need a look of its own.
+            true => self.0.state.lock().looks_again = true,
+            false => drop(self.0.state.lock().surveys.insert(path.cloned())),
+        }
         if let Err(error) = self.settle_within(path).await {
             // Nothing is removed, so it stays followed, unless another choice has been made since.
             return self
@@ -343,6 +376,14 @@ impl Folder {
         kept.sort();
         kept.dedup();
         Ok(Evicted { removed, kept })
+    }
+
+    /// A path with its record, if that is a file's and there is none below it.
+    fn recorded_file(&self, path: Option<&DocPath>) -> Result<Option<(DocPath, Record)>> {
+        let Some(path) = path else { return Ok(None) };
+        let is_last = !self.0.index.has_any_from(&format!("{path}/"))?;
+        let record = self.0.index.record(path)?.filter(|it| it.file.is_some() && is_last);
+        Ok(record.map(|record| (path.clone(), record)))
     }
 
     /// Removes the local copy of a file or a folder. The space keeps it.
@@ -452,9 +493,10 @@ impl Folder {
         }
         self.wish(&paths, Wish::Upload);
         self.settle().await?;
+        let damaged = HashSet::<_>::from_iter(&check.damaged);
         let is_still_damaged = |path: &DocPath| {
             let record = self.0.index.record(path).ok().flatten();
-            record.is_none_or(|record| check.damaged.contains(&(path.clone(), record.version)))
+            record.is_none_or(|record| damaged.contains(&(path.clone(), record.version)))
         };
         paths.retain(|path| !is_still_damaged(path));
         Ok(paths)

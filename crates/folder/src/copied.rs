@@ -72,7 +72,7 @@ pub fn note(space: &Space, tree: &Tree, describes: bool) -> Result<()> {
     let index = Index(space.db());
     let dating = tree.dating().unwrap_or_default().beside(&index.ages()?);
     let Some(since_ns) = dating.copied_at_ns else { return Ok(()) };
-    let restore = Restore::new(since_ns, dating.retimed_ns.is_none(), space.status().written, None);
+    let restore = Restore::new(since_ns, dating.retimed_ns.is_none(), space.written(), None);
     index.set_restore(Some(&restore))?;
     index.set_unchecked(describes)
 }

@@ -18,7 +18,7 @@ use crate::{
     limits::SAVE_PATIENCE,
     merge::{self, Texts},
     plan::Step,
-    sides,
+    sides, survivors,
 };
 
 /// How many documents' texts are kept for their next merge, and how much of each.
@@ -251,7 +251,7 @@ fn note_unseen_copies(shared: &Shared, tree: &Tree, doc: DocId) {
 }
 
 fn judge(shared: &Shared, doc: DocId, history: &[Revision]) -> Result<Verdict> {
-    if !merge::belated(history, shared.device).is_empty() {
+    if !survivors::belated(history, shared.device).is_empty() {
         return Ok(Verdict::Merge);
     }
     let now = shared.runtime.wall().as_secs();
@@ -297,8 +297,8 @@ fn flag_survivor(
     arrived: &[VersionId],
     report: &mut Report,
 ) -> Result<()> {
-    if let Some(kept) = merge::survivor(history, shared.device, arrived)
-        && !merge::belated(history, shared.device).contains(&kept.version)
+    if let Some(kept) = survivors::survivor(history, shared.device, arrived)
+        && !survivors::belated(history, shared.device).contains(&kept.version)
         && let Some(path) = kept.path.clone()
         && !(database_of(&path).is_some() && shared.is_in_database(kept.version)?)
         && shared.state.lock().holdings.revived.insert(path.clone())

@@ -39,6 +39,9 @@ pub enum Error {
         /// What the operating system said.
         cause: String,
     },
+    /// What is at this path is not what the user saw.
+    #[error("{0} has changed; look at it again")]
+    Changed(DocPath),
     /// The request cannot be met as given.
     #[error("{0}")]
     Invalid(String),

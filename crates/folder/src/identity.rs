@@ -14,7 +14,6 @@ use crate::{
     folder::Shared,
     index::Record,
     job::Meter,
-    past::lineage::lineage,
     push::Outgoing,
     sides,
     turns::Purpose,
@@ -123,16 +122,6 @@ impl Folder {
         offload(&*self.0.runtime, move || Ok(source.hash(&key).ok())).await
     }
 
-    /// Whether a version has this content, or was saved over the last one that had it.
-    pub fn has_grown_from(&self, version: VersionRef, hash: Hash) -> Result<bool> {
-        let history = self.0.space.history(version.doc)?;
-        let has_it = |one: &&Revision| one.file.is_some_and(|file| file.hash == hash);
-        let present = history.iter().find(|one| one.version == version);
-        Ok(present.zip(history.iter().find(has_it)).is_some_and(|(present, last)| {
-            has_it(&present) || lineage(&history, &[present]).contains(&last.version.id)
-        }))
-    }
-
     /// Whether this disk has a document at a path, whatever the space shows there. It may have been
     /// moved there since the last sync.
     pub fn holds_at(&self, path: &DocPath, doc: DocId) -> Result<bool> {
@@ -156,6 +145,9 @@ impl Folder {
     /// earlier releases may.
     #[boxed]
     pub async fn set_apart(&self, path: &DocPath) -> Result<()> {
+        if let Some(bare) = &self.0.bare {
+            return bare.set_apart(path).await;
+        }
         let Some(doc) = self.0.space.entry(path)?.map(|it| it.version.doc) else { return Ok(()) };
         let history = self.0.space.history(doc)?;
         let mut sides = sides::by_path(&history);

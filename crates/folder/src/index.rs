@@ -160,6 +160,12 @@ impl Index {
         (rows.len() <= limit).then(|| rows.iter().map(record).collect()).transpose()
     }
 
+    /// Whether a recorded path starts with this text.
+    pub fn has_any_from(&self, start: &str) -> Result<bool> {
+        let prefix = key(RECORDS, start);
+        Ok(!self.0.scan(Bound::Included(&prefix), &end_of(&prefix), 1)?.is_empty())
+    }
+
     /// Up to `limit` records in order, from the first or from the one after a path.
     pub fn page(&self, after: Option<&DocPath>, limit: usize) -> Result<Vec<(DocPath, Record)>> {
         let start = key(RECORDS, after.map_or("", DocPath::as_str));

@@ -18,10 +18,20 @@
 extern crate cranny_boxed;
 
 mod api;
+mod backup_names;
 mod bare;
+mod conflicts;
+mod edits;
 mod error;
+mod held;
+mod ignores;
+mod in_memory;
+mod knots;
+mod limits;
 mod past;
+mod rules;
 mod selection;
+mod survivors;
 mod workers;
 
 // What needs a directory.
@@ -29,6 +39,7 @@ cfg_if::cfg_if! {
     if #[cfg(unix)] {
         mod adoption;
         mod age;
+        mod alone;
         mod backup;
         mod brake;
         mod bursts;
@@ -51,13 +62,11 @@ cfg_if::cfg_if! {
         mod hold;
         mod holdings;
         mod identity;
-        mod ignores;
         mod index;
         mod intent;
         mod job;
-        mod knots;
-        mod limits;
         mod lookup;
+        mod losses;
         mod merge;
         mod old_copies;
         mod overruling;
@@ -76,7 +85,7 @@ cfg_if::cfg_if! {
         mod respelling;
         mod review;
         mod round;
-        mod rules;
+        mod routine;
         mod schedule;
         mod shuffles;
         mod sides;
@@ -98,13 +107,9 @@ cfg_if::cfg_if! {
         pub use disk::check_disk;
         pub use filling::Filling;
         pub use folder::Folder;
-        pub use hold::{Answer, Answered, HeldChange, Hold, Question};
+        pub use hold::{Answer, Answered, Question};
         pub use ignores::{IGNORE_FILE, holds_rules};
-        pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, REWRITE_GAP_MAX};
-        pub use merge::has_survived;
-        pub use past::{Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered};
         pub use policy::vetting;
-        pub use shuffles::is_backup;
         pub use succession::{is_object, is_of_git_operation, repository};
         pub use tally::count_unsaved;
         pub use travel::{Cleared, clear_unchecked, flush_removals, remove_contents};
@@ -112,8 +117,17 @@ cfg_if::cfg_if! {
 }
 
 pub use api::*;
+pub use backup_names::is_backup;
 #[cfg(target_family = "wasm")]
 pub use bare::Bare as Folder;
+pub use conflicts::conflicts_at;
+pub use edits::{Edit, Editor, Job, Watchlist};
 pub use error::{Error, Result};
-pub use past::history_at;
+pub use held::{HeldChange, Hold};
+pub use ignores::is_ignored_by_default;
+pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, REWRITE_GAP_MAX};
+pub use past::{
+    Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered, declare_mount,
+    has_mounted, history_at,
+};
 pub use selection::Selection;

@@ -109,7 +109,8 @@ impl Placing<'_> {
         let mut witness = self.intend(&items, !reuses)?;
 
         // Removals come first, since a file may take the place of a folder or of another spelling.
-        items.retain_mut(|item| self.take_out(item));
+        let mut taken = map_all(&items, |item| self.take_out(&item.change)).into_iter();
+        items.retain_mut(|item| taken.next().flatten().is_none_or(|it| self.note_taken(item, it)));
         let fetches = items.iter().filter(|item| item.change.case.step == Step::Fetch);
         let arriving =
             Vec::from_iter(fetches.map(|item| &item.change.case.path).chain(self.coming));
@@ -160,18 +161,22 @@ impl Placing<'_> {
         Ok(witness)
     }
 
-    /// Takes away the file that a change removes, and says whether the change can go on.
-    fn take_out(&mut self, Item { change, staged, left }: &mut Item) -> bool {
-        let Some((case, mut known)) = change.removal().and_then(|it| Some((it, it.facts.known()?)))
-        else {
-            return true;
-        };
+    /// Takes away the file that a change removes, if there is one.
+    fn take_out(&self, change: &Incoming) -> Option<Result<Displaced, Trouble>> {
+        let case = change.removal()?;
+        let mut known = case.facts.known()?;
         // One that only gets another name loses nothing.
         known.hash.take_if(|_| change.is_reused);
-        let displaced = match case.has_new_log(self.tree) {
+        Some(match case.has_new_log(self.tree) {
             true => Err(Trouble::Changed),
             false => self.tree.displace(&case.path, &known, &self.key),
-        };
+        })
+    }
+
+    /// Notes what came of that, and says whether the change can go on.
+    fn note_taken(&mut self, item: &mut Item, displaced: Result<Displaced, Trouble>) -> bool {
+        let Item { change, staged, left } = item;
+        let Some(case) = change.removal() else { return true };
         match displaced {
             Ok(file) => {
                 if change.is_reused {

@@ -207,9 +207,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
             return Ok(Report { again: paths, ..report });
         }
         // The device was demoted after the round had planned this.
-        (_, Err(cranny_engine::Error::Forbidden(_)))
-            if shared.space.status().role < Role::Writer =>
-        {
+        (_, Err(cranny_engine::Error::Forbidden(_))) if shared.space.role() < Role::Writer => {
             return Ok(Report { again: paths, ..report });
         }
         (_, saved) => (saved?, None),
@@ -266,7 +264,7 @@ pub async fn run(shared: &Arc<Shared>, tree: Arc<Tree>, all: Vec<Outgoing>) -> R
         None => report.events.extend(items.into_iter().map(Event::Saved)),
         Some(error) => {
             report.events.extend(items.iter().cloned().map(Event::Queued));
-            report.unsaved = Some((shared.space.status().written, items));
+            report.unsaved = Some((shared.space.written(), items));
             report.fail([], error.into());
         }
     }

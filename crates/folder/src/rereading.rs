@@ -17,7 +17,6 @@ use crate::{
     limits::SMALL_FILE_BYTES_MAX,
     plan::Step,
     state::State,
-    workers::map_all,
 };
 
 /// How much a pass reads on average.
@@ -81,15 +80,19 @@ impl Folder {
 
 impl Shared {
     /// The files that a full survey has read again. Unless it is `acting`, they keep their turn.
-    pub fn due_for_reading(&self, tree: &Tree, acting: bool) -> Result<Vec<DocPath>> {
+    pub fn due_for_reading(
+        &self,
+        unstamped: Vec<(DocPath, u64)>,
+        acting: bool,
+    ) -> Result<Vec<DocPath>> {
         let is_complete = self.state.lock().rereading.is_complete;
         let (mut due, mut unread, mut reached) = (Vec::new(), Vec::new(), None);
         if is_complete {
             due = files(&self.index)?;
-        } else if !tree.stamps_every_write() {
+        } else if !unstamped.is_empty() {
             let before = self.index.cursor()?;
             let mut cursor = before.clone();
-            unread = files(&self.index)?;
+            unread = unstamped;
             due = cursor.advance(&mut unread);
             reached = Some(cursor).filter(|it| acting && *it != before);
         }
@@ -102,16 +105,6 @@ impl Shared {
             .for_each(|it| _ = hashes.remove(&it.0));
         (rereading.unread_bytes, rereading.reached) = (unread_bytes, reached);
         Ok(due.into_iter().map(|(path, _)| path).collect())
-    }
-
-    /// The files that a program may be writing through a memory map. No watcher hears of that until it
-    /// lets go of them.
-    pub fn mapped_files(&self, tree: &Tree) -> Result<Vec<DocPath>> {
-        if tree.stamps_every_write() || !tree.is_on_local_disk() {
-            return Ok(Vec::new());
-        }
-        let open = |(path, _): &(DocPath, u64)| tree.is_being_written(path).then(|| path.clone());
-        Ok(map_all(&files(&self.index)?, open).into_iter().flatten().collect())
     }
 
     /// Whether a file with its recorded stamp need not be read.

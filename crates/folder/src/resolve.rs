@@ -14,6 +14,7 @@ use crate::{
     limits::SMALL_FILE_BYTES_MAX,
     merge::{self, Content, Merged, Unread},
     overruling::OVERTAKEN,
+    survivors,
     workers::offload,
 };
 
@@ -52,7 +53,7 @@ impl Pending {
     async fn add(&mut self, shared: &Shared, tree: &Arc<Tree>, doc: DocId) -> Result<()> {
         let history = Arc::new(shared.space.history(doc)?);
         let now = shared.runtime.wall().as_secs();
-        let belated = merge::belated(&history, shared.device);
+        let belated = survivors::belated(&history, shared.device);
         if !belated.is_empty() {
             self.merges.push((Change { base: belated, target: Target::Deleted }, None));
             return Ok(());

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
+    mem::take,
     ops::Bound,
     sync::Arc,
     thread,
@@ -24,6 +25,7 @@ use crate::{
     job::Report,
     limits::{GRACE, QUICK_SURVEY},
     plan::Wish,
+    routine::{Extent, Found},
     state::State,
     survey::{Differences, Survey},
     tally,
@@ -34,6 +36,9 @@ use crate::{
 /// How many surveys in a row may find new rule files. Then the folder pauses for a moment.
 const RULE_SURVEYS_MAX: usize = 5;
 
+/// This device's changes that the stores have not acknowledged, by their manifests.
+pub type Unsaved = BTreeMap<u64, Vec<Item>>;
+
 /// Opens the folder, and marks what differs in these subtrees.
 pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) -> Result<Arc<Tree>> {
     if shared.state.lock().transfers.is_paused {
@@ -43,7 +48,7 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     shared.adopt_if_of_other_age(&tree)?;
     let (resumed, loaded, stranded, looks_again) = {
         let mut state = shared.state.lock();
-        let looks_again = std::mem::take(&mut state.looks_again);
+        let looks_again = take(&mut state.looks_again);
         if looks_again {
             state.queue.mark_claimed(None);
         }
@@ -71,25 +76,36 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
     let is_full =
         resumed || !loaded || scopes.contains(&None) || !ignores.are_current(&shared.root);
     shared.state.lock().has_lost_track &= !is_full && !looks_again;
-    let mut rule_files = Vec::new();
-    if !is_full && looks_again {
-        rule_files = survey_disk(shared, &tree)?;
+    let routine = shared.state.lock().take_routine();
+    let mut is_verdict = scopes.contains(&None);
+    let (mut rule_files, mut unsaved) = (Vec::new(), None);
+    if let Some(mut found) = routine {
+        unsaved = Some(take(&mut found.unsaved)).filter(|_| found.extent == Extent::DiskAndSpace);
+        if !is_full {
+            rule_files = mark_routine(shared, &tree, found, acting)?;
+        }
+    }
+    if !is_full && rule_files.is_empty() && looks_again {
+        let (index, ignores) = (&shared.index, shared.state.lock().ignores.clone());
+        let survey = Survey { index, tree: &tree, ignores: &ignores, scope: None, remote: None };
+        rule_files = mark_disk(shared, &tree, survey.run(|_, _| {})?);
     }
     if !is_full && rule_files.is_empty() {
         rule_files = survey_some(shared, &tree, scopes)?;
     }
     if is_full || !rule_files.is_empty() {
-        survey_all(shared, &tree, rule_files, acting)?;
+        is_verdict |= shared.state.lock().routine.give_way();
+        survey_all(shared, &tree, rule_files, None, acting)?;
         if !shared.state.lock().is_mended && shared.space.is_caught_up() {
             if backup::mend(shared, &tree)? {
-                survey_all(shared, &tree, Vec::new(), acting)?;
+                survey_all(shared, &tree, Vec::new(), None, acting)?;
             }
             shared.check_copy(&tree)?;
             shared.state.lock().is_mended = true;
         }
     }
     shared.end_fillings();
-    list_unsaved(shared, scopes.contains(&None))?;
+    list_unsaved(shared, is_verdict, unsaved)?;
     let mut state = shared.state.lock();
     if state.paused.take().is_some() {
         state.emit(Event::Resumed);
@@ -99,28 +115,14 @@ pub fn run(shared: &Shared, scopes: &BTreeSet<Option<DocPath>>, acting: bool) ->
 
 /// Finds the changes that are in the chain and not in the stores, and that no job of this run
 /// reported: an earlier run's, a merge or a restore. A verdict rests on a full survey, so one that
-/// `is_full` asks the chain even if no such change is known of.
-fn list_unsaved(shared: &Shared, is_full: bool) -> Result<()> {
+/// `is_full` asks the chain even if no such change is known of. A routine one has `asked` already.
+fn list_unsaved(shared: &Shared, is_full: bool, asked: Option<Unsaved>) -> Result<()> {
     let has_unlisted = shared.state.lock().has_unlisted;
-    if !has_unlisted && !is_full {
-        return Ok(());
-    }
-    let (space, mut found) = (&shared.space, BTreeMap::<_, Vec<_>>::new());
-    let status = space.status();
-    for revision in space.revisions().take_while(|_| status.saved < status.written) {
-        let one = revision?;
-        if one.author != shared.device || one.sequence <= status.saved {
-            continue;
-        }
-        let deleted = one.path.is_none();
-        let path = match one.path {
-            None => space.history(one.version.doc)?.into_iter().find_map(|old| old.path),
-            path => path,
-        };
-        let (version, file) = (one.version, one.file);
-        let item = path.map(|path| Item { path, version, file, deleted, renamed_from: None });
-        found.entry(one.sequence).or_default().extend(item);
-    }
+    let mut found = match asked {
+        _ if has_unlisted || is_full => find_unsaved(shared)?,
+        Some(mut found) => found.split_off(&(shared.space.saved() + 1)),
+        None => return Ok(()),
+    };
     let mut state = shared.state.lock();
     let listed = state.unsaved.iter().flat_map(|(_, items)| items);
     let listed: HashSet<_> = listed.map(|item| item.version).collect();
@@ -134,6 +136,35 @@ fn list_unsaved(shared: &Shared, is_full: bool) -> Result<()> {
     state.unsaved.make_contiguous().sort_by_key(|(sequence, _)| *sequence);
     state.has_unlisted &= !has_unlisted;
     Ok(())
+}
+
+/// Asks the chain. While anything is unsaved, that takes a look at every version.
+pub fn find_unsaved(shared: &Shared) -> Result<Unsaved> {
+    let (space, mut found) = (&shared.space, Unsaved::new());
+    let (saved, written) = (space.saved(), space.written());
+    for revision in space.revisions().take_while(|_| saved < written) {
+        let one = revision?;
+        if one.author != shared.device || one.sequence <= saved {
+            continue;
+        }
+        let deleted = one.path.is_none();
+        let path = match one.path {
+            None => space.history(one.version.doc)?.into_iter().find_map(|old| old.path),
+            path => path,
+        };
+        let (version, file) = (one.version, one.file);
+        let item = path.map(|path| Item { path, version, file, deleted, renamed_from: None });
+        found.entry(one.sequence).or_default().extend(item);
+    }
+    Ok(found)
+}
+
+/// Marks what a routine survey has found. If that is new rule files, it only returns those.
+fn mark_routine(shared: &Shared, tree: &Tree, found: Found, acting: bool) -> Result<Vec<String>> {
+    if found.extent == Extent::Disk || !found.differences.new_rule_files.is_empty() {
+        return Ok(mark_disk(shared, tree, found.differences));
+    }
+    survey_all(shared, tree, Vec::new(), Some(found), acting).map(|()| Vec::new())
 }
 
 /// Surveys under the rules that the disk has now, and again if that finds more rule files than these
@@ -175,8 +206,15 @@ fn survey_with_rules(
     Err(ignores::keep_changing())
 }
 
-fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: bool) -> Result<()> {
-    let started = shared.runtime.now();
+/// Marks what differs anywhere. A `routine` survey under the same rules saves it the search.
+fn survey_all(
+    shared: &Shared,
+    tree: &Tree,
+    rule_files: Vec<String>,
+    mut routine: Option<Found>,
+    acting: bool,
+) -> Result<()> {
+    let mut started = shared.runtime.now();
     // A full disk must not stop a look.
     shared.space.index_superseded().or_else(|error| if acting { Err(error) } else { Ok(()) })?;
     let (selection, loaded, catching_up) = {
@@ -188,6 +226,10 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
     let (mut holdings, mut fingerprints) = (Holdings::default(), Vec::new());
     let mut held = Vec::new();
     let (ignores, mut differences) = survey_with_rules(shared, tree, rule_files, |ignores| {
+        if let Some(found) = routine.take().filter(|it| it.rules.text() == ignores.text()) {
+            started = started.saturating_sub(found.took);
+            return Ok(found.differences);
+        }
         (holdings, fingerprints, held) = Default::default();
         let survey = Survey { index: &shared.index, tree, ignores, scope: None, remote };
         survey.run(|path, record| {
@@ -217,8 +259,7 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
         (state.failures, state.former, state.sighted) = (failures, former, sighted);
         state.adoption = grounds.map_or(Adoption::Over, |it| Adoption::Going(it, Arc::default()));
         drop(state);
-        let status = shared.space.status();
-        if status.saved == status.written {
+        if shared.space.saved() == shared.space.written() {
             tally::mend(&shared.root, &fingerprints);
         }
     }
@@ -232,9 +273,9 @@ fn survey_all(shared: &Shared, tree: &Tree, rule_files: Vec<String>, acting: boo
         shared.find_fillings(&differences.new);
     }
     let brakes = (!loaded).then(|| shared.index.brakes()).transpose()?;
-    differences.stale.extend(shared.due_for_reading(tree, acting)?);
+    differences.stale.extend(shared.due_for_reading(take(&mut differences.unstamped), acting)?);
     differences.lacking.extend(wish_for_owed(shared)?);
-    differences.stale.extend(shared.mapped_files(tree)?);
+    differences.stale.append(&mut differences.unsure);
     recall_changed(shared, tree, &differences);
     // No watcher tells when a deleted rule file stops counting.
     let are_rules_passing = !ignores.are_current(&shared.root);
@@ -290,18 +331,13 @@ fn hold_newly_covered(
     shared.hold_deletions(moved.into_inner().into_iter())
 }
 
-/// Finds what changed on the disk, and leaves the paths that are known to be amiss as they are.
-/// If it finds new rule files, it only returns those.
-fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
-    let ignores = shared.state.lock().ignores.clone();
-    let survey =
-        Survey { index: &shared.index, tree, ignores: &ignores, scope: None, remote: None };
-    let found = survey.run(|_, _| {})?;
+/// Marks what changed on the disk, and leaves the paths that are known to be amiss as they are.
+/// If new rule files were found, it only returns those.
+fn mark_disk(shared: &Shared, tree: &Tree, found: Differences) -> Vec<String> {
     if !found.new_rule_files.is_empty() {
-        return Ok(found.new_rule_files);
+        return found.new_rule_files;
     }
     recall_changed(shared, tree, &found);
-    let mapped = shared.mapped_files(tree)?;
     let mut state = shared.state.lock();
     state.surveyed_at = shared.runtime.now();
     state.has_blind_spots = found.has_hard_links || !tree.is_on_local_disk();
@@ -311,8 +347,8 @@ fn survey_disk(shared: &Shared, tree: &Tree) -> Result<Vec<String>> {
     state.shuffles.note(found.left, found.arrived, shared.runtime.now());
     let paths = count_changes(&mut state, found.changed, found.new);
     state.queue.mark_in_order(paths.0, paths.1);
-    state.queue.mark(mapped);
-    Ok(Vec::new())
+    state.queue.mark(found.unsure);
+    Vec::new()
 }
 
 /// Marks what differs in these subtrees. If it finds new rule files, it only returns those.
@@ -336,6 +372,7 @@ fn survey_some(
     }
     found.iter().for_each(|(_, differences)| recall_changed(shared, tree, differences));
     let mut state = shared.state.lock();
+    state.routine.note_surveyed(found.iter().filter_map(|(scope, _)| *scope));
     if found.iter().any(|(_, differences)| differences.has_hard_links) {
         // The watcher says nothing of a file's other names.
         state.has_blind_spots = true;

@@ -47,7 +47,7 @@ struct Round<'a> {
 
 /// Looks at the next marked paths. Unless `acting`, it changes nothing and only counts.
 pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
-    let status = shared.space.status();
+    let (role, saved) = (shared.space.role(), shared.space.saved());
     let (fresh, paths, is_last, selection, ignores) = {
         let mut state = shared.state.lock();
         state.vanished.brake.expire(BRAKE_WINDOW, shared.runtime.wall());
@@ -55,7 +55,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
         let (fresh, paths) = (state.queue.fresh(), state.queue.take());
         (fresh, paths, state.queue.waiting() == 0, state.selection.clone(), state.ignores.clone())
     };
-    let writable = status.role >= Role::Writer;
+    let writable = role >= Role::Writer;
     let mut round = Round {
         examiner: Examiner {
             shared,
@@ -68,7 +68,7 @@ pub fn run(shared: &Shared, tree: &Arc<Tree>, acting: bool) {
             now: shared.runtime.now(),
         },
         shared,
-        saved: status.saved,
+        saved,
         room: (!acting).then(|| tree.room()).flatten(),
         claimed: paths.iter().cloned().collect(),
         fresh,

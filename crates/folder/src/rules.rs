@@ -1,8 +1,12 @@
 //! Reading rules in gitignore syntax, as Git does and as their writer may have meant them.
 //! Nothing here does I/O.
 
-use std::{borrow::Cow, collections::BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::OnceLock,
+};
 
+use aho_corasick::AhoCorasick;
 use gix_glob::{Pattern, pattern::Case, wildmatch::Mode};
 use unicode_normalization::UnicodeNormalization;
 
@@ -13,7 +17,20 @@ const INVISIBLE: [char; 5] = ['\u{200b}', '\u{200e}', '\u{200f}', '\u{2060}', '\
 
 /// A list of rules, of which the last that matches decides.
 #[derive(Default)]
-pub struct Rules(Vec<Rule>);
+pub struct Rules {
+    all: Vec<Rule>,
+    /// It is built at the first use, since rules are often read only to be compared.
+    sieve: OnceLock<Option<Sieve>>,
+}
+
+/// Finds the few rules that may match a path, by a text that each of their patterns needs.
+struct Sieve {
+    texts: AhoCorasick,
+    /// The rules that need each of those.
+    rules: Vec<Vec<usize>>,
+    /// The rules that need none.
+    others: Vec<usize>,
+}
 
 /// What rules say of a path.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -37,12 +54,25 @@ impl Rules {
         // To Git, a lone carriage return is part of a name. To some editors it ends a line.
         let lines =
             lines.flat_map(|line| line.split('\r').filter(move |it| *it != line).chain([line]));
-        Self(lines.filter_map(|line| Rule::parse(line, tops)).collect())
+        let all = lines.filter_map(|line| Rule::parse(line, tops)).collect();
+        Self { all, sieve: OnceLock::new() }
     }
 
     pub fn word(&self, path: &str, is_folder: bool) -> Word {
+        match self.sieve.get_or_init(|| Sieve::of(&self.all)) {
+            Some(sieve) => self.word_among(sieve.candidates(path).into_iter(), path, is_folder),
+            None => self.word_among(0..self.all.len(), path, is_folder),
+        }
+    }
+
+    fn word_among(
+        &self,
+        positions: impl DoubleEndedIterator<Item = usize>,
+        path: &str,
+        is_folder: bool,
+    ) -> Word {
         let (mut folded, mut is_near) = (None, false);
-        for rule in self.0.iter().rev() {
+        for rule in positions.rev().map(|at| &self.all[at]) {
             if let Some(pattern) = find(&rule.exact, path, is_folder) {
                 return Word { leaves_out: Some(!pattern.is_negative()), is_near };
             }
@@ -51,6 +81,45 @@ impl Rules {
         }
         Word { leaves_out: None, is_near }
     }
+}
+
+impl Sieve {
+    fn of(all: &[Rule]) -> Option<Self> {
+        let mut by_text = BTreeMap::<_, Vec<_>>::new();
+        for (at, rule) in all.iter().enumerate() {
+            let texts = rule.exact.iter().chain(&rule.near).map(needed_text);
+            for text in BTreeSet::from_iter(texts.map(<[u8]>::to_ascii_lowercase)) {
+                by_text.entry(text).or_default().push(at);
+            }
+        }
+        let others = by_text.remove(&[][..]).unwrap_or_default();
+        let texts = AhoCorasick::builder().ascii_case_insensitive(true).build(by_text.keys());
+        Some(Self { texts: texts.ok()?, rules: by_text.into_values().collect(), others })
+    }
+
+    /// Their positions, in order.
+    fn candidates(&self, path: &str) -> Vec<usize> {
+        let mut found = self.others.clone();
+        let folded = (!path.is_ascii()).then(|| fold(path));
+        for spelling in [path].into_iter().chain(folded.as_deref()) {
+            for text in self.texts.find_overlapping_iter(spelling) {
+                found.extend(&self.rules[text.pattern()]);
+            }
+        }
+        found.sort_unstable();
+        found.dedup();
+        found
+    }
+}
+
+/// The longest text that is surely in each path which a pattern matches. It may be empty.
+fn needed_text(pattern: &Pattern) -> &[u8] {
+    let text = &pattern.text[..];
+    let before = text.split(|it| *it == b'[').next().unwrap_or_default();
+    let after = text.rsplit(|it| *it == b']').next().unwrap_or_default();
+    // A slash next to `**` may stand for nothing.
+    let runs = [before, after].into_iter().flat_map(|it| it.split(|it| br"*?[]\/".contains(it)));
+    runs.max_by_key(|run| run.len()).unwrap_or_default()
 }
 
 impl Rule {
@@ -64,7 +133,7 @@ impl Rule {
         let exact = compile([line.to_owned(), line.nfc().collect(), line.nfd().collect()]);
         let is_exclusion = !bare.starts_with(['!', '#']);
         let readings = if is_exclusion { readings(line, tops) } else { BTreeSet::new() };
-        let near = compile(readings.iter().map(|it| fold(it).into_owned()));
+        let near = compile(readings.iter().map(|it| fold(it)));
         Some(Self { exact, near: near.into_iter().filter(|it| !it.is_negative()).collect() })
     }
 }
@@ -112,10 +181,10 @@ fn find<'a>(patterns: &'a [Pattern], path: &str, is_folder: bool) -> Option<&'a 
 }
 
 /// One spelling for all those that differ in case, in accents' encoding or in the kind of space.
-fn fold(text: &str) -> Cow<'_, str> {
-    match text.bytes().any(|byte| !byte.is_ascii() || byte.is_ascii_uppercase()) {
-        true => text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect(),
-        false => text.into(),
+fn fold(text: &str) -> String {
+    match text.is_ascii() {
+        true => text.to_ascii_lowercase(),
+        false => text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).collect(),
     }
 }
 
@@ -203,6 +272,30 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn the_sieve_drops_no_rule_that_has_a_say() {
+        let names =
+            ["a", "B", "ab", "\u{e9}", "E\u{301}", "\u{212a}", "k", "]", "[", ".", " ", "/c/"];
+        let marks = ["*", "**", "?", "/", "[ab]", "[!a]", "[]a]", r"\", r"[\]a]", "!", "'", "\n"];
+        let (parts, mut rng) = ([names, marks].concat(), StdRng::seed_from_u64(1));
+        let mut draw = |from: &[&str], length| {
+            String::from_iter((0..length).map(|_| *from.choose(&mut rng).unwrap()))
+        };
+        let mut heard = 0;
+        for round in 0..3000 {
+            let text = format!("{}\n{}", draw(&parts, 1 + round % 5), draw(&parts, 1 + round % 3));
+            let rules = Rules::parse(&text, &[]);
+            for turn in 0..60 {
+                let (path, is_folder) = (draw(&names, 1 + turn % 4), turn % 5 == 0);
+                let path = path.trim_matches('/');
+                let word = rules.word_among(0..rules.all.len(), path, is_folder);
+                assert_eq!(rules.word(path, is_folder), word, "{text:?} {path:?}");
+                heard += usize::from(word != Word::default());
+            }
+        }
+        assert!(heard > 5000, "{heard}");
     }
 
     #[test]

@@ -24,6 +24,7 @@ use crate::{
     limits::POLL_INTERVAL,
     queue::Retry,
     review, round,
+    routine::Errand,
     state::State,
     tally,
     transfers::Place,
@@ -121,7 +122,15 @@ impl Shared {
         let concerned = match news {
             News::Accepted { heads, versions, paths } => {
                 let own = heads.iter().all(|(author, _)| *author == self.device);
-                self.state.lock().hear(own, &versions, &paths, self.runtime.now())
+                let mut state = self.state.lock();
+                let is_kept = |path| state.is_watching && state.is_concerned_with(path);
+                let is_colleagues_work = !own && paths.iter().any(is_kept);
+                let concerned = state.hear(own, &versions, &paths, self.runtime.now());
+                drop(state);
+                if is_colleagues_work {
+                    self.space.expect_more_changes();
+                }
+                concerned
             }
             News::Saved(_) | News::StatusChanged => !self.state.lock().unsaved.is_empty(),
             _ => false,
@@ -140,7 +149,7 @@ impl Shared {
             }
         }
         let has_unsaved = !self.state.lock().unsaved.is_empty();
-        let saved = has_unsaved.then(|| self.space.status().saved);
+        let saved = has_unsaved.then(|| self.space.saved());
         let (caught_up, now) = (self.space.is_caught_up(), self.runtime.now());
 
         let mut state = self.state.lock();
@@ -151,6 +160,10 @@ impl Shared {
         }
         state.acknowledge(saved.unwrap_or(0));
         run_timers(&mut state, now, acting);
+        let mut tasks = Vec::new();
+        if let Some(errand) = state.begin_routine() {
+            tasks.push(Box::pin(self.clone().routine(errand)) as BoxFuture<()>);
+        }
         let is_due = |deadline: &Duration| *deadline <= now;
         let may_look = state.paused.as_ref().is_none_or(|(_, until)| is_due(until));
         let has_work = !state.surveys.is_empty()
@@ -158,17 +171,18 @@ impl Shared {
             || state.paused.is_some()
             || state.has_unlisted
             || state.looks_again
+            || state.routine.has_found()
             || state.filling.deadline.is_some_and(|at| is_due(&at))
             || state.displaced.front().is_some_and(|(due, ..)| is_due(due))
             || acting && !state.disputed.is_empty()
             || acting && !state.transfers.news.is_empty()
             || acting && state.contests.deadline().is_some_and(|at| is_due(&at))
             || acting && state.vanished.has_ripe() && state.queue.waiting() == 0;
-        let mut tasks = Vec::new();
         if state.round.is_none() && may_look && has_work {
             let scopes = std::mem::take(&mut state.surveys);
-            state.round = Some(!scopes.is_empty() || state.looks_again);
-            tasks.push(Box::pin(self.clone().round(scopes, acting)) as BoxFuture<()>);
+            state.round =
+                Some(!scopes.is_empty() || state.looks_again || state.routine.has_found());
+            tasks.push(Box::pin(self.clone().round(scopes, acting)));
         }
         while let Some((place, job)) = acting.then(|| state.transfers.start()).flatten() {
             tasks.push(Box::pin(self.clone().job(place, job)));
@@ -246,6 +260,13 @@ impl Shared {
             }
         }
         drop(state);
+        self.wake.notify_waiters();
+    }
+
+    async fn routine(self: Arc<Self>, errand: Errand) {
+        let shared = self.clone();
+        let found = offload(&*self.runtime, move || errand.run(&shared)).await;
+        self.state.lock().end_routine(found);
         self.wake.notify_waiters();
     }
 

@@ -28,11 +28,13 @@ use crate::{
     index::{Edit, Failure},
     job::{Hashed, Report},
     limits::{CLAIMED_PATHS_MAX, DISPLACED_KEPT, URGENT_PATHS_MAX},
+    losses::NoLostCopy,
     overwrites::Overwrites,
     plan::Wish,
     policy::Brake,
     queue::{Queue, Retry, Touches},
     rereading::Rereading,
+    routine::Routine,
     shuffles::Shuffles,
     succession::Arrivals,
     tally::{self, Fingerprint},
@@ -64,6 +66,7 @@ pub struct State {
     pub rules_due: Option<Duration>,
     pub filling: Filling,
     pub holdings: Holdings,
+    pub no_lost_copy: NoLostCopy,
     /// Whether the holdings have been read from the index.
     pub loaded: bool,
 
@@ -71,6 +74,7 @@ pub struct State {
     pub surveys: BTreeSet<Option<DocPath>>,
     /// Whether to survey the whole disk, and not the space.
     pub looks_again: bool,
+    pub routine: Routine,
     /// Whether something new has left its path before it could be examined, since the last such survey.
     pub has_lost_track: bool,
     /// Whether changes are saved as they happen, and not when their user asks.
@@ -175,9 +179,11 @@ impl State {
             rules_due: None,
             filling: Filling::default(),
             holdings: Holdings::default(),
+            no_lost_copy: NoLostCopy::default(),
             loaded: false,
             surveys: [None].into(),
             looks_again: false,
+            routine: Routine::default(),
             has_lost_track: false,
             is_watching: false,
             touches: Touches::default(),
@@ -240,7 +246,7 @@ impl State {
     /// Forgets what was known of the folder's files, so that the next round reads the index afresh.
     /// No job may be under way.
     pub fn unload(&mut self) {
-        (self.loaded, self.is_mended) = (false, false);
+        (self.loaded, self.is_mended, self.no_lost_copy) = Default::default();
         (self.vanished, self.shuffles, self.overwrites) = Default::default();
         (self.stranded, self.untallied, self.missed) = Default::default();
     }
@@ -434,11 +440,15 @@ impl State {
         self.queue.contains(path) || self.queued.contains_key(path)
     }
 
+    /// Whether a survey is asked for, or runs beside the rounds.
+    pub fn awaits_survey(&self) -> bool {
+        !self.surveys.is_empty() || self.looks_again || !self.routine.is_over()
+    }
+
     /// Whether nothing is under way or ready to start.
     pub fn is_idle(&self) -> bool {
         self.round.is_none()
-            && self.surveys.is_empty()
-            && !self.looks_again
+            && !self.awaits_survey()
             && self.queue.len() == 0
             && self.transfers.is_empty()
     }
@@ -455,8 +465,7 @@ impl State {
         self.is_watching
             && self.drivers > 1
             && self.round.is_none()
-            && self.surveys.is_empty()
-            && !self.looks_again
+            && !self.awaits_survey()
             && self.queue.waiting() == 0
             && self.transfers.are_heavy()
             && !pending.any(|path| is_needed(self, path))
@@ -508,11 +517,13 @@ impl State {
         [&mut self.outage, &mut self.restless, &mut self.troubled, &mut self.patient]
     }
 
-    fn is_concerned_with(&self, path: &DocPath) -> bool {
+    /// Whether news of a path may change the folder.
+    pub fn is_concerned_with(&self, path: &DocPath) -> bool {
         self.selection.contains(path) || self.holdings.concern(path) || self.queue.is_claimed(path)
     }
 
     fn note(&mut self, Edit { path, old, new }: &Edit) {
+        self.routine.note_recorded(path);
         let records = [old, new];
         let stamps = records.iter().filter_map(|record| Some(record.as_ref()?.file?.stamp));
         self.untallied.extend(stamps.map(|stamp| tally::fingerprint(path, &stamp)));
@@ -535,6 +546,7 @@ impl State {
         }
         let Some(new) = new else { return };
         self.holdings.add(path, new, &self.selection);
+        self.no_lost_copy.note(new);
         if let Some(origin) = new.conflict_of.clone().filter(|_| old.is_none()) {
             // News names only the origin, so any that came while the copy was fetched missed it.
             self.queue.mark([path.clone()]);

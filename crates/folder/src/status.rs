@@ -83,8 +83,7 @@ impl State {
     /// Whether there may be local changes that are not counted yet.
     pub fn is_scanning(&self) -> bool {
         self.paused.is_none()
-            && (!self.surveys.is_empty()
-                || self.looks_again
+            && (self.awaits_survey()
                 || self.round == Some(true)
                 || self.touches.deadline.is_some()
                 || self.has_unlisted

@@ -1,6 +1,6 @@
 //! Whether a local copy could be had again, which every command asks before it removes one.
 
-use std::{io, sync::Arc};
+use std::{collections::HashSet, io, sync::Arc};
 
 use cranny_engine::{Error as EngineError, Fetch, Sink};
 use cranny_format::DocPath;
@@ -43,7 +43,8 @@ impl Folder {
                 files.extend(self.0.index.record(path)?.map(|record| (path.clone(), record)));
             }
             let failed = self.not_served(&files).await?;
-            let is_served = |path: &DocPath| failed.iter().all(|(other, _)| other != path);
+            let failed = HashSet::<_>::from_iter(failed.into_iter().map(|(path, _)| path));
+            let is_served = |path: &DocPath| !failed.contains(path);
             paths.extend(page.iter().map(|(path, _)| path.clone()).filter(is_served));
         }
         Ok(paths)
@@ -53,7 +54,7 @@ impl Folder {
     /// cannot be opened.
     pub fn note_losses(&self) -> Result<()> {
         let mut lost = Vec::new();
-        for (path, version) in self.0.space.lost_files()? {
+        for (path, version) in self.lost_copies()? {
             let record = self.0.index.record(&path)?.filter(|record| record.version == version);
             let copy = record.and_then(|record| record.file);
             lost.extend(copy.map(|copy| tally::fingerprint(&path, &copy.stamp)));

@@ -4,7 +4,7 @@
 //! Only differences are kept, so a large folder needs little memory.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     hash::{BuildHasher, RandomState},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -20,6 +20,7 @@ use crate::{
     ignores::Ignores,
     index::{Index, Record},
     shuffles::Sighting,
+    workers::map_all,
 };
 
 /// What a survey compares.
@@ -50,6 +51,11 @@ pub struct Differences {
     pub arrived: Vec<Sighting>,
     pub bad_names: Vec<Skipped>,
     pub has_hard_links: bool,
+    /// All recorded files with their sizes, if the whole of a disk was surveyed whose stamps may hide a write.
+    pub unstamped: Vec<(DocPath, u64)>,
+    /// Paths of which the survey cannot tell. A program may be writing one through a memory map, and no
+    /// watcher hears of that until it lets go.
+    pub unsure: Vec<DocPath>,
     /// Rule files that the survey did not obey. If there is one, the rest does not count.
     pub new_rule_files: Vec<String>,
 }
@@ -64,6 +70,14 @@ struct Known {
 }
 
 impl Differences {
+    /// Keeps of these paths only that they need a look, since their records have changed.
+    pub fn doubt(&mut self, paths: &HashSet<DocPath>) {
+        let changed = self.changed.extract_if(.., |(path, _)| paths.contains(path)).map(|it| it.0);
+        self.unsure.extend(changed.chain(self.new.extract_if(.., |path| paths.contains(path))));
+        self.left.retain(|it| !paths.contains(&it.path));
+        self.arrived.retain(|it| !paths.contains(&it.path));
+    }
+
     fn note_changed(&mut self, now: Option<FileId>, path: DocPath, record: &Record) {
         let before = record.file.map(|copy| copy.stamp.id());
         if before != now {
@@ -84,7 +98,10 @@ impl Survey<'_> {
             self.tree.rescue_unseen();
         }
         let hasher = RandomState::new();
-        let mut known = HashMap::new();
+        // Its keys are keyed hashes already.
+        let mut known = HashMap::with_hasher(foldhash::fast::FixedState::default());
+        let mut unstamped = Vec::new();
+        let doubts_stamps = self.scope.is_none() && !self.tree.stamps_every_write();
         self.index.each(self.scope, |path, record| {
             note(&path, &record);
             let trusted = record.file.is_none_or(|copy| copy.trusted);
@@ -95,6 +112,7 @@ impl Survey<'_> {
                 remote_agrees: self.remote.is_none().into(),
             };
             known.insert(hasher.hash_one(&path), brief);
+            unstamped.extend(record.file.filter(|_| doubts_stamps).map(|it| (path, it.stamp.size)));
         })?;
         let find = |path: &DocPath| known.get(&hasher.hash_one(path));
 
@@ -165,6 +183,11 @@ impl Survey<'_> {
                 _ => {}
             })?;
         }
-        Ok(differences)
+        if self.tree.is_on_local_disk() && differences.new_rule_files.is_empty() {
+            let open =
+                |(it, _): &(DocPath, u64)| self.tree.is_being_written(it).then(|| it.clone());
+            differences.unsure = map_all(&unstamped, open).into_iter().flatten().collect();
+        }
+        Ok(Differences { unstamped, ..differences })
     }
 }

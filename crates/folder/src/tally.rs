@@ -76,6 +76,12 @@ pub(crate) fn saved(root: &Path) -> HashSet<Fingerprint> {
     saved
 }
 
+/// How many entries the tally has. That is about as many as the folder has files, or more.
+pub(crate) fn entries(root: &Path) -> u64 {
+    fs::metadata(location(root, TALLY_FILE))
+        .map_or(0, |it| it.len() / size_of::<Fingerprint>() as u64)
+}
+
 /// Says which files no longer count as saved.
 pub(crate) fn set_lost(root: &Path, fingerprints: &[Fingerprint]) {
     if read(root, LOST_FILE) != fingerprints {

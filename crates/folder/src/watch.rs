@@ -23,6 +23,7 @@ use crate::{
     folder::Shared,
     ignores::{self, Ignores},
     limits::{LOOK_INTERVAL, POLL_INTERVAL, SURVEY_INTERVAL},
+    routine::Extent,
     state::State,
     workers::offload,
 };
@@ -111,9 +112,9 @@ impl Watching {
         let now = shared.runtime.now();
         if self.health.1 || self.full_survey_at <= now {
             self.full_survey_at = now + SURVEY_INTERVAL;
-            shared.rescan();
+            shared.ask_for_survey();
         } else {
-            shared.state.lock().looks_again = true;
+            shared.state.lock().ask_for_survey(Extent::Disk);
         }
     }
 }

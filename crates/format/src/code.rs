@@ -70,6 +70,19 @@ impl Invite {
     pub fn code_for(&self, format: Format) -> String {
         write_code_for(format, "invite", self)
     }
+
+    /// Whether it is for one person of an organisation. An invite has no field to spare, so its secret says.
+    pub fn is_personal(&self) -> bool {
+        Self::personal(&self.secret) == self.secret
+    }
+
+    /// A secret for such an invite. It keeps 192 bits of this one, and ends with their hash.
+    pub fn personal(secret: &Secret) -> Secret {
+        let mut bytes = *secret.expose();
+        let (kept, mark) = bytes.split_at_mut(24);
+        mark.copy_from_slice(&blake3::derive_key("cranny personal invite", kept)[..8]);
+        Secret::from_bytes(bytes)
+    }
 }
 
 impl Kit {

@@ -13,9 +13,12 @@ use crate::FormatError;
 /// Serializes a record.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring first is cheaper than growing, and leaves no copies of a secret in freed memory.
-    postcard::serialize_with_flavor(value, Size::default())
-        .and_then(|size| postcard::to_io(value, Vec::with_capacity(size)))
-        .expect("records hold only serializable fields")
+    let filled = postcard::serialize_with_flavor(value, Size::default()).and_then(|size| {
+        let mut bytes = vec![0; size];
+        postcard::to_slice(value, &mut bytes)?;
+        Ok(bytes)
+    });
+    filled.expect("records hold only serializable fields")
 }
 
 /// Parses a record, refusing trailing bytes.

@@ -4,7 +4,7 @@
 //! read key, the object's name and the salt, so no key meets two messages and a store cannot serve
 //! one object in place of another. A wrapped object is `version | HPKE(record)`, bound to its name.
 
-use std::ops::Range;
+use std::{ops::Range, pin::Pin};
 
 use bytes::Bytes;
 use hpke::{
@@ -32,6 +32,22 @@ const FRAME_BYTES: usize = 5;
 const COMPRESS_FROM_BYTES: usize = 1024;
 /// The smallest padded payload.
 const PADDED_BYTES_MIN: usize = 256;
+
+/// A platform's own AES-256-GCM, for where that is faster than this crate's. The nonce is twelve zeros, and
+/// there is no associated data.
+///
+/// Both calls work in place, on a text that the tag's 16 bytes follow. One that gives `false` has changed
+/// nothing, and this crate's cipher then decides. So a platform's failure is never taken for a forgery.
+pub trait Cipher: Send + Sync {
+    /// Encrypts the text, and fills in the tag.
+    fn seal<'a>(&self, key: &'a Secret, buffer: &'a mut [u8]) -> Attempt<'a>;
+
+    /// Decrypts the text, if the tag is right.
+    fn open<'a>(&self, key: &'a Secret, buffer: &'a mut [u8]) -> Attempt<'a>;
+}
+
+/// Whether a [`Cipher`] did its work.
+pub type Attempt<'a> = Pin<Box<dyn Future<Output = bool> + Send + 'a>>;
 
 /// Where an object is stored, with the key that opens it there.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,49 +110,107 @@ impl Place {
 
     /// Reverses [`Self::seal_bytes`], in place when `sealed` is not shared.
     pub fn open_bytes(&self, sealed: Bytes) -> Result<Bytes, FormatError> {
-        match self.open_payload(sealed)? {
-            (buffer, span, false) => Ok(Bytes::from(buffer).slice(span)),
-            (.., true) => Err(FormatError::Malformed),
+        as_bytes(self.open_payload(sealed)?)
+    }
+
+    /// [`Self::seal_bytes`] with a platform's cipher.
+    pub async fn seal_bytes_with(
+        &self,
+        platform: &dyn Cipher,
+        plain: &[u8],
+        rng: &mut impl CryptoRng,
+    ) -> Bytes {
+        let (key, mut buffer) = self.frame(plain, false, rng);
+        if !platform.seal(&key, &mut buffer[HEADER_BYTES..]).await {
+            encrypt(&key, &mut buffer);
         }
+        buffer.into()
+    }
+
+    /// [`Self::open_bytes`] with a platform's cipher.
+    pub async fn open_bytes_with(
+        &self,
+        platform: &dyn Cipher,
+        sealed: Bytes,
+    ) -> Result<Bytes, FormatError> {
+        let (key, mut buffer) = (self.key_of(&sealed)?, Vec::from(sealed));
+        if !platform.open(&key, &mut buffer[HEADER_BYTES..]).await {
+            decrypt(&key, &mut buffer)?;
+        }
+        as_bytes(unframe(buffer)?)
     }
 
     fn seal_payload(&self, payload: &[u8], compressed: bool, rng: &mut impl CryptoRng) -> Bytes {
+        let (key, mut buffer) = self.frame(payload, compressed, rng);
+        encrypt(&key, &mut buffer);
+        buffer.into()
+    }
+
+    fn open_payload(&self, sealed: Bytes) -> Result<Opened, FormatError> {
+        let (key, mut buffer) = (self.key_of(&sealed)?, Vec::from(sealed));
+        decrypt(&key, &mut buffer)?;
+        unframe(buffer)
+    }
+
+    /// A new object that is yet to be encrypted, with its key.
+    fn frame(
+        &self,
+        payload: &[u8],
+        compressed: bool,
+        rng: &mut impl CryptoRng,
+    ) -> (Secret, Vec<u8>) {
         let mut salt = [0; SALT_BYTES];
         rng.fill_bytes(&mut salt);
         let size = sealed_size(payload.len());
         let length = u32::try_from(payload.len()).expect("payloads are far below 4 GiB");
-        let mut sealed = Vec::with_capacity(size);
-        sealed.push(FORMAT_VERSION);
-        sealed.extend_from_slice(&salt);
-        sealed.extend_from_slice(&length.to_le_bytes());
-        sealed.push(compressed.into());
-        sealed.extend_from_slice(payload);
-        sealed.resize(size - TAG_BYTES, 0);
-        let tag = cipher::seal(&self.key(&salt), &mut sealed[HEADER_BYTES..]);
-        sealed.extend_from_slice(tag.as_ref());
-        sealed.into()
+        let mut buffer = Vec::with_capacity(size);
+        buffer.push(FORMAT_VERSION);
+        buffer.extend_from_slice(&salt);
+        buffer.extend_from_slice(&length.to_le_bytes());
+        buffer.push(compressed.into());
+        buffer.extend_from_slice(payload);
+        buffer.resize(size, 0);
+        (self.key(&salt), buffer)
     }
 
-    /// Returns the decrypted buffer, the payload's span in it, and whether that is compressed.
-    fn open_payload(&self, sealed: Bytes) -> Result<(Vec<u8>, Range<usize>, bool), FormatError> {
-        if after_version(&sealed)?.len() < SALT_BYTES + FRAME_BYTES + TAG_BYTES {
+    /// The key of an object that is long enough to be one.
+    fn key_of(&self, sealed: &[u8]) -> Result<Secret, FormatError> {
+        if after_version(sealed)?.len() < SALT_BYTES + FRAME_BYTES + TAG_BYTES {
             return Err(FormatError::Forged);
         }
-        let key = self.key(&sealed[1..HEADER_BYTES]);
-        let mut buffer = Vec::from(sealed);
-        let plain = cipher::open(&key, &mut buffer[HEADER_BYTES..]).ok_or(FormatError::Forged)?;
-        let length = u32::from_le_bytes([plain[0], plain[1], plain[2], plain[3]]) as usize;
-        let compressed = plain[4] != 0;
-        if length > plain.len() - FRAME_BYTES {
-            return Err(FormatError::Malformed);
-        }
-        let start = HEADER_BYTES + FRAME_BYTES;
-        Ok((buffer, start..start + length, compressed))
+        Ok(self.key(&sealed[1..HEADER_BYTES]))
     }
 
     fn key(&self, salt: &[u8]) -> Secret {
         self.read_key.derive("object key", &(self.name, salt))
     }
+}
+
+/// A decrypted object, the payload's span in it, and whether that is compressed.
+type Opened = (Vec<u8>, Range<usize>, bool);
+
+fn encrypt(key: &Secret, object: &mut [u8]) {
+    let (text, tag) = object.split_at_mut(object.len() - TAG_BYTES);
+    tag.copy_from_slice(cipher::seal(key, &mut text[HEADER_BYTES..]).as_ref());
+}
+
+fn decrypt(key: &Secret, object: &mut [u8]) -> Result<(), FormatError> {
+    cipher::open(key, &mut object[HEADER_BYTES..]).map(drop).ok_or(FormatError::Forged)
+}
+
+fn unframe(object: Vec<u8>) -> Result<Opened, FormatError> {
+    let plain = &object[HEADER_BYTES..object.len() - TAG_BYTES];
+    let length = u32::from_le_bytes([plain[0], plain[1], plain[2], plain[3]]) as usize;
+    let compressed = plain[4] != 0;
+    if length > plain.len() - FRAME_BYTES {
+        return Err(FormatError::Malformed);
+    }
+    let start = HEADER_BYTES + FRAME_BYTES;
+    Ok((object, start..start + length, compressed))
+}
+
+fn as_bytes((object, span, compressed): Opened) -> Result<Bytes, FormatError> {
+    if compressed { Err(FormatError::Malformed) } else { Ok(Bytes::from(object).slice(span)) }
 }
 
 /// The stored size of a payload of `size` bytes.

@@ -15,7 +15,7 @@ use crate::{
     FormatError, Hash, Name, StoreId,
     content_only::Size,
     document::BlobId,
-    envelope::{Place, sealed_size},
+    envelope::{Cipher, Place, sealed_size},
     epoch::{EpochId, Stratum},
 };
 
@@ -59,6 +59,11 @@ pub struct BlobName {
 }
 
 impl BlobName {
+    /// That of [`Layout::new`], which also ranks every store.
+    pub fn common(stratum: &Stratum, blob: BlobId) -> Self {
+        Self { blob, epoch: stratum.id, name: stratum.key.blob(blob).name }
+    }
+
     /// What a request to a store calls it.
     pub fn on_the_wire(self) -> Name {
         self.name
@@ -137,7 +142,12 @@ impl Layout {
     pub fn at(place: Place, stratum: &Stratum, blob: BlobId) -> Self {
         let mut stores = stratum.stores_for(Size::of(blob.upload));
         let scheme = Scheme::of(stores.len(), blob.upload.shift);
-        stores.sort_by_cached_key(|store| Hash::of(&[&place.name.0[..], &store.0].concat()));
+        let mut input = place.name.0.to_vec();
+        stores.sort_by_cached_key(|store| {
+            input.truncate(place.name.0.len());
+            input.extend_from_slice(&store.0);
+            Hash::of(&input)
+        });
         stores.truncate(scheme.sites);
         Self { scheme, stores, place, blob, epoch: stratum.id }
     }
@@ -166,6 +176,35 @@ impl Layout {
     /// Decrypts the piece of one rank.
     pub fn open(&self, rank: usize, sealed: Bytes) -> Result<Bytes, FormatError> {
         self.place_of(rank).open_bytes(sealed)
+    }
+
+    /// [`Self::seal`] with a platform's cipher.
+    pub async fn seal_with(
+        &self,
+        cipher: &dyn Cipher,
+        plain: &[u8],
+        ranks: &[usize],
+        rng: &mut impl CryptoRng,
+    ) -> Pieces {
+        let (parts, mut pieces) = (self.scheme.split(plain), Pieces::new());
+        for rank in ranks {
+            let sealed = match pieces.values().next().filter(|_| self.scheme == COPIES) {
+                Some(copy) => Bytes::clone(copy),
+                None => self.place_of(*rank).seal_bytes_with(cipher, &parts[*rank], rng).await,
+            };
+            pieces.insert(*rank, sealed);
+        }
+        pieces
+    }
+
+    /// [`Self::open`] with a platform's cipher.
+    pub async fn open_with(
+        &self,
+        cipher: &dyn Cipher,
+        rank: usize,
+        sealed: Bytes,
+    ) -> Result<Bytes, FormatError> {
+        self.place_of(rank).open_bytes_with(cipher, sealed).await
     }
 
     /// The ranks among `pieces` that are not what `plain` gives.

@@ -1,8 +1,9 @@
 //! Cranny's keys, store names and stored formats.
 //!
 //! Everything here is a pure function of its arguments: randomness is passed in, and nothing
-//! touches a clock, a disk or a network. `docs/protocol.md` describes the same formats in prose.
+//! touches a clock, a disk or a network. `docs/design/protocol.md` describes the same formats in prose.
 
+pub mod abridged;
 pub mod bundle;
 pub mod card;
 pub mod chain;

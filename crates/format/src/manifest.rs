@@ -217,6 +217,14 @@ impl Manifest {
     }
 }
 
+impl Signed<Manifest> {
+    /// The epoch, author and position that it claims, without parsing its facts.
+    pub fn claimed_place(&self) -> Option<(EpochId, DeviceId, u64)> {
+        let (author, _sequence, _previous, epoch, position): (_, u64, Hash, _, _) = self.start()?;
+        Some((epoch, author, position))
+    }
+}
+
 impl Fact {
     /// Whether this bears on who holds keys. An archive must keep its author's signature.
     pub fn is_membership(&self) -> bool {

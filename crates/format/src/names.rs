@@ -76,6 +76,11 @@ impl EpochKey {
         Place::derive(&self.0, "round-up", &(lane, slot))
     }
 
+    /// One slot of the first lane's volumes.
+    pub fn volume(&self, slot: u32) -> Place {
+        Place::derive(&self.0, "volume", &slot)
+    }
+
     /// The object that each store holds while the epoch has data. Its loss or return shows that a
     /// store was wiped or restored.
     pub fn marker(&self) -> Place {
@@ -149,6 +154,26 @@ impl PairSecret {
     /// Where an admin tells another that it cannot read a `closing`, or else whose papers it lacks.
     pub fn lacks(&self, from: DeviceId, to: DeviceId, closing: Option<crate::Hash>) -> Place {
         Place::derive(&self.0, "lacks", &(from, to, closing))
+    }
+
+    /// Where a person's devices make themselves known to an organisation's operator.
+    pub fn hello(&self) -> Place {
+        Place::derive(&self.0, "hello", &())
+    }
+
+    /// Where a device tells that operator of its health and its spaces.
+    pub fn fleet_report(&self) -> Place {
+        Place::derive(&self.0, "fleet report", &())
+    }
+
+    /// Where that operator leaves orders for a device.
+    pub fn inbox(&self) -> Place {
+        Place::derive(&self.0, "inbox", &())
+    }
+
+    /// Where an organisation's kit leaves its latest charter for a device or a person.
+    pub fn charter(&self) -> Place {
+        Place::derive(&self.0, "charter", &())
     }
 }
 
@@ -325,7 +350,12 @@ impl Invite {
         Place::derive(&self.secret, "logins", &())
     }
 
-    /// What those call a store, which tells the sponsor nothing of one that it does not know.
+    /// The joiner's proof of who it is, if the invite [is personal](Self::is_personal).
+    pub fn badge(&self) -> Place {
+        Place::derive(&self.secret, "badge", &())
+    }
+
+    /// What those logins call a store, which tells the sponsor nothing of one that it does not know.
     pub fn hint_of(&self, url: &str) -> Hash {
         Hash::from_digest(&self.secret.digest("store of a login", &url))
     }

@@ -4,10 +4,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use rand::CryptoRng;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{
-    DeviceId, FORMAT_VERSION, Hash, StoreId, encode,
+    DeviceId, FORMAT_VERSION, Hash, StoreId,
+    abridged::AbridgedEntry,
+    encode,
+    encoding::at_most,
     envelope::after_version,
     epoch::EpochId,
     manifest::{LogEntry, Vector},
@@ -25,8 +28,15 @@ pub const ROUND_UP_BULLETINS: u32 = 4;
 /// The number of names through which a lane's round-ups cycle.
 pub const ROUND_UP_SLOTS: u32 = 16;
 
+/// The number of an epoch's names for volumes, which only format 4 has. A volume is a [`Bulletin`] of no
+/// term. Its number counts the closed volumes before it, and its logs say how far those go.
+pub const VOLUME_SLOTS: u32 = 16;
+
 /// In format 3, a device whose chain names this many devices also rings its [group's](group_of) bell.
 pub const GROUP_BELLS_FROM: usize = 500;
+
+/// The most abridged closings in a digest. Each can cost its reader far more memory than it takes bytes.
+pub const ABRIDGED_MAX: usize = 16;
 
 /// A device's group.
 pub fn group_of(device: DeviceId) -> u8 {
@@ -108,7 +118,7 @@ pub struct Bulletin {
 }
 
 /// What a relay found since its previous digest.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Digest {
     /// The relay's term.
     pub term: Hash,
@@ -120,4 +130,12 @@ pub struct Digest {
     pub logs: Vec<(EpochId, Vector)>,
     /// Whether `logs` gives every log, so that a reader needs no earlier digest.
     pub complete: bool,
+    /// Closings that `logs` lists. Only format 4 has any, and without them nothing is stored for the list.
+    #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "if_stored")]
+    pub closings: Vec<AbridgedEntry>,
+}
+
+/// Parses a list that is left out if it is empty. It must be the last field of its object.
+fn if_stored<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<AbridgedEntry>, D::Error> {
+    Ok(at_most::<ABRIDGED_MAX, _, _>(deserializer).unwrap_or_default())
 }

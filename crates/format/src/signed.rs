@@ -4,10 +4,10 @@
 //! whichever others it is checked with. The rules of ZIP 215 guarantee that. They admit keys of small
 //! order, under which anyone can sign anything, so those are refused first.
 
-use std::{collections::BTreeSet, marker::PhantomData};
+use std::{marker::PhantomData, sync::LazyLock};
 
 use bytes::Bytes;
-use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::constants::EIGHT_TORSION;
 use ed25519_zebra::{Signature, batch};
 use rand::CryptoRng;
 use serde::{
@@ -67,17 +67,27 @@ impl<T: Signable> Signed<T> {
     where
         T: 'a,
     {
-        let (mut claims, mut signers) = (batch::Verifier::new(), BTreeSet::new());
+        let (mut claims, mut are_strong) = (batch::Verifier::new(), true);
         for (record, signer) in records {
             claims.queue(record.claim(space, signer));
-            signers.insert(signer);
+            are_strong &= is_strong(signer);
         }
-        signers.into_iter().all(is_strong) && claims.verify(rng).is_ok()
+        are_strong && claims.verify(rng).is_ok()
     }
 
     /// Parses the record without checking who signed it.
     pub fn unverified(&self) -> Result<T, FormatError> {
         decode(&self.body)
+    }
+
+    /// Parses only the record's first fields, as a tuple, and checks nothing.
+    pub(crate) fn start<S: DeserializeOwned>(&self) -> Option<S> {
+        postcard::take_from_bytes(&self.body).ok().map(|(start, _)| start)
+    }
+
+    /// Another record with this one's signature, which holds only if the two are the same.
+    pub(crate) fn with_record(&self, record: &T) -> Self {
+        Self { body: encode(record).into(), ..self.clone() }
     }
 
     /// The hash of the stored record.
@@ -114,8 +124,20 @@ impl<T> PartialEq for Signed<T> {
     }
 }
 
+/// Whether a key is none of small order. One that is no point at all fails the check of the signature.
 fn is_strong(signer: &Identity) -> bool {
-    CompressedEdwardsY(signer.signing).decompress().is_some_and(|key| !key.is_small_order())
+    /// The bytes below the sign of each point of small order, and of the two that can be written unreduced.
+    static WEAK: LazyLock<Vec<[u8; 32]>> = LazyLock::new(|| {
+        let unreduced = |low| std::array::from_fn(|at| if at == 0 { low } else { u8::MAX });
+        let reduced = EIGHT_TORSION.iter().map(|point| point.compress().0);
+        reduced.chain([0xed, 0xee].map(unreduced)).map(unsigned).collect()
+    });
+    !WEAK.contains(&unsigned(signer.signing))
+}
+
+fn unsigned(mut point: [u8; 32]) -> [u8; 32] {
+    point[31] &= 0x7f;
+    point
 }
 
 /// Refuses a signature of the wrong length at once, so that a list of empty records cannot take far
@@ -125,5 +147,33 @@ fn whole_signature<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, 
     match signature.len() {
         Signature::BYTE_SIZE => Ok(signature),
         length => Err(D::Error::invalid_length(length, &"an Ed25519 signature")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use curve25519_dalek::edwards::CompressedEdwardsY;
+
+    use super::*;
+    use crate::keys::Secret;
+
+    #[test]
+    fn every_way_to_write_a_point_of_small_order_is_refused() {
+        let honest = DeviceKeys::new(Secret::from_bytes([7; 32])).identity();
+        // Only the 19 least values have a second encoding.
+        let near = |fill, low| std::array::from_fn(|at| if at == 0 { low } else { fill });
+        let edges = (0..=u8::MAX).flat_map(|low| [near(0, low), near(u8::MAX, low)]);
+        let torsion = EIGHT_TORSION.iter().map(|point| point.compress().0);
+        let mut weak = std::collections::BTreeSet::new();
+        for mut signing in edges.chain(torsion).chain([honest.signing]) {
+            for _ in 0..2 {
+                signing[31] ^= 0x80;
+                let point = CompressedEdwardsY(signing).decompress();
+                let is_weak = point.is_some_and(|it| it.is_small_order());
+                assert_eq!(is_strong(&Identity { signing, ..honest }), !is_weak, "{signing:x?}");
+                weak.extend(is_weak.then_some(signing));
+            }
+        }
+        assert_eq!(weak.len(), 14);
     }
 }

@@ -1,7 +1,7 @@
 //! Plays the thief against a device's home.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     io::Write,
     path::{Path, PathBuf},
@@ -138,6 +138,8 @@ fn summary(reports: &[Report], loans: &[Takings], damage: &[Damage]) -> Value {
     for gain in reports.iter().flat_map(Report::gains) {
         *gains_by_kind.entry(gain.kind).or_insert(0) += 1;
     }
+    let grants = reports.iter().flat_map(Report::gains).filter(|gain| gain.kind == Kind::Grant);
+    let grants = BTreeSet::from_iter(grants.map(|gain| gain.name.to_string()));
     let documents = reports.iter().flat_map(|report| &report.documents).map(|document| {
         let blake3 = blake3::Hash::from(document.blake3).to_string();
         json!({"path": document.path, "size": document.size, "blake3": blake3})
@@ -153,6 +155,7 @@ fn summary(reports: &[Report], loans: &[Takings], damage: &[Damage]) -> Value {
         "served": sum(|report| report.served.len() as u64),
         "gains": sum(|report| report.gains().count() as u64),
         "gains_by_kind": gains_by_kind,
+        "grants_gained": grants,
         "served_again": sum(|it| it.served.iter().filter(|it| it.kind == Kind::Lent && !it.fresh).count() as u64),
         "loans": loans,
         "documents": documents.collect::<Vec<_>>(),

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     census::{Counts, Step},
+    phases::{Carried, Gauged},
     trace::{DeviceNo, Setup, StoreNo},
 };
 
@@ -131,8 +132,8 @@ pub enum Fact {
     Compacted { by: DeviceNo, versions: u64, bytes: u64 },
     /// A digest of all that a device's catalogue showed under these heads.
     Showed { device: DeviceNo, heads: Heads, catalogue: Id, last: bool },
-    /// One device's catalogue in full, at the end.
-    Listed { device: DeviceNo, entries: Vec<Listing> },
+    /// One device's catalogue in full, at the end, under these heads. Older records have none.
+    Listed { device: DeviceNo, heads: Option<Heads>, entries: Vec<Listing> },
     /// The files in a device's folder, at the end.
     Held { device: DeviceNo, files: Vec<(DocPath, Id)> },
     /// A device fetched from the stores every version that it keeps.
@@ -153,10 +154,20 @@ pub enum Fact {
     Deleted { store: StoreNo, name: Id },
     /// The requests from devices that arrived at some stores in this second.
     Requests(Box<Requests>),
+    /// How many connections a home store had open, with its dozen other files.
+    Connections { store: StoreNo, count: u64 },
     /// The requests that one process's devices sent in the time up to now.
     Counted(Box<Counts>),
     /// A device took a step of a revocation.
     Stepped(Box<Step>),
+    /// What a device's steps call it.
+    Named { device: DeviceNo, id: String },
+    /// These devices share a process on this machine.
+    Hosted { machine: String, devices: Vec<DeviceNo> },
+    /// What a machine did.
+    Gauged(Box<Gauged>),
+    /// How long the requests of one process's devices took.
+    Carried(Box<Carried>),
     /// What a process that hosts these devices used between the start and the stop.
     Used {
         devices: Vec<DeviceNo>,

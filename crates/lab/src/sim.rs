@@ -24,11 +24,17 @@ pub struct Args {
     /// Gives each space lenders and a vault, and lets its thieves borrow.
     #[arg(long)]
     lenders: bool,
+    /// The same, with bursts of small saves, which the keepers bundle, vault and move by routine.
+    #[arg(long, conflicts_with = "lenders")]
+    keepers: bool,
     /// Gives every space stores for content only, and not just one in twenty.
     #[arg(long)]
     drives: bool,
+    /// Runs every second device in a browser, which sends puts and deletions twice, does no optional work, and may be evicted.
+    #[arg(long)]
+    browsers: bool,
     /// Draws runs in which a device falls asleep at some request, and others finish whole operations.
-    #[arg(long, conflicts_with_all = ["against", "dense", "lenders", "drives"])]
+    #[arg(long, conflicts_with_all = ["against", "dense", "lenders", "keepers", "drives", "browsers"])]
     naps: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
@@ -49,10 +55,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each failure is printed once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let Args { dense, lenders, drives, narrate, .. } = args;
+    let Args { dense, lenders, keepers, drives, browsers, narrate, .. } = args;
     let naps = args.naps.then(Naps::default);
-    let options =
-        Options { threat: args.against, dense, lenders, drives, naps, narrate, adapt: None };
+    let options = Options {
+        threat: args.against,
+        dense,
+        lenders,
+        keepers,
+        drives,
+        browsers,
+        naps,
+        narrate,
+        adapt: None,
+    };
     let began = Instant::now();
     let totals = sweep(args.seeds, if args.narrate { 1 } else { cores }, &options, |seed, why| {
         if !args.fingerprints {
@@ -65,10 +80,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let against = args.against.map(|threat| format!(" --against {threat}")).unwrap_or_default();
         let dense = if args.dense { " --dense" } else { "" };
         let lenders = if args.lenders { " --lenders" } else { "" };
+        let keepers = if args.keepers { " --keepers" } else { "" };
         let drives = if args.drives { " --drives" } else { "" };
+        let browsers = if args.browsers { " --browsers" } else { "" };
         let naps = if args.naps { " --naps" } else { "" };
         eprintln!(
-            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{drives}{naps} --narrate`."
+            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{keepers}{drives}{browsers}{naps} --narrate`."
         );
     }
     if args.fingerprints {

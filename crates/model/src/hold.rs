@@ -217,7 +217,7 @@ impl Hold {
         let bound = STALENESS * u8::from(self.keeps(Safeguard::AgreedBound));
         let is_outbid = match state.rival {
             Rival::Leading => sight == Sight::Hold && self.keeps(Safeguard::HoldIsVote),
-            Rival::Outbidding if is_over(state.rival_voted, 2 * bound) => false,
+            Rival::Outbidding if is_over(state.rival_voted, bound) => false,
             _ => return None,
         };
         Some(if is_outbid || sight == Sight::Commit { Rival::Stopped } else { Rival::Decided })

@@ -1,12 +1,12 @@
 //! Admins decide one record in ticks of time, with the product's own ballots and waits.
 //!
 //! [`crate::agreement`] has the mailboxes and the stores' faults, and assumes that each step waits S.
-//! Here the two steps wait unequally, and admins differ on what S is.
+//! Here the two steps wait unequally, a ballot that is unopposed waits once, and admins differ on what S is.
 
 use std::time::Duration;
 
 use cranny_format::DeviceId;
-use cranny_protocol::agreement::{Ballot, Outcome, Tally, Vote};
+use cranny_protocol::agreement::{Ballot, Outcome, Tally, Vote, is_unopposed};
 use itertools::Itertools;
 use stateright::{Model, Property};
 
@@ -30,6 +30,17 @@ pub struct Waits {
     pub retries: u8,
     /// An admin whose record revokes another, and so does not count its votes, and that other.
     pub revokes: Option<(usize, usize)>,
+    /// The condition for a single wait to leave out, if any.
+    pub without: Option<Safeguard>,
+}
+
+/// What an admin must find before it does without the second half of its first wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Safeguard {
+    /// The signer of the record before has said that it will not lead.
+    Waiver,
+    /// Nobody else has opened a ballot.
+    NoOpening,
 }
 
 /// The admins, and the bit set of values that are decided.
@@ -47,6 +58,10 @@ pub enum Action {
     Tick,
     /// It reads this many of each admin's votes, and acts on them.
     Read(usize, Vec<usize>),
+    /// The same after its bound, and it acts only if it is unopposed.
+    ReadEarly(usize, Vec<usize>),
+    /// The first admin says that it will not lead.
+    Waive,
     /// It forgets everything, and waits until its own votes show.
     Crash(usize),
 }
@@ -57,6 +72,8 @@ struct Admin {
     votes: Vec<(Vote<Value>, u8)>,
     ballot: Option<Ballot<Value>>,
     waits_for: u8,
+    /// When it may read early, in a ballot's first step.
+    early_in: Option<u8>,
     is_finished: bool,
 }
 
@@ -65,6 +82,19 @@ fn id(admin: usize) -> DeviceId {
 }
 
 impl Waits {
+    fn is_unopposed(&self, state: &State, me: usize, lengths: &[usize]) -> bool {
+        let is_heard = |(sender, vote): &(usize, &Vote<Value>)| {
+            let opens = !vote.is_waiver() && vote.value.is_none();
+            *sender != me && !(opens && self.without == Some(Safeguard::NoOpening))
+        };
+        let votes =
+            state.admins.iter().zip(lengths).enumerate().flat_map(|(sender, (it, length))| {
+                it.votes[..*length].iter().map(move |(vote, _)| (sender, vote))
+            });
+        let signer = if self.without == Some(Safeguard::Waiver) { me } else { 0 };
+        is_unopposed(id(me), id(signer), votes.filter(is_heard).map(|(by, vote)| (id(by), vote)))
+    }
+
     fn read(&self, state: &mut State, me: usize, lengths: &[usize]) {
         let target = self.revokes.filter(|(by, _)| *by == me).map(|(_, target)| target);
         let mut seen = Tally::default();
@@ -72,6 +102,9 @@ impl Waits {
             let votes = &state.admins[sender].votes[..*length];
             seen.add(id(sender), votes.iter().map(|(vote, _)| vote.clone()));
         }
+        let has_voted =
+            |it: usize| state.admins[it].votes[..lengths[it]].iter().any(|it| !it.0.is_waiver());
+        let follows_target = target.is_some_and(has_voted);
         let (wish, admin) =
             (me as u8 + 4 * u8::from(state.retries < self.retries), &mut state.admins[me]);
         let next = match admin.ballot.take().map(|ballot| ballot.conclude(&seen, wish)) {
@@ -79,7 +112,7 @@ impl Waits {
             None => Some(Ballot::open(id(me), &seen)),
             Some(Outcome::Next(ballot)) => Some(ballot),
             // It waits until a target that has voted is cut off, and follows whatever that decided.
-            Some(Outcome::Decided(_)) if target.is_some_and(|it| lengths[it] > 0) => None,
+            Some(Outcome::Decided(_)) if follows_target => None,
             Some(Outcome::Decided(value)) => {
                 state.decided |= 1 << value;
                 None
@@ -93,6 +126,7 @@ impl Waits {
         let [bound, moved] =
             <[u8; 2]>::from(self.admins[me]).map(|ticks| Duration::from_secs(ticks.into()));
         admin.waits_for = ballot.wait(bound, moved).as_secs() as u8;
+        admin.early_in = ballot.vote().value.is_none().then_some(bound.as_secs() as u8);
         admin.votes.push((ballot.vote().clone(), STALENESS));
         admin.ballot = Some(ballot);
     }
@@ -109,12 +143,14 @@ impl Model for Waits {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.push(Action::Tick);
+        actions.extend(state.admins[0].votes.is_empty().then_some(Action::Waive));
         for (me, admin) in state.admins.iter().enumerate() {
-            if admin.waits_for == 0 && !admin.is_finished {
+            if (admin.waits_for == 0 || admin.early_in == Some(0)) && !admin.is_finished {
+                let read = if admin.waits_for == 0 { Action::Read } else { Action::ReadEarly };
                 let lengths = state.admins.iter().map(|Admin { votes, .. }| {
                     votes.iter().filter(|(_, unseen_for)| *unseen_for == 0).count()..=votes.len()
                 });
-                actions.extend(lengths.multi_cartesian_product().map(|it| Action::Read(me, it)));
+                actions.extend(lengths.multi_cartesian_product().map(|it| read(me, it)));
             }
             if state.retries > 0 && !admin.votes.is_empty() {
                 actions.push(Action::Crash(me));
@@ -126,11 +162,17 @@ impl Model for Waits {
         let mut state = state.clone();
         match action {
             Action::Tick => {
-                for Admin { votes, waits_for, .. } in &mut state.admins {
-                    votes.iter_mut().map(|(_, it)| it).chain([waits_for]).for_each(count_down);
+                for Admin { votes, waits_for, early_in, .. } in &mut state.admins {
+                    let timers = votes.iter_mut().map(|(_, it)| it).chain([waits_for]);
+                    timers.chain(early_in).for_each(count_down);
                 }
             }
             Action::Read(me, lengths) => self.read(&mut state, me, &lengths),
+            Action::ReadEarly(me, lengths) => {
+                self.is_unopposed(&state, me, &lengths).then_some(())?;
+                self.read(&mut state, me, &lengths);
+            }
+            Action::Waive => state.admins[0].votes.push((Vote::WAIVER, STALENESS)),
             Action::Crash(me) => {
                 state.retries -= 1;
                 let votes = std::mem::take(&mut state.admins[me].votes);
@@ -157,7 +199,7 @@ mod tests {
     use crate::check::{breaks, holds};
 
     fn case(admins: &'static [(u8, u8)], retries: u8) -> Waits {
-        Waits { admins, retries, revokes: None }
+        Waits { admins, retries, ..Waits::default() }
     }
 
     #[test]
@@ -183,6 +225,13 @@ mod tests {
     fn an_admin_may_lower_its_bound_to_the_true_one() {
         holds(case(&[(2, 4), (4, 4)], 1));
         holds(case(&[(4, 4), (2, 4)], 1));
+    }
+
+    #[test]
+    fn a_single_wait_needs_each_of_its_conditions() {
+        let without = |it| Waits { without: Some(it), ..case(&[(2, 2); 2], 0) };
+        breaks(without(Safeguard::Waiver), AGREED);
+        breaks(without(Safeguard::NoOpening), AGREED);
     }
 
     #[test]

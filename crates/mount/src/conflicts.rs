@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_engine::{Entry, databases::database_of};
-use cranny_folder::{Conflict, ConflictKind, has_survived};
+use cranny_folder::{Conflict, conflicts_at};
 use cranny_format::DocPath;
 
 use crate::{error::Result, volume::Volume};
@@ -29,25 +28,11 @@ impl Volume {
         }
         let mut left = BTreeSet::new();
         for path in &contested.paths {
-            for entry in self.space.entries_at(path)? {
-                let kind = match &entry.conflict_of {
-                    Some(original) if original == path => ConflictKind::CopyOf(path.clone()),
-                    None if self.has_met_deletion(&entry)? => ConflictKind::DeletedElsewhere,
-                    _ => continue,
-                };
-                left.insert(path.clone());
-                conflicts.push(Conflict { path: entry.path, kind });
-            }
+            let found = conflicts_at(&self.space, path)?;
+            left.extend((!found.is_empty()).then(|| path.clone()));
+            conflicts.extend(found);
         }
         contested.paths = left;
         Ok(conflicts)
-    }
-
-    /// Whether this device's change has kept a file that a colleague deleted. A log goes by its database.
-    fn has_met_deletion(&self, entry: &Entry) -> Result<bool> {
-        let (me, version) = (self.space.device(), entry.version);
-        Ok(entry.author == me
-            && has_survived(&self.space.history(version.doc)?, me, version)
-            && (database_of(&entry.path).is_none() || self.space.partners(version)?.is_empty()))
     }
 }

@@ -166,7 +166,7 @@ impl Mount {
         }
         if self.volume()?.is_none() {
             prepare(&dir)?;
-            crate::statement::state(self.space()).await?;
+            cranny_folder::declare_mount(self.space()).await?;
         }
         let attached = self.offload(move |mount| {
             let mut attachment = mount.0.attachment.lock();

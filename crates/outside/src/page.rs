@@ -129,10 +129,11 @@ impl Link {
         to_js(self.0.contents())
     }
 
+    /// It stops once `take` throws.
     pub async fn read(&self, start: f64, end: f64, take: Function) -> Result<(), Thrown> {
         let take = |bytes: bytes::Bytes| {
-            call(&take, &Uint8Array::from(&bytes[..]));
-            Ok(())
+            let taken = take.call1(&JsValue::NULL, &Uint8Array::from(&bytes[..]));
+            taken.map(drop).map_err(|_| Failure::unfinished("it was cancelled"))
         };
         Ok(self.0.read(start as u64..end as u64, take).await?)
     }

@@ -22,8 +22,8 @@ use crate::{Address, Program, address::random_word, bridge, files};
 /// A page proves itself at once.
 const GREETING_PATIENCE: Duration = Duration::from_secs(30);
 
-/// The longest that a page sends is a kit with its signposts.
-const MESSAGE_BYTES_MAX: usize = 1 << 20;
+/// The longest that a page sends is a mebibyte of an upload, in Base64.
+const MESSAGE_BYTES_MAX: usize = 2 << 20;
 
 pub struct Site<P> {
     pub program: P,
@@ -50,7 +50,7 @@ async fn guard<P>(State(site): State<Arc<Site<P>>>, request: Request, next: Next
         return (StatusCode::FORBIDDEN, "Open this page with `cranny ui`.").into_response();
     }
     let policy = format!(
-        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self' blob:; \
          connect-src 'self' ws://{host}; base-uri 'none'; form-action 'none'; \
          frame-ancestors 'none'; require-trusted-types-for 'script'; trusted-types 'none'"
     );

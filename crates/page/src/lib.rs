@@ -8,6 +8,7 @@ mod bridge;
 mod door;
 mod files;
 mod qr;
+mod site;
 
 use std::{io, net::SocketAddrV4, sync::Arc};
 
@@ -18,7 +19,7 @@ use tokio::{
     task::JoinSet,
 };
 
-pub use self::address::Address;
+pub use self::{address::Address, site::Site};
 
 /// What the page needs of the program that serves it.
 pub trait Program: Send + Sync + 'static {

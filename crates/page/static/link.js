@@ -4,7 +4,7 @@ import { bytesReceived, Link } from "cranny-outside";
 import { h } from "../web/lib/dom.js";
 import { baseName, count, moment, now, safe, size } from "../web/lib/format.js";
 import { actions, aside, button, longList, note, p, row, spinner } from "../web/parts/blocks.js";
-import { outlet, perform, screen } from "./screen.js";
+import { cancellable, outlet, screen } from "./screen.js";
 
 /** @import { Packed, Terms } from "cranny-outside" */
 
@@ -20,7 +20,11 @@ export const link = (text, { expires, store }) => {
     life.hidden = failure.kind === "Error" && expires > now();
     throw failure;
   };
-  const open = () => perform(state, spinner("Opening"), async () => void list(await Link.open(text).catch(fail)));
+  const open = () =>
+    cancellable(state, spinner("Opening"), async (signal) => {
+      const opened = await Link.open(text).catch(fail);
+      if (!signal.aborted) list(opened);
+    });
   screen(
     "Someone has shared this with you",
     aside(`It comes encrypted from ${store}, and is decrypted in this browser.`),
@@ -33,6 +37,7 @@ export const link = (text, { expires, store }) => {
 /** @type {(opened: Link) => void} */
 const list = (opened) => {
   const [{ name, size: bytes, files }, state] = [opened.contents(), outlet()];
+  state.classList.add("in-sight");
   const whole = downloader(opened, { path: files ? `${name}.zip` : name, offset: 0, size: bytes }, state);
   /** @type {(file: Packed) => HTMLElement} */
   const fileRow = (file) =>
@@ -47,10 +52,10 @@ const list = (opened) => {
     );
   screen(
     name,
-    aside(files && `${count(files.length, "file")}, `, size(bytes)),
+    aside(files && `${count(files.length, "file")}, `, size(files?.reduce((sum, it) => sum + it.size, 0) ?? bytes)),
     actions(button(files ? "Download all as a ZIP file" : "Download", whole, { class: "primary" })),
-    state,
     files && longList(files, fileRow),
+    state,
   );
 };
 
@@ -68,10 +73,12 @@ const downloader = (opened, file, state) => {
       bar.value = bytesReceived() - before;
       amount.textContent = `${size(bar.value)} of ${size(file.size)}`;
     }, PROGRESS_EVERY_MS);
-    return perform(state, [spinner(`Fetching ${name}`), bar, amount], async () => {
+    return cancellable(state, [spinner(`Fetching ${name}`), bar, amount], async (signal) => {
       await opened.read(file.offset + fetched.size, file.offset + file.size, (bytes) => {
+        signal.throwIfAborted();
         fetched = new Blob([fetched, bytes], { type: fetched.type });
       });
+      signal.throwIfAborted();
       const save = h("a", { href: URL.createObjectURL(fetched), download: name }, "save it again");
       save.click();
       return note("good", p(`${name} is fetched and checked. If it is not among your downloads, `, save, "."));

@@ -32,13 +32,16 @@ const ask = (text) => {
   return state;
 };
 
+const wasReloaded = () => performance.getEntriesByType("navigation").some((it) => it.toJSON().type === "reload");
+
 /** Takes the secret out of the address bar. */
 const readAddress = () => {
   // A mail program may have broken the line.
   const text = location.hash.slice(1).replace(/%[\da-f]{2}/gi, " ");
   history.replaceState(null, "", location.href.split("#")[0]);
   if (text) take(text);
-  else ask("");
+  else
+    fill(ask(""), wasReloaded() && aside("This page keeps no secret, so a reload forgets it. Open your link again."));
 };
 
 const begin = async () => {

@@ -1,7 +1,7 @@
 // The one panel that the page shows at a time, and the work that a button starts in it.
 
 import { fill, focus, h } from "../web/lib/dom.js";
-import { stack } from "../web/parts/blocks.js";
+import { actions, button, stack } from "../web/parts/blocks.js";
 import { showFailure } from "../web/words/failure.js";
 
 /** @import { Failure } from "#api" */
@@ -43,4 +43,16 @@ export const perform = async (state, meanwhile, work) => {
   fill(state, await Promise.race([work(), /** @type {Promise<never>} */ (crash)]).catch(failure));
   for (const button of buttons) button.disabled = false;
   ended.abort();
+};
+
+/**
+ * The same, for work that the user may give up.
+ * @type {(state: HTMLElement, meanwhile: HTMLElement | HTMLElement[], work: (signal: AbortSignal) => Promise<Child>) => Promise<void>}
+ */
+export const cancellable = (state, meanwhile, work) => {
+  const stop = new AbortController();
+  /** @type {Promise<null>} */
+  const cancelled = new Promise((resolve) => stop.signal.addEventListener("abort", () => resolve(null)));
+  const cancel = actions(button("Cancel", () => stop.abort()));
+  return perform(state, [meanwhile, cancel], () => Promise.race([cancelled, work(stop.signal)]));
 };

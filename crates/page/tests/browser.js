@@ -8,6 +8,7 @@ import { chromium } from "playwright-core";
 import { PATIENCE_MS } from "./programs.js";
 
 /** @import { Locator, Page } from "playwright-core" */
+/** @typedef {import("playwright-core").FileChooser} Chooser */
 
 const QUIET = [
   "--disable-background-networking",
@@ -24,7 +25,7 @@ const QUIET = [
   "--no-proxy-server",
 ];
 
-const settings = () => ({
+export const settings = () => ({
   executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
   args: QUIET,
 });

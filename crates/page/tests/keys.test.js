@@ -191,6 +191,27 @@ for (const hasPassphrase of [false, true]) {
   });
 }
 
+test("the page loads afresh only once the restart after a journey is over", async (t) => {
+  const { ana } = await newsroom(t, { "leads.txt": "one\n" });
+  const laptop = await admit(t, ana, "ana", "laptop");
+  const tab = await open(t, await laptop.url());
+  for (const name of ["Travel", "Remove from this device…"]) await tab.press(name);
+  /** @type {string[]} */
+  const order = [];
+  tab.page.on("websocket", () => order.push("connects"));
+  tab.page.on("request", (it) => it.isNavigationRequest() && order.push("loads"));
+  // A reader who is quicker than the restart.
+  await tab.page.evaluate(() =>
+    setInterval(() => {
+      for (const it of document.querySelectorAll("button")) if (it.textContent === "OK") it.click();
+    }, 20),
+  );
+  await tab.press("Remove them");
+  await until("the page has loaded afresh", () => order.includes("loads"));
+  assert.equal(order[0], "connects");
+  await tab.sees("No space is on this device");
+});
+
 test("the restart after a journey waits until the page has the result", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
   const laptop = await admit(t, ana, "ana", "laptop");

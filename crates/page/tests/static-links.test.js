@@ -205,3 +205,22 @@ test("no two files get one name in a ZIP file", async (t) => {
   execFileSync("python3", ["-m", "zipfile", "-e", `${ana.dir}/f.zip`, ana.dir]);
   assert.equal(fs.readdirSync(`${ana.dir}/f`).length, 3);
 });
+
+test("a download leaves the list where it is and can be cancelled, and a reload says why it forgets", async (t) => {
+  const store = await startServe(t);
+  const files = Object.fromEntries(
+    Array.from({ length: 40 }, (_, number) => [`many/${10 + number}.txt`, "0123456789"]),
+  );
+  const { ana, phone } = await hosted(t, store, files);
+  await follow(phone, await share(ana, "many"));
+  await phone.sees("40 files, 400 B");
+  await phone.page.route(`${store.origin}/**`, () => {});
+  await phone.press("Download: 49.txt");
+  await phone.sees("Fetching 49.txt");
+  assert.ok((await phone.page.evaluate(() => scrollY)) > 1000);
+  await phone.press("Cancel");
+  await phone.page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.equal(await text(phone, "Download: 48.txt"), "0123456789");
+  await phone.page.reload();
+  await phone.sees("a reload forgets it");
+});

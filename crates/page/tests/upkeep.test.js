@@ -5,7 +5,7 @@ import { randomBytes } from "node:crypto";
 import fs from "node:fs";
 import test from "node:test";
 import { open } from "./browser.js";
-import { admit, Computer, newsroom, startStore, until } from "./programs.js";
+import { admit, Computer, create, newsroom, startStore, until } from "./programs.js";
 
 test("a slow upload shows its progress, and is safe only at its end", async (t) => {
   const { ana } = await newsroom(t, { "leads.txt": "one\n" });
@@ -81,4 +81,25 @@ test("the kit is tested, a store is left, a moved folder is found, and syncing s
   await tab.finish("is an ordinary folder now");
   await tab.sees("Make a new space");
   assert.equal(ana.read("leads.txt"), "one\n");
+});
+
+test("a keeper is offered to a space of 16 devices, and a computer joins as one", async (t) => {
+  const [ana, server, store] = [new Computer(t), new Computer(t), await startStore(t)];
+  await ana.json("init", "desk", "--member", "ana");
+  const kit = await create(ana, store, ana.space);
+  const overview = await open(t, await ana.url());
+  await Promise.all(Array.from({ length: 15 }, (_, number) => admit(t, ana, `member${number}`, "laptop")));
+  const offer = overview.page.getByText("losing one moves everything");
+  await overview.sees(offer);
+  await overview.inspect("keeper-offer");
+
+  await server.json("init", "server", "--member", "ana");
+  const [{ invite }] = await ana.json("invite", ana.space, "--admin");
+  const tab = await open(t, await server.url());
+  await tab.page.getByRole("button", { name: "Join as a keeper" }).click();
+  await tab.enter({ Invite: `${invite}`, "Recovery kit": kit, Folder: server.space });
+  await tab.press("Join");
+  await tab.press("Make it a keeper");
+  await until("it lends", async () => `${(await ana.json("status"))[0]?.lenders}` === "ana/server");
+  await until("the offer goes", async () => (await offer.count()) === 0);
 });

@@ -3,6 +3,8 @@
 //! A transfer allocates blobs on one thread and frees them on another. General allocators then keep
 //! two or three times the live bytes in their per-thread pools, long after the transfer is over.
 //! So large blocks are mapped one by one, and all threads share one short list of spare ones.
+//!
+//! Small ones come from mimalloc. News arrives in bursts of thousands, which glibc sorts and merges one by one.
 
 #![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
@@ -13,10 +15,14 @@ use std::{
     time::Duration,
 };
 
+use mimalloc::MiMalloc;
 use parking_lot::Mutex;
 use rustix::mm::{self, Advice, MapFlags, ProtFlags};
 
 use crate::clock::time_since_boot;
+
+/// The largest block that mimalloc serves. Its pages for larger ones would take several megabytes a thread.
+const SMALL_BYTES_MAX: usize = 1 << 10;
 
 /// The smallest chunk of a large file. Smaller blocks are reused well by the system's allocator.
 const LARGE_BYTES_MIN: usize = 512 << 10;
@@ -27,8 +33,9 @@ const PAGE_BYTES: usize = 4 << 10;
 /// The kernel aligns a mapping for huge pages if its length is a multiple of theirs.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Trimming walks the whole heap, so a process that hosts many devices does it once for all.
-const TRIM_GAP: Duration = Duration::from_secs(2);
+/// Trimming walks the whole heap, and what it gives back may have to be faulted in again. So a process
+/// that hosts many devices does it hardly more often than one device asks for it.
+const TRIM_GAP: Duration = Duration::from_secs(8);
 
 /// Blocks up to this size are used again. It is that of the largest blob.
 const REUSED_BYTES_MAX: usize = 8 << 20;
@@ -59,12 +66,13 @@ struct Spares {
     bytes: usize,
 }
 
-/// Gives freed blocks back to the system. It leaves small ones if it did so a moment ago.
+/// Gives freed blocks back to the system, unless it did so a moment ago.
 pub(crate) fn trim() {
-    release_spares(|_| true);
     static NEXT: Mutex<Duration> = Mutex::new(Duration::ZERO);
     let began = time_since_boot();
     let Some(mut next) = NEXT.try_lock().filter(|next| began >= **next) else { return };
+    release_spares(|_| true);
+    mimalloc::collect(true);
     #[cfg(target_env = "gnu")]
     // SAFETY: the call takes no pointer, and touches only memory that is free.
     unsafe {
@@ -73,15 +81,22 @@ pub(crate) fn trim() {
     *next = began + TRIM_GAP.max(20 * (time_since_boot() - began));
 }
 
-/// Limits the pools that glibc keeps for small blocks. By default each thread has its own, and a
-/// bulk load leaves freed memory stranded in all of them.
+/// Limits the pools that glibc keeps. By default each thread has its own, and a bulk load leaves freed
+/// memory stranded in all of them.
 pub(crate) fn share_pools() {
+    // Huge pages would double mimalloc's memory, and it declines them for the whole process. Blobs need them.
+    // SAFETY: the call takes no pointer.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 0_usize, 0_usize, 0_usize, 0_usize) };
     #[cfg(target_env = "gnu")]
     {
         const POOLS_MAX: libc::c_int = 4;
         // SAFETY: the call takes no pointer, and any value is valid.
         unsafe { libc::mallopt(libc::M_ARENA_MAX, POOLS_MAX) };
     }
+}
+
+fn is_small(layout: Layout) -> bool {
+    layout.size() <= SMALL_BYTES_MAX
 }
 
 /// The size class of a block that gets its own mapping. Pages past the block are never touched.
@@ -174,6 +189,7 @@ unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         match class_of(layout) {
             Some(class) => take_spare(class).unwrap_or_else(|| map(class, layout.size())),
+            None if is_small(layout) => unsafe { MiMalloc.alloc(layout) },
             None => unsafe { System.alloc(layout) },
         }
     }
@@ -183,12 +199,18 @@ unsafe impl GlobalAlloc for Allocator {
             Some(class) => take_spare(class)
                 .inspect(|block| unsafe { block.write_bytes(0, layout.size()) })
                 .unwrap_or_else(|| map(class, layout.size())),
+            None if is_small(layout) => unsafe { MiMalloc.alloc_zeroed(layout) },
             None => unsafe { System.alloc_zeroed(layout) },
         }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        let Some(class) = class_of(layout) else { return unsafe { System.dealloc(block, layout) } };
+        if is_small(layout) {
+            return unsafe { MiMalloc.dealloc(block, layout) };
+        }
+        let Some(class) = class_of(layout) else {
+            return unsafe { System.dealloc(block, layout) };
+        };
         let block = Block { address: block.expose_provenance(), class };
         let is_kept = Spares::lock().keep(block);
         if !is_kept {
@@ -200,8 +222,11 @@ unsafe impl GlobalAlloc for Allocator {
         unsafe {
             let new = Layout::from_size_align_unchecked(size, old.align());
             match (class_of(old), class_of(new)) {
-                (None, None) => System.realloc(block, old, size),
-                (before, after) if before == after => block,
+                _ if is_small(old) && is_small(new) => MiMalloc.realloc(block, old, size),
+                (None, None) if !is_small(old) && !is_small(new) => {
+                    System.realloc(block, old, size)
+                }
+                (Some(before), Some(after)) if before == after => block,
                 _ => {
                     let moved = self.alloc(new);
                     if !moved.is_null() {
@@ -237,11 +262,18 @@ mod tests {
     }
 
     #[test]
-    fn contents_survive_growing_and_shrinking_across_the_threshold() {
+    fn contents_survive_growing_and_shrinking_across_the_thresholds() {
         let expected = |length: usize| (0..length).map(|at| (at % 251) as u8);
         let mut bytes = Vec::new();
         expected(3 * HUGE_PAGE_BYTES).for_each(|byte| bytes.push(byte));
-        for length in [3 * HUGE_PAGE_BYTES, LARGE_BYTES_MIN, LARGE_BYTES_MIN - 1] {
+        for length in [
+            3 * HUGE_PAGE_BYTES,
+            LARGE_BYTES_MIN,
+            LARGE_BYTES_MIN - 1,
+            SMALL_BYTES_MAX + 1,
+            SMALL_BYTES_MAX,
+            1,
+        ] {
             bytes.truncate(length);
             bytes.shrink_to_fit();
             assert!(bytes.iter().copied().eq(expected(length)));

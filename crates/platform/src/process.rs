@@ -82,3 +82,8 @@ pub fn resume(process: i32) -> io::Result<()> {
     let process = Pid::from_raw(process.max(0)).ok_or(io::ErrorKind::InvalidInput)?;
     Ok(kill_process(process, Signal::CONT)?)
 }
+
+/// The user that this process acts as.
+pub fn user_id() -> u32 {
+    rustix::process::geteuid().as_raw()
+}

@@ -32,6 +32,11 @@ pub fn peak_bytes(process: u32) -> Option<u64> {
     number_in(process, "status", "VmHWM:").map(|kibibytes| kibibytes << 10)
 }
 
+/// How many files and sockets it has open.
+pub fn descriptors(process: u32) -> Option<usize> {
+    Some(fs::read_dir(format!("/proc/{process}/fd")).ok()?.count())
+}
+
 /// The number after the first `label` in one of the files that describe a process.
 fn number_in(process: u32, file: &str, label: &str) -> Option<u64> {
     let text = fs::read_to_string(format!("/proc/{process}/{file}")).ok()?;

@@ -22,6 +22,37 @@ pub struct Vote<V> {
     pub value: Option<V>,
 }
 
+impl<V> Vote<V> {
+    /// By this the signer of the record before says that it will not [lead](Ballot::lead).
+    pub const WAIVER: Self = Self { round: 0, value: None };
+
+    /// Whether this is a waiver, and so no part of a ballot.
+    pub fn is_waiver(&self) -> bool {
+        self.round == 0 && self.value.is_none()
+    }
+}
+
+/// Whether an admin that has waited its bound after opening a ballot may do without the rest of
+/// [the wait](Ballot::wait). `others` are the votes that it has then read from anyone else, and `signer`
+/// signed the record before.
+///
+/// Whoever else opens a ballot has done so later, and finds this one. It then gives way, or waits in full.
+/// But a signer that leads has waited for nothing.
+pub fn is_unopposed<'a, V: 'a>(
+    me: DeviceId,
+    signer: DeviceId,
+    others: impl IntoIterator<Item = (DeviceId, &'a Vote<V>)>,
+) -> bool {
+    let mut may_lead = signer != me;
+    for (sender, vote) in others {
+        if !vote.is_waiver() {
+            return false;
+        }
+        may_lead &= sender != signer;
+    }
+    !may_lead
+}
+
 /// The votes that one reading found for one place in the chain, the reader's own among them.
 #[derive(Clone, Debug)]
 pub struct Tally<V> {
@@ -65,6 +96,7 @@ impl<V> Tally<V> {
         let highest = self
             .votes
             .iter()
+            .filter(|(_, vote)| !vote.is_waiver())
             .max_by_key(|(sender, vote)| (vote.round, *sender, vote.value.is_some()));
         highest
             .filter(|(sender, _)| *sender != me)

@@ -14,7 +14,6 @@
 //! | [`agreement`] | deciding the next record |
 //! | [`mailbox`] | sending to another admin, across crashes and restored disks |
 //! | [`earshot`] | whose grants a device looks for, and where they lead it |
-//! | [`revocation`] | which evidence makes a revocation cut off, and which done |
 //! | [`witness`] | whom `done` waits for by name |
 //! | [`vault`] | who lends, and what a revoked device can still fetch of a vault |
 
@@ -25,7 +24,6 @@ pub mod letter;
 pub mod lineage;
 pub mod mailbox;
 pub mod proven;
-pub mod revocation;
 pub mod roster;
 #[cfg(test)]
 mod tests;

@@ -97,7 +97,7 @@ impl fmt::Display for Witness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = &self.name;
         match self.matter {
-            Matter::Loans => write!(f, "the lender {name} to say what it has lent"),
+            Matter::Loans => write!(f, "the keeper {name} to say what it has lent"),
             Matter::Keys => write!(f, "{name} to find the new keys"),
             Matter::ErasedSaves => write!(f, "{name} to publish its erased saves again"),
             Matter::OwnSaves => write!(f, "a device that has read the erased saves of {name}"),

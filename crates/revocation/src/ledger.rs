@@ -9,7 +9,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Deref,
+    ops::{Deref, Range},
+    time::Duration,
 };
 
 use cranny_format::{DeviceId, StoreId, epoch::EpochId};
@@ -17,8 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     cut_off::{Cleared, CutOff},
-    look::Swept,
+    look::{Empty, Pieces, PiecesEmpty, Swept},
 };
+
+/// For how long a look at an earlier epoch serves a revocation. A longer move ends with another.
+const EARLY_LOOK_LASTS: Duration = Duration::from_secs(120);
 
 /// How many of a device's pickups are known to be destroyed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,6 +105,53 @@ impl Resurfaced {
     }
 }
 
+/// The emptied epochs in which this run has looked at the pieces of a helper, knowing that it is lost. It is not stored.
+#[derive(Debug, Default)]
+pub struct Checked(BTreeSet<(EpochId, DeviceId)>);
+
+impl Checked {
+    /// Records a look at the pieces that a helper has `reported`.
+    pub fn record_pieces(&mut self, proof: &PiecesEmpty, helper: DeviceId, reported: &Pieces) {
+        self.0.extend(reported.is_subset(proof.pieces()).then_some((proof.epoch(), helper)));
+    }
+
+    /// Records a look at every name, and so at the pieces of these helpers.
+    pub fn record_look(&mut self, proof: &Empty, helpers: &[DeviceId]) {
+        self.0
+            .extend(proof.epochs().iter().flat_map(|epoch| helpers.iter().map(|id| (*epoch, *id))));
+    }
+}
+
+/// When this run last asked each store for every name of each epoch. It is not stored.
+#[derive(Debug, Default)]
+pub struct Looks(BTreeMap<(EpochId, StoreId), Range<Duration>>);
+
+impl Looks {
+    /// Records a look.
+    pub fn record(&mut self, proof: &Empty) {
+        let asked = proof.asked();
+        self.0.retain(|_, earlier| asked.end <= earlier.end + EARLY_LOOK_LASTS);
+        for epoch in proof.epochs() {
+            for store in proof.stores() {
+                let latest = self.0.entry((*epoch, *store)).or_insert(asked.clone());
+                if latest.start < asked.start {
+                    *latest = asked.clone();
+                }
+            }
+        }
+    }
+
+    /// When the latest look there began.
+    pub fn began(&self, place: (EpochId, StoreId)) -> Option<Duration> {
+        self.0.get(&place).map(|it| it.start)
+    }
+
+    /// Whether a look that is not old by `now` has found every put that a store showed at `since`.
+    pub fn serves(&self, place: (EpochId, StoreId), since: Duration, now: Duration) -> bool {
+        self.0.get(&place).is_some_and(|it| since <= it.start && now <= it.end + EARLY_LOOK_LASTS)
+    }
+}
+
 impl Deref for Cuts {
     type Target = BTreeMap<DeviceId, Cut>;
 
@@ -119,6 +170,14 @@ impl Deref for Uncut {
 
 impl Deref for Resurfaced {
     type Target = BTreeSet<(EpochId, StoreId)>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.0
+    }
+}
+
+impl Deref for Checked {
+    type Target = BTreeSet<(EpochId, DeviceId)>;
 
     fn deref(&self) -> &Self::Target {
         &self.0

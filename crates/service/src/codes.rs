@@ -7,11 +7,12 @@ use cranny_format::{FormatError, code::mentions_code};
 use crate::failure::Failure;
 
 /// Each kind of code that starts something, and the command that takes it.
-const USES: [(&str, &str); 5] = [
+const USES: [(&str, &str); 6] = [
     ("invite", "cranny join CODE FOLDER"),
     ("pair", "cranny pair CODE"),
     ("link", "cranny open CODE OUTFILE"),
     ("card", "cranny card use CODE"),
+    ("org", "cranny org join CODE"),
     ("kit", "cranny recover FOLDER --kit-file FILE"),
 ];
 

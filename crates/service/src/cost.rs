@@ -1,8 +1,10 @@
 //! What a store's requests would cost.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use cranny_api::status::{Minute, Usage};
+use cranny_api::status::{Minute, Report, Usage};
+
+use crate::context::Context;
 
 /// The usual prices of an S3 bucket. Deletes are free there.
 const DOLLARS_A_GET: f64 = 0.40e-6;
@@ -13,7 +15,23 @@ const MONTH: Duration = Duration::from_secs(30 * 86_400);
 /// A device's first minutes are busy, and say little about a month.
 const FORECAST_SPAN_MIN: Duration = Duration::from_secs(600);
 
-pub fn of(usage: cranny_store::Usage) -> Usage {
+/// Gives each store in these reports its usage, and returns the sum. A store that several spaces use counts
+/// once. Only `cranny run` counts requests.
+pub fn fill_in<'a>(reports: impl Iterator<Item = &'a mut Report>, cx: &Context) -> Option<Usage> {
+    let mut by_url = BTreeMap::new();
+    let open = reports.filter(|_| cx.is_running()).flat_map(|report| &mut report.open);
+    for store in open.flat_map(|open| &mut open.stores) {
+        let count = || of(cx.shared().connector.usage(&store.url.0));
+        store.usage = Some(by_url.entry(store.url.0.clone()).or_insert_with(count).clone());
+    }
+    (!by_url.is_empty()).then(|| Usage {
+        minutes: Vec::new(),
+        requests_a_second: by_url.values().map(|it| it.requests_a_second).sum(),
+        dollars_a_month: by_url.values().map(|it| it.dollars_a_month).sum(),
+    })
+}
+
+fn of(usage: cranny_store::Usage) -> Usage {
     let minutes = Vec::from_iter(usage.minutes.iter().map(|(minute, it)| Minute {
         at: minute * 60,
         gets: it.gets,

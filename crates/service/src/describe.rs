@@ -98,6 +98,7 @@ pub fn vault(vault: &VaultStatus, roster: &[DeviceInfo]) -> api::upkeep::Vault {
         needs_kit: vault.needs_kit,
         sweepers: vault.sweepers.as_ref().map(names),
         is_emptying: vault.is_emptying,
+        offer: None,
     }
 }
 

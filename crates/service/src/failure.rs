@@ -123,6 +123,7 @@ impl From<&DeviceError> for Failure {
             DeviceError::Locked => failure.hint("Run `cranny unlock`. Until then nothing syncs, and no check-ins are watched."),
             DeviceError::Folder(FolderError::NotFound(_)) => failure
                 .hint("`cranny ls` lists the files. To go back with a folder, use `cranny restore FOLDER --at WHEN`."),
+            DeviceError::Folder(FolderError::Changed(_)) => failure.cure(Cure::LookAgain),
             DeviceError::Folder(FolderError::Waiting(_)) => Self::unfinished(error),
             DeviceError::Folder(FolderError::Paused(why)) if why == PAUSED => Self::unfinished(error),
             DeviceError::NoSpace(_) => failure.hint("`cranny status` lists this device's spaces."),

@@ -18,7 +18,7 @@ use cranny_platform::{files, secrets, sleep::Watch};
 use crate::{
     context::Context,
     handover,
-    purge::{PATIENCE, Purge},
+    purge::{PATIENCE, drop_keys},
 };
 
 /// Why the daemon is locked.
@@ -70,11 +70,6 @@ pub fn lock_marks(home: &Path) -> BTreeSet<SystemTime> {
     Latch::ALL.iter().filter_map(mark).collect()
 }
 
-/// Whether there is a `cranny run` to keep locked. Its process serves commands before it has begun.
-pub fn has_daemon(cx: &Context) -> bool {
-    cx.shared().settings.is_daemon || cx.is_running()
-}
-
 /// Locks a daemon that has just begun, if it is to stay locked, and says whether it is.
 pub async fn obey(cx: &Context) -> bool {
     if !Latch::any_is_set(cx.device().home().dir()) {
@@ -95,22 +90,12 @@ pub async fn obey(cx: &Context) -> bool {
 /// and this does not return.
 pub async fn lock(cx: &Context, latch: Latch, tell: impl FnOnce()) -> Result<()> {
     let home = cx.device().home();
-    let latched = has_daemon(cx).then(|| latch.set(home.dir())).transpose();
+    let latched = cx.has_daemon().then(|| latch.set(home.dir())).transpose();
     let latched = latched.and(handover::call_off(home.dir()));
     // With neither, a fresh process would fetch the keys again.
     let stays_locked = latched.is_ok() || home.has_passphrase().unwrap_or(false);
-    let purge = Purge::of(cx).filter(|_| stays_locked).map(Purge::arm);
-    match purge {
-        Some(_) => _ = tokio::time::timeout(PATIENCE, cx.device().lock()).await,
-        None => cx.device().lock().await,
-    }
-    home.lock();
-    cx.shared().events.forget();
-    if latched.is_ok() {
-        tell();
-    }
-    let Some(purge) = purge else { return Ok(latched?) };
-    purge.once_all_is_said(cx).await
+    drop_keys(cx, stays_locked, || _ = latched.is_ok().then(tell)).await;
+    Ok(latched?)
 }
 
 /// Waits until the daemon can start afresh, and has the next one go on with its work.

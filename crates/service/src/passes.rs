@@ -1,5 +1,7 @@
 //! A pass over a space's files: making one, its progress, and whether it has finished.
 
+use std::time::Duration;
+
 use cranny_api::{Activity, Progress, Text};
 use cranny_device::Session;
 use cranny_engine::Space;
@@ -17,7 +19,6 @@ use crate::{
 };
 
 /// One pass over a space, with progress.
-#[cfg(unix)]
 pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failure> {
     let attempt = || async {
         cx.device().hand_over_requests(session).await?;
@@ -39,22 +40,36 @@ pub async fn pass(cx: &Context, session: &Session) -> Result<FolderStatus, Failu
 /// What a space is doing.
 pub fn progress(session: &Session) -> Progress {
     let (_, is_scanning) = session.folder.progress();
-    let activity = match session.space.status().moving {
+    let activity = match session.space.moving() {
         _ if let Some(transfer) = transfer(session) => transfer,
         Some(moving) => Activity::Moving(describe::moving(moving)),
+        None if session.space.waits_out_staleness() => return stale_stores(session.staleness()),
         None if !session.space.is_caught_up() => Activity::CatchingUp,
         None if is_scanning => Activity::LookingForChanges,
         None => awaited_admin(&session.space, None).unwrap_or(Activity::Housekeeping),
     };
+    in_space(session, activity)
+}
+
+/// The wait for stores that may be so far behind.
+pub fn stale_stores(staleness: Duration) -> Progress {
+    let span = words::span(staleness);
+    Progress::WaitingFor(Text(format!("the stores, whose answers may be {span} old")))
+}
+
+pub fn in_space(session: &Session, activity: Activity) -> Progress {
     Progress::Space(Text::of(session.root().file_name().unwrap_or_default().display()), activity)
 }
 
 /// How far a space's transfers are, if it has any.
 pub fn transfer(session: &Session) -> Option<Activity> {
-    let (done, _) = session.folder.progress();
+    let both = [session.folder.progress().0, session.editor.progress()];
+    both.into_iter().find(|it| it.files_done < it.files_total).map(transferring)
+}
+
+pub fn transferring(done: cranny_folder::Progress) -> Activity {
     let cranny_folder::Progress { files_done, files_total, bytes_done, bytes_total } = done;
-    let transfer = Activity::Transferring { files_done, files_total, bytes_done, bytes_total };
-    (files_done < files_total).then_some(transfer)
+    Activity::Transferring { files_done, files_total, bytes_done, bytes_total }
 }
 
 /// The devices that wait for an admin to let them in.
@@ -74,7 +89,7 @@ pub fn awaited_admin(space: &Space, only: Option<DeviceTag>) -> Option<Activity>
             && it.sponsor == Some(space.device())
             && only.is_none_or(|tag| tag == it.profile.tag)
     })?;
-    (space.status().role < Role::Admin).then(|| Activity::AwaitingAdmin(full_name(&joiner.profile)))
+    (space.role() < Role::Admin).then(|| Activity::AwaitingAdmin(full_name(&joiner.profile)))
 }
 
 /// Fails if a path that `is_asked_for` could sync, and waits or has failed. What never syncs, such as
@@ -115,14 +130,12 @@ fn waiting(files: usize) -> Failure {
 }
 
 /// Fails unless a pass has left nothing to save or to fetch.
-#[cfg(unix)]
 pub fn check_in_step(session: &Session, files: &FolderStatus) -> Result<(), Failure> {
-    check_saved(&session.mount.add_to(files.clone()))?;
+    check_saved(&session.with_unsaved(files.clone()))?;
     check_placed(session, files, |_| true)
 }
 
 /// Fails if work is left that another pass, or the user's answer, could finish.
-#[cfg(unix)]
 pub fn check_saved(files: &FolderStatus) -> Result<(), Failure> {
     let held = |number: u64, what| {
         Failure::unfinished(format!("{} held", count(number, what)))

@@ -20,7 +20,25 @@ pub async fn forget_departed_space(cx: &Context) {
     let Some(purge) = Purge::of(cx).filter(|_| cx.shared().settings.is_daemon) else { return };
     #[cfg(unix)]
     crate::latch::prepare_fresh_start(cx).await;
+    #[cfg(target_family = "wasm")]
+    cx.shared().until_free().await;
     purge.arm().once_all_is_said(cx).await
+}
+
+/// Locks the device, and calls `tell`. If this process held keys and the next one `stays_locked`, it is then
+/// purged and this does not return.
+pub async fn drop_keys(cx: &Context, stays_locked: bool, tell: impl FnOnce()) {
+    let purge = Purge::of(cx).filter(|_| stays_locked).map(Purge::arm);
+    match purge {
+        Some(_) => _ = tokio::time::timeout(PATIENCE, cx.device().lock()).await,
+        None => cx.device().lock().await,
+    }
+    cx.device().home().lock();
+    cx.shared().events.forget();
+    tell();
+    if let Some(purge) = purge {
+        purge.once_all_is_said(cx).await
+    }
 }
 
 /// The way to rid the computer of this process's memory.

@@ -6,9 +6,10 @@ use cranny_api::{
     Cure, Text,
     links::{Link, Showing},
     status::{Conflict, Details, Report, Revocation, State, Store},
+    upkeep::Vault,
 };
 use cranny_device::{Session, Slot};
-use cranny_engine::{LinkInfo, LinkStage, Space};
+use cranny_engine::{LinkInfo, LinkStage, Space, Warning};
 use cranny_folder::{ConflictKind, FolderStatus, PAUSED};
 use cranny_format::{DeviceId, Format};
 
@@ -16,7 +17,7 @@ use crate::{
     context::Context,
     describe,
     failure::{Failure, Kind},
-    notices, passes, witnesses,
+    notices, offer, passes, witnesses,
 };
 
 /// A space that is open and working.
@@ -26,11 +27,14 @@ pub fn of_open(
     files: FolderStatus,
     held: Option<Vec<(DeviceId, u64)>>,
 ) -> Report {
-    let files = session.mount.add_to(files);
+    let files = session.with_unsaved(files);
     let has_lost_files = session.space.lost_files().is_ok_and(|lost| !lost.is_empty());
     // A database that cannot be used is reported by whatever else uses it.
     let expiring = session.expiring_stores(cx.shared().connector.expiring()).unwrap_or_default();
-    let is_in_danger = has_lost_files || !expiring.is_empty();
+    let attached = crate::workflows::org::member::attached(session, cx);
+    let has_held_orders = attached.as_ref().is_some_and(|it| !it.held.is_empty());
+    let is_rekeying = session.is_rekeying();
+    let is_in_danger = has_lost_files || !expiring.is_empty() || has_held_orders || is_rekeying;
     let state = match &files {
         FolderStatus { paused: Some(_), .. } => State::Stopped,
         _ if files.queued > files.unsaved_deletions() => State::Queued,
@@ -39,7 +43,10 @@ pub fn of_open(
         _ if !files.is_in_sync() => State::Fetching,
         _ => State::InSync,
     };
-    let mut details = details(session, &files, held);
+    let mut details = details(session, &files, held, cx.is_running());
+    details.attached = attached;
+    details.space_warnings.extend(cx.device().check_may_sponsor(session).err().map(Text::of));
+    details.space_warnings.extend(is_rekeying.then(|| Text::of(crate::workflows::org::REKEYING)));
     details.space_warnings.extend(expiring.iter().map(|url| {
         Text(format!(
             "a lifecycle rule on {url} will delete this space's objects as they expire; remove it \
@@ -57,6 +64,12 @@ pub fn of_open(
         }),
         open: Some(details),
     }
+}
+
+/// Whether a running space may lack saves that it should have seen by now.
+pub fn is_late(session: &Session) -> bool {
+    let status = session.space.status();
+    status.news_age.is_none() || status.warnings.contains(&Warning::LateNews)
 }
 
 /// The same, for a folder that has not been looked at. What is known to be unsaved stays so.
@@ -88,20 +101,35 @@ pub async fn of_troubled(
         let busy = matches!(open.state, State::Queued | State::Stopped);
         return Report { state: if busy { open.state } else { state }, trouble, ..open };
     }
-    let queued = cranny_folder::count_unsaved(slot.folder()).ok().flatten();
-    // A mount's changes cannot be counted without its keys.
-    let queued = queued.filter(|_| !cx.device().home().mount_places(slot.id).has_unsaved());
     Report {
         folder: slot.folder().into(),
         state,
         is_running: cx.is_running(),
-        queued,
+        queued: count_unsaved(cx, slot),
         trouble,
         open: None,
     }
 }
 
-fn details(session: &Session, files: &FolderStatus, held: Option<Vec<(DeviceId, u64)>>) -> Details {
+/// The unsaved changes of a space that is not open, if they can be counted.
+#[cfg_attr(target_family = "wasm", expect(unused_variables))]
+fn count_unsaved(cx: &Context, slot: &Slot) -> Option<u64> {
+    #[cfg(unix)]
+    if cx.device().home().has_directories() {
+        let queued = cranny_folder::count_unsaved(slot.folder()).ok().flatten();
+        // A mount's changes cannot be counted without its keys.
+        return queued.filter(|_| !cx.device().home().mount_places(slot.id).has_unsaved());
+    }
+    // Its database may hold a manifest that is queued.
+    None
+}
+
+fn details(
+    session: &Session,
+    files: &FolderStatus,
+    held: Option<Vec<(DeviceId, u64)>>,
+    is_running: bool,
+) -> Details {
     let space = &session.space;
     let (notices, status, roster) = (notices::of(session), space.status(), space.devices());
     let name = |id| describe::name_in(&roster, id);
@@ -140,7 +168,10 @@ fn details(session: &Session, files: &FolderStatus, held: Option<Vec<(DeviceId, 
     let (space_warnings, mut folder_warnings) =
         (describe::texts(&status.warnings), describe::texts(&files.warnings));
     let mut said = BTreeSet::from_iter(space_warnings.iter().map(|text| text.0.clone()));
-    folder_warnings.retain(|text| said.insert(text.0.clone()));
+    folder_warnings
+        .retain(|text| !said.iter().any(|it| it.ends_with(&text.0)) && said.insert(text.0.clone()));
+    let offer =
+        offer::keeper(&status.vault, &roster, status.role, (!is_running).then_some(status.device));
     Details {
         role: describe::role(status.role),
         format: space.format() as u8,
@@ -167,6 +198,8 @@ fn details(session: &Session, files: &FolderStatus, held: Option<Vec<(DeviceId, 
         space_warnings,
         folder_warnings,
         notices,
+        is_office: session.is_office(),
+        attached: None,
         devices: roster.iter().filter(|device| !device.revoked).count(),
         joining: passes::joiners(space),
         revocations: revocations.collect(),
@@ -176,7 +209,7 @@ fn details(session: &Session, files: &FolderStatus, held: Option<Vec<(DeviceId, 
         scrub_age_s: status.scrub_age.map(|age| age.as_secs()),
         links: links(space),
         page: space.page().map(Text),
-        vault: describe::vault(&status.vault, &roster),
+        vault: Vault { offer, ..describe::vault(&status.vault, &roster) },
         held_garbage: held.map(|held| describe::held_garbage(&roster, &held)),
     }
 }

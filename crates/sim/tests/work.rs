@@ -1,7 +1,7 @@
 //! What a device computes does not grow with the stores or devices that an event leaves alone.
 //!
-//! Virtual time hides such work, so this counts allocations. It is one test in a program of its own,
-//! since it counts the whole process's.
+//! Virtual time hides such work, so this counts allocations and rows. It is one test in a program of its
+//! own, since it counts the whole process's allocations.
 
 use std::{alloc::System, sync::Arc, time::Duration};
 
@@ -19,6 +19,12 @@ use stats_alloc::{INSTRUMENTED_SYSTEM, Region, StatsAlloc};
 static HEAP: &StatsAlloc<System> = &INSTRUMENTED_SYSTEM;
 
 const REPEATS: usize = 41;
+
+/// For each event of [`costs`] in a small space: a third more than it took when this was last lowered.
+const ALLOCATIONS_MAX: [usize; 4] = [550, 520, 600, 4500];
+
+/// The rows that a reader writes for one save, and for a change of keys with its closing.
+const ROWS_MAX: [usize; 2] = [13, 50];
 
 /// What one event usually costs.
 #[derive(Clone, Copy, Debug)]
@@ -47,6 +53,13 @@ async fn wake(world: &World, (process, space): &(Process, Space)) {
     world.sleep(Duration::from_millis(1)).await;
 }
 
+/// Has a device work out its standing anew, as most news but a plain save does.
+async fn reconsider(world: &World, (process, space): &(Process, Space)) {
+    let space = space.clone();
+    process.run(async move { space.know_device(space.device()) }).await.unwrap().unwrap();
+    world.sleep(Duration::from_millis(1)).await;
+}
+
 async fn save(world: &World, (process, space): &(Process, Space), reader: &Space, no: usize) {
     let (space, path) = (space.clone(), DocPath::new(&format!("note-{no}")).unwrap());
     let source = Arc::new(no.to_le_bytes().to_vec());
@@ -59,7 +72,7 @@ async fn save(world: &World, (process, space): &(Process, Space), reader: &Space
 }
 
 /// What each kind of event costs in a space that has had a revocation.
-fn costs(stores: usize, absent: usize) -> [(&'static str, Cost); 3] {
+fn costs(stores: usize, absent: usize) -> [(&'static str, Cost); 4] {
     simulate(1, async |world| {
         let admin = found(&world, stores, StoreProfile::default()).await;
         let writer = join(&world, &admin.1, 1, Role::Writer).await;
@@ -74,18 +87,47 @@ fn costs(stores: usize, absent: usize) -> [(&'static str, Cost); 3] {
         [
             ("waking an admin", cost_of(async |_| wake(&world, &admin).await).await),
             ("waking a writer", cost_of(async |_| wake(&world, &writer).await).await),
+            ("a new standing", cost_of(async |_| reconsider(&world, &writer).await).await),
             ("a save", cost_of(async |no| save(&world, &writer, &admin.1, no).await).await),
         ]
     })
 }
 
+/// The rows that a reader writes for each of some saves, and then for each of some changes of keys.
+fn rows_written() -> [Vec<usize>; 2] {
+    simulate(1, async |world| {
+        let admin = found(&world, 3, StoreProfile::default()).await;
+        let (process, reader) = join(&world, &admin.1, 1, Role::ReadOnly).await;
+        let (_, other) = join(&world, &admin.1, 2, Role::Writer).await;
+        let take = || process.machine().with_disk(|disk| std::mem::take(&mut disk.rows_written));
+        let (mut saves, mut closings) = (Vec::new(), Vec::new());
+        for (no, role) in [Role::ReadOnly, Role::Writer].repeat(8).into_iter().enumerate() {
+            save(&world, &admin, &reader, no).await;
+            saves.push(take());
+            admin.1.set_role(other.device(), role).unwrap();
+            world.sleep(Duration::from_secs(120)).await;
+            closings.push(take());
+        }
+        [saves, closings]
+    })
+}
+
 #[test]
 fn work_does_not_grow_with_stores_or_devices() {
+    // The later ones have many closed epochs behind them, whose rows must be left alone.
+    for (all, most) in rows_written().into_iter().zip(ROWS_MAX) {
+        println!("rows: {all:?}");
+        let [early, late] = [&all[..4], &all[12..]].map(|it| *it.iter().min().unwrap());
+        assert!(late <= most.min(early + 4), "{all:?}");
+    }
     let small = costs(10, 20);
+    for ((event, cost), most) in small.iter().zip(ALLOCATIONS_MAX) {
+        assert!(cost.allocations <= most, "{event}: {cost:?}");
+    }
     let mut excess = Vec::new();
     // A reader that waits for a save asks for other devices' logs too, so that does concern them.
     let (more_stores, more_devices) = (costs(100, 20), costs(10, 200));
-    for (growth, large) in [("stores", &more_stores[..]), ("devices", &more_devices[..2])] {
+    for (growth, large) in [("stores", &more_stores[..]), ("devices", &more_devices[..3])] {
         for ((event, small), (_, large)) in small.iter().zip(large) {
             println!("{event}, with ten times the {growth}: {small:?} {large:?}");
             if large.allocations > small.allocations * 3 / 2 || large.bytes > small.bytes * 3 / 2 {

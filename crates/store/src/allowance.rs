@@ -3,6 +3,7 @@
 //! Providers count requests for each account, so every store and every space on one shares this.
 
 mod pressure;
+mod served;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 

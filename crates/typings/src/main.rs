@@ -8,8 +8,12 @@ use std::{collections::BTreeMap, error::Error, fs, path::Path};
 use syn::{Attribute, Fields, GenericArgument, Item, PathArguments, Type, UseTree, Visibility};
 
 /// The types that serde does not write as they are declared. The page knows only Unicode paths.
-const BY_HAND: [(&str, &str); 2] =
-    [("Duration", "{ secs: number; nanos: number }"), ("LocalPath", "string")];
+/// A browser's worker sends bytes as they are.
+const BY_HAND: [(&str, &str); 3] = [
+    ("Bytes", "string | Uint8Array<ArrayBuffer>"),
+    ("Duration", "{ secs: number; nanos: number }"),
+    ("LocalPath", "string"),
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     let sources = Path::new(env!("CARGO_MANIFEST_DIR")).join("../api/src");

@@ -3,7 +3,7 @@
 //! Only SQLite uses that without waiting, through a pool of open handles. So each space's database is a file
 //! of the pool, and the home's other files are rows of one plain database there.
 
-use std::{io, path::Path, rc::Rc};
+use std::{cell::Cell, io, path::Path, rc::Rc};
 
 use cranny_device::{Care, HomeFiles, NO_DIRECTORIES};
 use cranny_format::Hash;
@@ -21,8 +21,10 @@ const SCHEMA: &str = "
     CREATE TABLE IF NOT EXISTS files (path TEXT PRIMARY KEY, bytes BLOB NOT NULL);
 ";
 
-/// The handles that are kept beyond two for each file, which may come to have a log.
-const SPARE_HANDLES: usize = 8;
+/// The handles that are kept beyond two for each file, which may come to have a log. A new space takes two.
+///
+/// The pool grows only at a start, since it can neither list nor remove a file while it does.
+const SPARE_HANDLES: usize = 40;
 
 /// The origin's storage. Clones share it.
 #[derive(Clone)]
@@ -32,6 +34,7 @@ struct Open {
     pool: OpfsSAHPoolUtil,
     rows: Connection,
     start: Hash,
+    is_persistent: Cell<bool>,
 }
 
 impl Storage {
@@ -39,11 +42,18 @@ impl Storage {
     pub async fn open() -> io::Result<Self> {
         let settings = OpfsSAHPoolCfgBuilder::new().directory("cranny").build();
         let pool = install::<WasmOsCallback>(&settings, true).await.map_err(failed)?;
+        pool.ensure_capacity(2 * pool.len().map_err(failed)? + SPARE_HANDLES)
+            .await
+            .map_err(failed)?;
         let rows = Connection::open("home").map_err(failed)?;
         rows.execute_batch(SCHEMA).map_err(failed)?;
         let start = Hash::of(&cranny_browser::random());
-        let storage = Self(SendWrapper::new(Rc::new(Open { pool, rows, start })));
-        storage.make_room().await?;
+        let storage = Self(SendWrapper::new(Rc::new(Open {
+            pool,
+            rows,
+            start,
+            is_persistent: false.into(),
+        })));
         let mark = storage.dir().join(NO_DIRECTORIES);
         if storage.size(&mark).is_none() {
             storage.replace(&mark, &[], Care::Atomic)?;
@@ -51,10 +61,9 @@ impl Storage {
         Ok(storage)
     }
 
-    /// Grows the pool for another space. It cannot grow while a database opens.
-    pub async fn make_room(&self) -> io::Result<()> {
-        let files = self.0.pool.len().map_err(failed)?;
-        self.0.pool.ensure_capacity(2 * files + SPARE_HANDLES).await.map_err(failed)
+    /// Notes whether the browser has promised to keep it.
+    pub fn set_persistent(&self, is_persistent: bool) {
+        self.0.is_persistent.set(is_persistent);
     }
 }
 
@@ -110,6 +119,10 @@ impl HomeFiles for Storage {
     /// A profile can be copied whenever no worker runs, and nothing shows that. So each start differs.
     fn whereabouts(&self) -> Hash {
         self.0.start
+    }
+
+    fn may_be_evicted(&self) -> bool {
+        !self.0.is_persistent.get()
     }
 }
 

@@ -6,21 +6,10 @@ import fs from "node:fs";
 import path from "node:path";
 import { test } from "node:test";
 import { launchWithProfile } from "../../page/tests/browser.js";
-import { listen } from "../../page/tests/outside.js";
 import { newsroom, scratch, until } from "../../page/tests/programs.js";
+import { holds, host, SPACE } from "./phone.js";
 
-const SPACE = "/spaces/Newsroom";
 const SECRET = "leads/mayor-secret.txt";
-
-/** Serves the built files, and an empty page in place of the screens. */
-const host = (scope) =>
-  listen(scope, ({ url }, answer) => {
-    if (url === "/") return answer.setHeader("content-type", "text/html").end("<title>Cranny</title>");
-    answer.setHeader("content-type", url.endsWith(".wasm") ? "application/wasm" : "text/javascript");
-    fs.readFile(path.join(process.env.CRANNY_SITE, url), (error, bytes) =>
-      answer.writeHead(error ? 404 : 200).end(bytes),
-    );
-  });
 
 /** A tab that asks for the device. */
 const openTab = async (browser, origin) => {
@@ -51,12 +40,6 @@ const openTab = async (browser, origin) => {
 
 const children = { Children: { folder: SPACE, after: null, limit: 99 } };
 const preview = (file) => ({ Preview: { file: `${SPACE}/${file}`, version: null } });
-
-/** Whether any file of the profile holds a text. */
-const holds = (profile, text) =>
-  fs
-    .readdirSync(profile, { recursive: true, withFileTypes: true })
-    .some((it) => it.isFile() && fs.readFileSync(path.join(it.parentPath, it.name)).includes(text));
 
 test("a browser joins, reads what is saved, restarts, and is revoked", async (scope) => {
   const { ana } = await newsroom(scope, { [SECRET]: "Meet at noon.", "notes.md": "one" });
@@ -106,7 +89,7 @@ test("a browser joins, reads what is saved, restarts, and is revoked", async (sc
   });
 
   await scope.test("it refuses what is not listed, and what is no request", async () => {
-    assert.match((await tab.call("Lock")).failure.message, /keeps no folders/);
+    assert.match((await tab.call({ Get: { file: `${SPACE}/notes.md` } })).failure.message, /keeps no folders/);
     assert.equal((await tab.call("Later")).failure.kind, "Usage");
     assert.deepEqual(await tab.links(), ["up"]);
   });
@@ -145,8 +128,8 @@ test("a browser joins, reads what is saved, restarts, and is revoked", async (sc
   await scope.test("a second tab waits for the first", async () => {
     const second = await openTab(browser, origin);
     const waiting = () => second.page.evaluate(async () => (await navigator.locks.query()).pending.length);
-    await until("it waits", async () => (await waiting()) === 1 || (await second.links()).length);
-    assert.deepEqual([await second.links(), second.page.workers()], [[], []]);
+    await until("it waits", async () => (await waiting()) === 1);
+    assert.deepEqual([await second.links(), second.page.workers()], [["elsewhere"], []]);
     await tab.page.close();
     await until("it takes over", async () => (await second.links()).at(-1) === "up");
     assert.equal(await second.text("notes.md"), "two");
@@ -169,7 +152,7 @@ test("a browser joins, reads what is saved, restarts, and is revoked", async (sc
 
   await scope.test("once it is revoked, neither it nor a copy opens anything", async () => {
     await ana.json("revoke", "phone", "--since", "now");
-    assert.deepEqual(await tab.after(3), ["up", "it has forgotten a space", "up"]);
+    assert.deepEqual(await tab.after(3), ["up", "it has dropped its keys", "up"]);
     for (const open of [() => tab, () => start(stolen)]) {
       const tab = await open();
       for (const request of [children, preview(SECRET)]) {

@@ -33,8 +33,12 @@ pub struct Args {
 
 impl Args {
     pub fn request(self) -> Request {
+        Request::Create(self.create())
+    }
+
+    pub fn create(self) -> Create {
         let Self { folder, stores, staleness, lease, history, kit_file } = self;
         let (folder, kit_file) = (folder.into(), kit_file.map(Into::into));
-        Request::Create(Create { folder, stores, staleness, lease, history, kit_file })
+        Create { folder, stores, staleness, lease, history, kit_file }
     }
 }

@@ -18,6 +18,7 @@ impl Args {
             folder: self.folder.map(Into::into),
             checked: self.checked,
             shown: None,
+            is_hasty: false,
         })
     }
 }

@@ -29,9 +29,17 @@ pub struct Args {
     /// of their devices. Only an admin may
     #[arg(long, value_name = "NAME", conflicts_with_all = ["mine", "list", "cancel"])]
     member: Option<String>,
+    /// Only this person of the space's organisation can use it. If she is in already, her devices are
+    /// one member
+    #[arg(long, value_name = "NAME", conflicts_with_all = ["mine", "member", "list", "cancel"])]
+    person: Option<String>,
     /// How long the code can be used
     #[arg(long, value_name = "T", value_parser = when::duration, default_value = "1d")]
     valid_for: Duration,
+    /// Print it as a link and a QR code, for a browser on a phone or any computer. The space must name
+    /// a site with `cranny page`. Only --admin then makes an admin
+    #[arg(long, conflicts_with_all = ["list", "cancel"])]
+    web: bool,
     /// List every device's unused invites instead
     #[arg(long, conflicts_with_all = ["admin", "read_only", "mine", "valid_for"])]
     list: bool,
@@ -52,7 +60,9 @@ impl Args {
                 role,
                 mine: self.mine,
                 member: self.member,
+                person: self.person,
                 valid_for: self.valid_for,
+                web: self.web,
             }),
         }
     }

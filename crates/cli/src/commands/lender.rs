@@ -9,9 +9,9 @@ use crate::when;
 
 /// Keep older files in a vault, so that a revocation need not move them
 ///
-/// A lender is an admin's device that is always on. It copies older content to names that no other
+/// A keeper is an admin's device that is always on. It copies older content to names that no other
 /// device knows, and lends those out on request. A revocation then moves only recent work and what
-/// the lost device had borrowed. Losing a lender moves everything, so choose one that does not travel.
+/// the lost device had borrowed. Losing a keeper moves everything, so choose one that does not travel.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -20,22 +20,22 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make this device a lender, or change the age from which it vaults
+    /// Make this device a keeper, or change the age from which it vaults
     ///
-    /// `cranny run` then does the work. With no lender left, this also gets the vault back.
+    /// `cranny run` then does the work. With no keeper left, this also gets the vault back.
     On {
         /// The space
         folder: PathBuf,
         /// A text file that holds the recovery kit, or - to read it from standard input
         #[arg(long, value_name = "FILE")]
         kit_file: PathBuf,
-        /// How old content must be. Until then it needs no lender, and a revocation moves it
+        /// How old content must be. Until then it needs no keeper, and a revocation moves it
         #[arg(long, value_name = "T", default_value = "1h", value_parser = when::duration)]
         after: Duration,
     },
-    /// Stop lending. The last lender first moves everything out of the vault
+    /// Stop lending. The last keeper first moves everything out of the vault
     ///
-    /// If there are other lenders, one of them must be running.
+    /// If there are other keepers, one of them must be running.
     Off {
         /// The space
         folder: PathBuf,

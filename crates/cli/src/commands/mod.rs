@@ -3,6 +3,8 @@
 //! A command's file has `Args`, whose doc comment is its help. One that needs the home directory turns
 //! them into a request, and any other has `run`.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
 use cranny_api::{Failure, Request};
 
@@ -17,7 +19,12 @@ impl Hosted {
     /// Runs it, if in this form it needs no home.
     pub fn run_alone(&self, globals: &Globals) -> Option<Result<()>> {
         let Self::Page(args) = self else { return None };
-        Some(page::write(args.write.as_ref()?, globals))
+        args.run_alone(globals)
+    }
+
+    /// Where it asks for metrics to be served.
+    pub fn metrics(&self) -> Option<SocketAddr> {
+        if let Self::Run(args) = self { args.metrics } else { None }
     }
 
     /// Whether it asks to see every name, even in a log or a long list.
@@ -77,6 +84,7 @@ mod demo;
 mod devices;
 mod evict;
 mod exposure;
+mod fleet;
 mod follow;
 mod forget;
 mod get;
@@ -84,6 +92,7 @@ mod history;
 mod init;
 mod invite;
 mod join;
+mod keeper;
 mod lender;
 mod limit;
 mod lock;
@@ -91,6 +100,7 @@ mod ls;
 mod manual;
 mod mount;
 mod open;
+mod org;
 mod page;
 mod pair;
 mod passphrase;
@@ -107,6 +117,7 @@ mod serve;
 mod service;
 mod share;
 mod signpost;
+mod site;
 mod status;
 mod store;
 mod sync;
@@ -151,6 +162,8 @@ commands! {
         Exposure => exposure;
         Undo => undo;
         Role => role;
+        Org => org;
+        Fleet => fleet;
         Travel => travel;
         Forget => forget;
         Attach => attach;
@@ -158,6 +171,7 @@ commands! {
         Lock => lock;
         Unlock => unlock;
         Store => store;
+        Keeper => keeper;
         Lender => lender;
         Limit => limit;
         Pause => pause;

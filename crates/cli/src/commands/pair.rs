@@ -24,16 +24,21 @@ pub struct Args {
     /// that travel [default: writer for the new device, admin for the one that shows the code]
     #[arg(long)]
     role: Option<RoleName>,
+    /// Show the code as a link, for a browser on a phone or any computer. Every space must name the
+    /// same site with `cranny page`
+    #[arg(long, conflicts_with = "code")]
+    web: bool,
 }
 
 impl Args {
     pub fn request(self) -> Request {
-        let Self { code, into, names_only, role } = self;
+        let Self { code, into, names_only, role, web } = self;
         Request::Pair(Pair {
             code,
             into: into.map(Into::into),
             names_only,
             role: role.map(Into::into),
+            web,
         })
     }
 }

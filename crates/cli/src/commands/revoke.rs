@@ -11,7 +11,7 @@ use crate::when;
 ///
 /// It prints each state as it becomes true. Pending: nothing holds yet. Cut off: the device, and any
 /// copy of its disk, can fetch nothing more. Done: nor can someone who took its keys while it was
-/// running. In a space with lenders, those keys may still fetch older files that the device had
+/// running. In a space with keepers, those keys may still fetch older files that the device had
 /// fetched already, until it is moved. If this command is stopped, `cranny run` or `cranny sync`
 /// carries on.
 #[derive(clap::Args)]

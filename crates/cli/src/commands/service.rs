@@ -1,12 +1,14 @@
 use std::{
     env,
     io::{self, Write},
+    net::SocketAddr,
 };
 
 use anyhow::{Context, Result};
+use cranny_platform::process;
 use cranny_store::is_withheld_from_rclone;
 
-use crate::Globals;
+use crate::{Globals, metrics};
 
 /// The variables that name the certificates to trust, and rclone's settings.
 const PLACES: [&str; 3] = ["SSL_CERT_FILE", "SSL_CERT_DIR", "RCLONE_CONFIG"];
@@ -20,9 +22,17 @@ const PROGRAMS: [&str; 2] = ["PATH", "RCLONE_PASSWORD_COMMAND"];
 /// It includes what a service would not inherit: your proxy settings, PATH, SSL_CERT_FILE,
 /// SSL_CERT_DIR, RCLONE_CONFIG and RCLONE_PASSWORD_COMMAND.
 #[derive(clap::Args)]
-pub struct Args {}
+pub struct Args {
+    /// For a server: start at boot as this user, with nobody logged in. Save it as
+    /// /etc/systemd/system/cranny.service, and leave out `--user`
+    #[arg(long)]
+    system: bool,
+    /// Pass this to `cranny run --metrics`
+    #[arg(long, value_name = "ADDR", value_parser = metrics::address)]
+    metrics: Option<SocketAddr>,
+}
 
-pub fn run(_: Args, globals: &Globals) -> Result<()> {
+pub fn run(args: Args, globals: &Globals) -> Result<()> {
     let template = include_str!("../../systemd/cranny.service");
     let program = env::current_exe().context("cannot find this program's path")?;
     let home = std::path::absolute(globals.home()?)?;
@@ -32,9 +42,20 @@ pub fn run(_: Args, globals: &Globals) -> Result<()> {
     settings.extend(PROGRAMS.into_iter().filter_map(|it| Some((it.into(), env::var(it).ok()?))));
     warn_of_left_out(|name| settings.contains_key(name));
     let set = |(name, value)| format!("Environment={}\n", quote(&format!("{name}={value}")));
-    let unit = template
+    let options = args.metrics.map(|it| format!(" --metrics {}", quote(&it.to_string())));
+    let mut unit = template
+        .replace("@CRANNY@ run", &format!("@CRANNY@ run{}", options.unwrap_or_default()))
         .replace("@ENVIRONMENT@\n", &settings.into_iter().map(set).collect::<String>())
         .replace("@CRANNY@", &format!("{program} --home {}", home.replace('$', "$$")));
+    if args.system {
+        unit = unit
+            .replace(
+                "[Unit]\n",
+                "[Unit]\nWants=network-online.target\nAfter=network-online.target\n",
+            )
+            .replace("[Service]\n", &format!("[Service]\nUser={}\n", process::user_id()))
+            .replace("WantedBy=default.target", "WantedBy=multi-user.target");
+    }
     Ok(io::stdout().write_all(unit.as_bytes())?)
 }
 

@@ -10,10 +10,15 @@ pub struct Args {
     /// Look for unsaved changes even in a folder of more than 100,000 files
     #[arg(long)]
     look: bool,
+    /// For monitors: exit 0 only if all is saved and up to date, and `cranny run` is going. It
+    /// exits 75 for what should pass by itself, and looks at a folder of any size
+    #[arg(long)]
+    check: bool,
 }
 
 impl Args {
     pub fn request(self) -> Request {
-        Request::Status(Status { folder: self.folder.map(Into::into), look: self.look })
+        let status = Status { folder: self.folder.map(Into::into), look: self.look };
+        if self.check { Request::StatusCheck(status) } else { Request::Status(status) }
     }
 }

@@ -11,7 +11,7 @@ mod ending;
 mod stall;
 mod threads;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use cranny_api::{Failure, Manner, Request};
 use cranny_platform::{front, heirloom, memory, process, socket};
@@ -33,7 +33,12 @@ const HANDOVER_POLL: Duration = Duration::from_millis(20);
 const SIGNAL_ECHO: Duration = Duration::from_millis(500);
 
 /// Sees this process's command through to its end.
-pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(), Failure> {
+pub fn attend(
+    globals: &Globals,
+    request: Request,
+    printer: Printer,
+    metrics: Option<SocketAddr>,
+) -> Result<(), Failure> {
     heirloom::claim();
     let manner = request.manner();
     let vigil = Vigil { is_urgent: request.is_urgent(), has_deadline: globals.timeout.is_some() };
@@ -50,6 +55,9 @@ pub fn attend(globals: &Globals, request: Request, printer: Printer) -> Result<(
     let runtime = threads::start()?;
     let outcome = runtime.block_on(async {
         let stop = process::stop_requested().map_err(Failure::error)?;
+        if let Some(address) = metrics {
+            crate::metrics::serve(address, &home).await?;
+        }
         // A process that only locks has opened no space.
         let may_hold_keys = request != Request::Lock;
         let mut client = Client::new(globals, request, printer);

@@ -48,6 +48,8 @@ pub fn json(open: Option<&Details>) -> Value {
         ("unread_bytes", value(&|it| json!(it.unread_bytes))),
         ("held_deletions", value(&|it| json!(it.held_deletions))),
         ("held_overwrites", value(&|it| json!(it.held_overwrites))),
+        ("attached_as", value(&|it| json!(it.attached.as_ref().map(|it| &it.space)))),
+        ("held_orders", list(&|it| it.attached.as_ref().map_or(json!([]), super::org::held_json))),
         ("compacting", value(&|it| json!(it.is_compacting))),
         ("scrub_age_s", value(&|it| json!(it.scrub_age_s))),
         ("bytes_to_move", value(&|it| json!(it.moving.as_ref().map(|it| it.bytes_left)))),
@@ -136,15 +138,6 @@ fn link_line(link: &Link) -> String {
     format!("Shared by link: {}{}{remark}", link.path, until.unwrap_or_default())
 }
 
-fn cost_line(stores: &[Store]) -> Option<String> {
-    let usages = || stores.iter().map(|it| it.usage.as_ref());
-    let rate = usages().map(|it| Some(it?.requests_a_second)).sum::<Option<f64>>()?;
-    let dollars = usages().map(|it| it?.dollars_a_month).sum::<Option<f64>>()?;
-    Some(format!(
-        "This device sends those stores {rate:.1} requests a second: ${dollars:.2} a month at S3's prices."
-    ))
-}
-
 /// What needs the user.
 pub fn problems(it: &Details) -> Vec<String> {
     let queued =
@@ -166,6 +159,7 @@ pub fn problems(it: &Details) -> Vec<String> {
     {
         lines.extend((held > 0).then(|| format!("{} held. {DELETIONS_HINT}", count(held, what))));
     }
+    lines.extend(it.attached.iter().flat_map(super::org::held_lines));
     if it.unread_bytes > 0 {
         lines.push(format!(
             "Not read: {} of files that look unchanged. This disk can hide an edit that keeps a \
@@ -213,14 +207,13 @@ pub fn background(it: &Details) -> Vec<String> {
         let age = words::span(Duration::from_secs(age));
         format!("The stores were asked for every copy within the last {age}. `cranny check` reads them all now.")
     }));
-    lines.extend(cost_line(&it.stores));
     lines.extend(few(it.links.iter().map(link_line)));
     lines.extend(it.moving.iter().map(|moving| words::sentence(&moving.to_string())));
     lines.extend(few(it.revocations.iter().filter(|it| it.stage == Stage::Done).map(|it| {
-        let rest = if it.is_moved { "" } else { " A lender has yet to move what it had fetched." };
+        let rest = if it.is_moved { "" } else { " A keeper has yet to move what it had fetched." };
         format!("Revoked {}: done.{rest}", it.device)
     })));
-    lines.extend(vault::lines(&it.vault, it.role));
+    lines.extend(vault::lines(&it.vault));
     lines.extend(upkeep::held_garbage(it.held_garbage.as_deref().unwrap_or_default()));
     if it.can_be_upgraded {
         lines.push(format!(

@@ -1,6 +1,6 @@
 use cranny_api::{
     Text,
-    events::{Event, FileEvent, Reply, SpaceEvent, Stop},
+    events::{DeviceChange, Event, FileEvent, Reply, SpaceEvent, Stop, StoreChange},
 };
 use serde_json::json;
 
@@ -30,6 +30,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
                 words::count(cut_off, "space")
             ),
         ),
+        Event::InSpace { event, .. } if *event == SpaceEvent::Changed => {}
         Event::InSpace { space, folder, event } => {
             let shows_names = out.names_all || crate::terminal::columns().is_some();
             let (event, path, why) = parts(*event, shows_names);
@@ -58,6 +59,7 @@ fn parts(event: SpaceEvent, shows_names: bool) -> (&'static str, Option<Text>, O
     let if_named = |why| if shows_names { why } else { "`cranny status` says why.".to_owned() };
     let (name, why) = match event {
         SpaceEvent::Opened => return ("opened", None, None),
+        SpaceEvent::Changed => return ("changed", None, None),
         SpaceEvent::Resumed => return ("resumed", None, None),
         SpaceEvent::File(event, path) => return (file_event(event), Some(path), None),
         SpaceEvent::Paused { why } => ("paused", if_named(why.0)),
@@ -72,6 +74,21 @@ fn parts(event: SpaceEvent, shows_names: bool) -> (&'static str, Option<Text>, O
         SpaceEvent::Tampering { what } => ("tampering", what.0),
         SpaceEvent::Noticed(notice) => {
             (people::cause_name(&notice.cause), if_named(people::notice(&notice)))
+        }
+        SpaceEvent::Store { url, change } => match change {
+            StoreChange::Added => ("store-added", url.0),
+            StoreChange::Removed => ("store-removed", url.0),
+            StoreChange::Failing(why) => ("store-failing", format!("{}: {}", url.0, why.0)),
+            StoreChange::Back => ("store-back", url.0),
+        },
+        SpaceEvent::Device { id, name, change } => {
+            let who =
+                if shows_names { format!("{} ({id:.8})", name.0) } else { format!("{id:.8}") };
+            match change {
+                DeviceChange::Joined(role) => ("device-joined", format!("{who}: {role}")),
+                DeviceChange::Became(role) => ("role-changed", format!("{who}: {role}")),
+                DeviceChange::Removed => ("device-removed", who),
+            }
         }
         SpaceEvent::Stopped { how, why, may_name_files } => {
             let name = match how {

@@ -27,11 +27,11 @@ pub fn show(it: &Exposed, out: &mut Printer) {
     lines.extend(it.has_mounted.then(|| MOUNTED.to_owned()));
     match &it.lent {
         _ if it.had_vault_key => {
-            lines.push("  It was a lender, so the whole vault was within its reach.".into())
+            lines.push("  It was a keeper, so the whole vault was within its reach.".into())
         }
         Some(loans) => lines.extend(lent(loans, it.has_all_loans, list)),
         None if !it.has_lenders => {}
-        None => lines.push("  Run this on a lender to see which older files it was lent.".into()),
+        None => lines.push("  Run this on a keeper to see which older files it was lent.".into()),
     }
     lines.extend(
         it.enrolled.iter().map(|name| format!("  It enrolled {name}, which counts here too.")),

@@ -2,7 +2,7 @@ use cranny_api::invites::{Effect, Reply, Unused};
 use serde_json::json;
 
 use super::Printer;
-use crate::words;
+use crate::{codes, terminal, words};
 
 pub fn show(reply: Reply, out: &mut Printer) {
     match reply {
@@ -16,10 +16,14 @@ pub fn show(reply: Reply, out: &mut Printer) {
             is_running,
             needs_an_admin,
         } => {
-            out.explain("On the new device, run `cranny init DEVICE`, and then:\n");
+            let is_link = code.contains('#');
+            if let Some(picture) = terminal::columns().filter(|_| is_link).and_then(|it| codes::qr(&code, it)) {
+                out.explain(picture);
+            }
+            out.explain(codes::first_step(&code));
             out.say(
                 json!({"invite": code, "id": id, "role": role.to_string(), "expires": expires}),
-                format!("cranny join {code} FOLDER"),
+                if is_link { code } else { format!("cranny join {code} FOLDER") },
             );
             let span = words::span(valid_for);
             out.explain(format!(
@@ -45,6 +49,9 @@ pub fn show(reply: Reply, out: &mut Printer) {
         Reply::HeldUp { by, why } => out.warn(format!(
             "The new device MUST WAIT until this one can read its other space {by}, which may have revoked \
              it: {why}. Mend that, or run `cranny forget --force` on it if it is gone for good."
+        )),
+        Reply::ShutsBrowsersOut { url, why } => out.warn(format!(
+            "A browser CANNOT USE {url}, so it may fail to open or save some files. {}", why.0
         )),
         Reply::Unused { invites, are_only_own } => {
             if invites.is_empty() {

@@ -61,6 +61,14 @@ pub fn show(reply: Reply, out: &mut Printer) {
             json!({"path": file.to_string_lossy()}),
             format!("Wrote {file}. Put it on a host that you trust, and run `cranny page URL`."),
         ),
+        Reply::SiteServed(url) => out.say(
+            json!({"url": url}),
+            format!("Serving the site at {url} until this is stopped. Only this computer reaches it.\nAn admin names it with `cranny page {url}`, and `cranny invite FOLDER --web` then prints a link."),
+        ),
+        Reply::SiteMatches { url, files } => out.say(
+            json!({"url": url, "files": files}),
+            format!("{url} has this release's site, in all {files} files. Its host could still show others something else."),
+        ),
         Reply::ShareAgain(paths) => out.warn(format!(
             "Links for browsers stop working when the credential that made them is \
              cancelled. Share these again: {}.",

@@ -13,6 +13,7 @@ mod files;
 mod invites;
 mod links;
 mod mount;
+mod org;
 mod pairing;
 mod past;
 mod people;
@@ -45,6 +46,8 @@ impl Printer {
             Reply::Cards(reply) => cards::show(reply, self),
             Reply::Desktop(reply) => desktop::show(reply, self),
             Reply::Device(reply) => device::show(reply, self),
+            // No command asks for these.
+            Reply::Edits(_) => {}
             Reply::Events(reply) => events::show(reply, self),
             Reply::Files(reply) => files::show(reply, self),
             Reply::Past(reply) => past::show(reply, self),
@@ -54,6 +57,7 @@ impl Printer {
             Reply::Invites(reply) => invites::show(reply, self),
             Reply::Links(reply) => links::show(reply, self),
             Reply::Mount(reply) => mount::show(reply, self),
+            Reply::Org(reply) => org::show(reply, self),
             Reply::Stores(reply) => stores::show(reply, self),
             Reply::Revoke(reply) => revoke::show(reply, self),
             Reply::Travel(reply) => travel::show(reply, self),

@@ -11,8 +11,11 @@ pub fn show(reply: Reply, out: &mut Printer) {
             {
                 out.explain(picture);
             }
-            out.explain("On the new device, run `cranny init DEVICE`, and then:\n");
-            out.say(json!({"code": code}), format!("cranny pair {code}\n"));
+            out.explain(codes::first_step(&code));
+            match code.contains('#') {
+                true => out.say(json!({"code": code, "invite": code}), format!("{code}\n")),
+                false => out.say(json!({"code": code}), format!("cranny pair {code}\n")),
+            }
         }
         Reply::Words { words, is_confirmed_here } => {
             out.say(json!({"words": words}), format!("The words are:\n\n    {words}\n"));

@@ -103,7 +103,7 @@ pub fn chore(chore: &Chore) -> String {
     })
 }
 
-fn roster(Roster { folder, mut devices, notices }: Roster, out: &mut Printer) {
+fn roster(Roster { folder, mut devices, notices, .. }: Roster, out: &mut Printer) {
     let name = |it: &Listed| it.device.name().to_string();
     out.explain(folder.to_string());
     devices.sort_by_cached_key(|it| (it.device.is_revoked, name(it)));

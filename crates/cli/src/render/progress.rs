@@ -12,6 +12,8 @@ pub fn in_words(progress: Progress) -> String {
         Progress::Retrying(why) => format!("Waiting: {why}"),
         Progress::ReadingHistory => "Reading the history".into(),
         Progress::TellingOthers => "Telling the other devices".into(),
+        Progress::TellingOperator => "Telling the organisation".into(),
+        Progress::ReadingReports => "Reading the devices' reports".into(),
         Progress::AwaitingNewDevice => "Waiting for the new device".into(),
         Progress::AwaitingOtherDevice => "Waiting for the other device".into(),
         Progress::EmptyingVault { bytes_left } => {

@@ -28,6 +28,7 @@ impl Printer {
                 let bytes = spawn_blocking(move || terminal::read_code_file(&path)).await??;
                 Answer::Text(String::from_utf8_lossy(&bytes).into_owned())
             }
+            Question::Bytes { .. } => return Err(io::ErrorKind::Unsupported.into()),
             Question::CaughtUp => match self.terminal.failure() {
                 Some(error) => return Err(error.kind().into()),
                 None => Answer::Yes,
@@ -79,12 +80,12 @@ pub fn confirmation(what: Confirmation) -> String {
             format!("Take back {} that {device} made in {folder}?", words::count(changes, "change"))
         }
         Confirmation::Lend => String::from(
-            "Other devices will then open older files that they do not hold only while a lender runs, \
-             and revocations will need one to finish. If every lender and the recovery kit are lost, \
-             so are those files. Make this device a lender?",
+            "A keeper can read the space, `done` waits for every keeper, and losing one moves everything. \
+             Other devices open older files that they do not hold only while a keeper runs. If every \
+             keeper and the recovery kit are lost, so are those files. Make this device a keeper?",
         ),
         Confirmation::EmptyVault { bytes } => {
-            format!("This is the last lender. Move {} out of the vault?", words::size(bytes))
+            format!("This is the last keeper. Move {} out of the vault?", words::size(bytes))
         }
         Confirmation::SameWords => "Does the new device show the same six words?".into(),
         Confirmation::Pair { device, offers } => format!(
@@ -162,9 +163,19 @@ pub fn confirmation(what: Confirmation) -> String {
                 listed(&devices)
             )
         }
+        Confirmation::OrderOut { who, is_person } => {
+            let all = if is_person { ", with every device," } else { "" };
+            format!(
+                "This asks every attached space to revoke {who}{all} and cannot be undone. Go ahead?"
+            )
+        }
         Confirmation::MakeCard => String::from(
             "Some spaces stay on this device. Print a card that cuts it off if it is taken?",
         ),
+        Confirmation::Replace { paths } => {
+            format!("Replace {}?", words::count(paths.len(), "file"))
+        }
+        Confirmation::Remove { files, .. } => format!("Delete {}?", words::count(files, "file")),
         Confirmation::OutdateCards => "Go ahead?".into(),
         Confirmation::Forget { folder, is_unchecked } => {
             let way_back = match is_unchecked {

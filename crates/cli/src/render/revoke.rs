@@ -124,7 +124,7 @@ fn reached(Milestone { stage, who, spaces, .. }: &Milestone) -> String {
         ),
         Stage::Done if spaces.iter().any(|space| !space.is_moved) => format!(
             "done: no key that {who} ever held opens anything that it had not fetched already.\n  \
-             A lender now moves the older files that it had fetched. They are still on its disk."
+             A keeper now moves the older files that it had fetched. They are still on its disk."
         ),
         Stage::Done => format!(
             "done: no key that {who} ever held opens anything in {}.\n  \

@@ -69,7 +69,7 @@ pub fn show(reply: Reply, out: &mut Printer) {
             );
         }
         Reply::CarryingOnRevocation => out.explain(
-            "A revocation was waiting, and this carries it on. You need not wait for that: \
+            "This device cannot call every revocation done yet, and carries on with that. You need not wait: \
              `cranny revoke` works meanwhile, and `cranny sync` finishes it.",
         ),
         Reply::KitWorks { folder, needs_login } => {

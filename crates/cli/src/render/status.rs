@@ -1,4 +1,4 @@
-use cranny_api::status::{Reply, Report, State};
+use cranny_api::status::{Reply, Report, State, Usage};
 use serde_json::{Value, json};
 
 use super::{Printer, details, people, revoke};
@@ -25,6 +25,10 @@ pub fn show(reply: Reply, out: &mut Printer) {
             let state = if it.refusal.is_some() { "refused" } else { "pending" };
             out.say(json!({"revoking": it.who, "state": state, "trouble": it.refusal}), revoke::remembered(&it));
         }
+        Reply::Usage(Usage { requests_a_second, dollars_a_month: Some(dollars), .. }) => out.explain(format!(
+            "For all its spaces, this device sends those stores {requests_a_second:.1} requests a second: ${dollars:.2} a month at S3's prices."
+        )),
+        Reply::Usage(_) | Reply::Glanced(_) => {}
         Reply::NotRunning => out.explain("`cranny run` is not running, so nothing is saved or fetched until `cranny sync`."),
         Reply::SleepUnguarded { why } => out.explain(super::events::sleep_unguarded(&why)),
         Reply::MaySwap => out.explain("Keys in memory may be swapped to this computer's disk. Encrypt its swap."),
@@ -46,17 +50,31 @@ fn json(report: &Report) -> Value {
 
 /// The verdict, and what needs the user.
 fn brief(report: &Report) -> String {
-    let text = format!("{}: {}", report.folder, verdict(report));
-    indented(text, report.open.iter().flat_map(details::problems))
+    indented(headline(report), report.open.iter().flat_map(details::problems))
+}
+
+fn headline(report: &Report) -> String {
+    format!("{}: {}", report.folder, verdict(report))
 }
 
 /// [`brief`], with the cause of any trouble and the state of the stores.
 fn in_full(report: &Report) -> String {
-    let trouble = report.trouble.iter().filter(|_| report.state != State::Revoked);
+    let trouble = report.trouble.as_ref().filter(|_| report.state != State::Revoked);
     let trouble = trouble.map(|trouble| words::safe(trouble.in_full()));
+    let problems = report.open.iter().flat_map(details::problems).collect();
     let notices = report.open.iter().flat_map(|open| people::notice_lines(&open.notices));
     let background = report.open.iter().flat_map(details::background);
-    indented(brief(report), trouble.chain(notices).chain(background))
+    let lines = with_trouble(problems, trouble).into_iter().chain(notices).chain(background);
+    indented(headline(report), lines)
+}
+
+/// Adds the trouble in place of any warning that is the same without its hint.
+fn with_trouble(mut problems: Vec<String>, trouble: Option<String>) -> Vec<String> {
+    if let Some(trouble) = trouble {
+        problems.retain(|line| !trouble.starts_with(line));
+        problems.push(trouble);
+    }
+    problems
 }
 
 fn verdict(report: &Report) -> String {
@@ -69,8 +87,13 @@ fn verdict(report: &Report) -> String {
         0 => "SAFE. All your work is saved",
         _ => "PARTLY CHECKED. All work that shows is saved",
     };
+    let mut waiting = report.open.iter().flat_map(|open| &open.waiting);
+    let needs_keeper = waiting.any(|(_, why)| why.code == "lender");
     match report.state {
         State::InSync => format!("{saved}."),
+        State::Fetching if needs_keeper => {
+            format!("{saved}, and some of others' waits for a keeper.")
+        }
         State::Fetching if report.is_running => format!("{saved}, and others' is on its way."),
         State::Fetching => format!("{saved}, and others' waits for `cranny sync`."),
         State::Unchecked => {
@@ -87,4 +110,16 @@ fn verdict(report: &Report) -> String {
 
 fn indented(text: String, lines: impl IntoIterator<Item = String>) -> String {
     lines.into_iter().fold(text, |text, line| text + "\n  " + &line)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_warning_that_the_trouble_repeats_is_left_out() {
+        let problems = ["Queued: a", "Store 1 is out.", "Store 2 is out."].map(String::from);
+        let lines = with_trouble(problems.into(), Some("Store 1 is out. Try again.".into()));
+        assert_eq!(lines, ["Queued: a", "Store 2 is out.", "Store 1 is out. Try again."]);
+    }
 }

@@ -21,7 +21,8 @@ pub fn show(reply: Reply, out: &mut Printer) {
         }
         Reply::Added(url) => changed(url, "added", "is part of the space.", out),
         Reply::SlowsSpace { staleness } => out.explain(format!(
-            "Its answers may be the oldest, so every sync and cut-off now waits {}.",
+            "A store's answers may be {} old, so every sync and cut-off waits that long. If you know that they \
+             never are, as with one server and no cache, say so with `cranny store check FOLDER --staleness 0s`.",
             format_duration(staleness)
         )),
         Reply::HoldsLargeFiles { alone: true, staleness } => out.explain(format!(

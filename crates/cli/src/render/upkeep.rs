@@ -1,6 +1,6 @@
 use cranny_api::{
     Role,
-    upkeep::{Checked, Compacted, HeldGarbage, Reply},
+    upkeep::{Checked, Compacted, HeldGarbage, Reply, Vault},
 };
 use serde_json::{Value, json};
 
@@ -50,20 +50,34 @@ pub fn show(reply: Reply, out: &mut Printer) {
             };
             out.say(json!({"folder": folder.to_string_lossy(), "paused": is_paused}), text);
         }
-        Reply::Lending { folder, after, vault, is_running } => {
+        Reply::Lending { folder, after, keeper, vault, is_running } => {
             let mut line = json!({"folder": folder.to_string_lossy()});
             super::vault::add_fields(&mut line, Some(&vault));
-            let Some(age) = after.map(humantime::format_duration) else {
+            let Some(after) = after else {
                 return out.say(line, format!("In {folder}, this device does not lend."));
             };
-            out.say(
-                line,
-                format!("In {folder}, this device lends, and vaults what is older than {age}."),
-            );
+            let age = humantime::format_duration(after);
+            let text = match keeper {
+                Some(name) => {
+                    line["keeper"] = json!(name.to_string());
+                    format!("{name} is a keeper of {folder}, and vaults what is older than {age}.")
+                }
+                None => {
+                    format!("In {folder}, this device lends, and vaults what is older than {age}.")
+                }
+            };
+            out.say(line, text);
+            if after < Vault::SAFE_AGE {
+                out.warn(
+                    "With --after under two minutes, a fresh save can depend on a keeper. It may then \
+                     take more than 30 s to arrive, and waits while no keeper runs.",
+                );
+            }
             out.explain(match is_running {
                 true => "Keep `cranny run` running here, and put the recovery kit away again.",
                 false => {
-                    "Start `cranny run` here and keep it running. Put the recovery kit away again."
+                    "Start `cranny run` here and keep it running: `cranny service` prints a unit \
+                     that does. Put the recovery kit away again."
                 }
             });
         }
@@ -92,7 +106,7 @@ fn checked(found: Checked, out: &mut Printer) {
     if found.in_vault > 0 {
         let objects = count(found.in_vault, "object");
         out.explain(format!(
-            "Not checked: {objects} in the vault. Run this on a lender for those."
+            "Not checked: {objects} in the vault. Run this on a keeper for those."
         ));
     }
     if found.lapsed > 0 {

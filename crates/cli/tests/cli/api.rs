@@ -16,10 +16,10 @@ use serde_json::json;
 
 use crate::harness::{Device, World};
 
-struct Client(BufReader<UnixStream>);
+pub struct Client(BufReader<UnixStream>);
 
 impl Client {
-    fn call(device: &Device, request: Request) -> Self {
+    pub fn call(device: &Device, request: Request) -> Self {
         let caller =
             Caller { dir: Some(device.dir.clone().into()), can_ask: true, ..Caller::default() };
         Self::raw(device, json!(Call { greeting: Greeting::new(""), caller, request }))
@@ -33,12 +33,12 @@ impl Client {
         client
     }
 
-    fn send(&mut self, line: impl Display) {
+    pub fn send(&mut self, line: impl Display) {
         self.0.get_mut().write_all(format!("{line}\n").as_bytes()).unwrap();
     }
 
     /// The next reply, question for the user, or end.
-    fn next(&mut self) -> Message {
+    pub fn next(&mut self) -> Message {
         loop {
             let mut line = String::new();
             self.0.read_line(&mut line).unwrap();

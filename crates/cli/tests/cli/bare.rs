@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::harness::{Device, World, field, files, holds_text, until};
 
-fn bare(world: &World) -> Device {
+pub fn bare(world: &World) -> Device {
     let phone = world.unnamed("phone");
     fs::create_dir_all(phone.home()).unwrap();
     fs::write(phone.home().join("no-directories"), "").unwrap();
@@ -63,10 +63,68 @@ fn what_needs_a_directory_is_refused() {
     let choosy = phone.exits(1, &format!("join {invite} news --only draft.txt"));
     assert!(choosy.err.contains("keeps no folders"), "{choosy:?}");
     desk.admit(&phone, "news", "", "");
-    for line in ["status", "get news/draft.txt", "restore news/draft.txt", "attach news", "travel"]
-    {
+    for line in ["get news/draft.txt", "follow news", "attach news", "pause news"] {
         let ended = phone.run(line);
         assert!(ended.status != Some(0) && ended.err.contains("keeps no folders"), "{ended:?}");
     }
     assert!(!phone.dir.join("news").exists());
+}
+
+#[test]
+fn it_lets_a_device_in_and_revokes_it_to_done_as_the_only_admin_that_runs() {
+    let world = World::new();
+    let (desk, phone, laptop) = (world.founder(), bare(&world), world.device("cy/laptop"));
+    desk.admit(&phone, "news", "--admin", "");
+    phone.admit(&laptop, "news", "", "");
+    laptop.ok("sync");
+    laptop.write("news/draft.txt", "a thief's words");
+    laptop.write("news/planted.txt", "planted");
+    laptop.ok("sync");
+    assert!(field(&phone.json("revoke laptop --since 1h"), "state").contains(&"done".into()));
+    assert!(phone.ok("exposure laptop --since 1h").contains("planted.txt"));
+    phone.ok("undo laptop --since 1h");
+    desk.fetches("news/draft.txt", "first words");
+    assert_eq!(desk.read("news/planted.txt"), None);
+    assert!(!phone.dir.join("news").exists());
+}
+
+#[test]
+fn it_restores_a_deleted_file_and_a_version() {
+    let world = World::new();
+    let (desk, phone) = (world.founder(), bare(&world));
+    desk.admit(&phone, "news", "", "");
+    desk.write("news/draft.txt", "second words");
+    desk.ok("sync");
+    fs::remove_file(desk.dir.join("news/draft.txt")).unwrap();
+    desk.ok("sync");
+    phone.ok("restore news/draft.txt");
+    desk.fetches("news/draft.txt", "second words");
+    let first = field(&phone.json("history news/draft.txt"), "version").pop().unwrap();
+    phone.ok(&format!("restore news/draft.txt --version {}", first.as_str().unwrap()));
+    desk.fetches("news/draft.txt", "first words");
+    assert!(!holds_text(&phone.dir, " words"));
+}
+
+#[test]
+fn it_shares_a_file_and_ends_the_link() {
+    let world = World::new();
+    let (desk, phone, reader) = (world.founder(), bare(&world), world.unnamed("reader"));
+    desk.admit(&phone, "news", "", "");
+    let link = phone.json("share news/draft.txt")[0]["link"].as_str().unwrap().to_owned();
+    reader.ok(&format!("open {link} copy"));
+    assert_eq!(reader.read("copy").unwrap(), "first words");
+    phone.ok("unshare news/draft.txt");
+    reader.exits(1, &format!("open {link} again"));
+}
+
+#[test]
+fn it_travels_and_leaves_a_directory_of_the_spaces_name_alone() {
+    let world = World::new();
+    let (desk, phone) = (world.founder(), bare(&world));
+    desk.admit(&phone, "news", "", "");
+    phone.write("news/diary.txt", "private");
+    phone.ok("travel --delete-unsynced");
+    assert_eq!(phone.read("news/diary.txt").unwrap(), "private");
+    assert!(files(&phone.home().join("spaces")).is_empty());
+    assert!(!holds_text(&phone.home(), "news"));
 }

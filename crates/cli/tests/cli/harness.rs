@@ -210,6 +210,13 @@ impl Device {
         fs::write(path, text).unwrap();
     }
 
+    /// Syncs once, after which a file must have this text.
+    #[track_caller]
+    pub fn fetches(&self, path: &str, text: &str) {
+        self.ok("sync");
+        assert_eq!(self.read(path).as_deref(), Some(text));
+    }
+
     pub fn read(&self, path: &str) -> Option<String> {
         fs::read_to_string(self.dir.join(path)).ok()
     }

@@ -31,7 +31,7 @@ fn a_locked_daemon_does_nothing_until_it_is_unlocked() {
     let daemon = desk.daemon();
     assert_eq!(daemon.wait_for("event"), "locked");
     for round in ["one", "two"] {
-        desk.exits(1, "ls news");
+        assert!(desk.exits(1, "ls news").err.contains("`cranny unlock`"));
         laptop.write("news/reply.txt", round);
         laptop.ok("sync");
         assert_ne!(desk.read("news/reply.txt").as_deref(), Some(round));

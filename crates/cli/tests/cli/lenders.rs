@@ -42,7 +42,7 @@ fn an_old_file_waits_for_a_lender_and_recent_work_does_not() {
     assert!(laptop.ok("status").contains("only while ana/desk is running"));
 
     laptop.ok("get news/today.txt");
-    assert!(laptop.exits(75, "get news/draft.txt").err.contains("waits for a lender"));
+    assert!(laptop.exits(75, "get news/draft.txt").err.contains("waits for a keeper"));
     let _lending = desk.daemon();
     laptop.ok("get news/draft.txt");
     assert_eq!(laptop.read("news/draft.txt").unwrap(), OLD);
@@ -54,15 +54,16 @@ fn a_follower_saves_meanwhile_and_catches_up_once_a_lender_runs() {
     let (desk, laptop) = (lender(&world), world.device("ben/laptop"));
     desk.admit(&laptop, "news", "", "--names-only");
     let _running = laptop.daemon();
-    assert!(laptop.exits(75, "follow news").err.contains("waits for a lender"));
+    assert!(laptop.exits(75, "follow news").err.contains("waits for a keeper"));
     until("the file to wait", || status(&laptop)["waiting"][0]["cause"] == "lender");
     assert!(laptop.ok("status").contains("Waiting: draft.txt"));
-    laptop.write("news/reply.txt", "written with no lender");
+    until("the verdict", || laptop.ok("status").contains("others' waits for a keeper"));
+    laptop.write("news/reply.txt", "written with no keeper");
     until("the save", || status(&laptop)["saved"] == 1 && status(&laptop)["queued"] == 0);
 
     let _lending = desk.daemon();
     laptop.sees("news/draft.txt", OLD);
-    desk.sees("news/reply.txt", "written with no lender");
+    desk.sees("news/reply.txt", "written with no keeper");
 }
 
 #[test]
@@ -79,7 +80,7 @@ fn revoke_goes_on_to_moved_and_exposure_lists_the_loans() {
     assert_eq!(status(&desk)["revocations"][0]["moved"], true);
     assert_eq!(desk.json("exposure laptop")[0]["lent"][0]["path"], "draft.txt");
     assert_eq!(desk.json("exposure spare")[0]["lent"], json!([]));
-    assert!(spare.ok("exposure laptop").contains("Run this on a lender"));
+    assert!(spare.ok("exposure laptop").contains("Run this on a keeper"));
     spare.ok("get news/draft.txt");
     assert_eq!(spare.read("news/draft.txt").unwrap(), OLD);
 }
@@ -89,7 +90,7 @@ fn turning_the_vault_off_leaves_every_file_open_with_no_lender() {
     let world = World::new();
     let (desk, laptop) = (lender(&world), world.device("ben/laptop"));
     let refused = crate::harness::Ended::of(desk.bare("lender off news"));
-    assert!(refused.status == Some(1) && refused.err.contains("last lender"), "{refused:?}");
+    assert!(refused.status == Some(1) && refused.err.contains("last keeper"), "{refused:?}");
     for _ in 0..2 {
         let told = desk.json("lender off news").remove(0);
         assert_eq!((&told["vaulted_bytes"], &told["lenders"]), (&json!(0), &json!([])));
@@ -108,7 +109,7 @@ fn a_store_is_removed_only_once_a_lender_has_moved_the_vault_off_it() {
     let remove = format!("store remove news {}", world.urls()[0]);
     let mut removing = admin.start(&format!("{remove} --timeout 120s"));
     until("the wait", || {
-        admin.run(&format!("{remove} --timeout 5s")).err.contains("lender has yet")
+        admin.run(&format!("{remove} --timeout 5s")).err.contains("keeper has yet")
     });
     assert!(!removing.has_ended());
     let _lending = desk.daemon();
@@ -146,4 +147,74 @@ fn only_an_admin_with_this_spaces_kit_can_lend() {
     desk.exits(1, "lender on news --kit-file torn.txt");
     desk.exits(2, "lender on news");
     assert_eq!(status(&desk)["lenders"], json!(["ana/desk"]));
+}
+
+/// `ana/desk`, which is off, and a member's two devices.
+fn space_with_a_member(world: &World) -> (Device, String, Device, Device) {
+    let desk = world.device("ana/desk");
+    let kit = world.create(&desk, "news");
+    desk.write("news/draft.txt", OLD);
+    desk.ok("sync");
+    let (laptop, phone) = (world.device("ben/laptop"), world.device("ben/phone"));
+    desk.admit(&laptop, "news", "", "--names-only");
+    {
+        let _admitting = desk.daemon();
+        laptop.admit(&phone, "news", "--mine", "--names-only");
+    }
+    (desk, kit, laptop, phone)
+}
+
+#[test]
+fn with_a_keeper_alone_a_members_revocation_is_done_saves_go_on_and_a_device_gets_in() {
+    let world = World::new();
+    let (desk, kit, laptop, _phone) = space_with_a_member(&world);
+    let machine = world.unnamed("machine");
+    machine.write("kit.txt", &kit);
+    let invite = desk.json("invite news --admin").remove(0)["invite"].as_str().unwrap().to_owned();
+    let command = format!("keeper {invite} news --kit-file kit.txt");
+    {
+        let _admitting = desk.daemon();
+        let told = machine.json(&command).remove(0);
+        assert_eq!(told["keeper"], "keeper/keeper");
+        assert_eq!(told["vaults_after_s"], 120.0);
+    }
+    let again = machine.exits(0, &format!("{command} --after 1s --yes"));
+    assert!(again.err.contains("a fresh save can depend on a keeper"), "{again:?}");
+    assert!(again.out.contains("older than 1s") && machine.read("news/draft.txt").is_none());
+
+    let _keeping = machine.daemon();
+    assert_eq!(field(&laptop.json("revoke phone --since now"), "state").last().unwrap(), "done");
+    laptop.write("news/reply.txt", "saved with no other admin");
+    laptop.ok("sync");
+    let spare = world.device("ben/spare");
+    laptop.admit(&spare, "news", "--mine", "");
+    spare.ok("sync");
+    assert_eq!(spare.read("news/reply.txt").unwrap(), "saved with no other admin");
+    assert_eq!(spare.read("news/draft.txt").unwrap(), OLD);
+}
+
+#[test]
+fn with_no_keeper_a_frozen_save_says_whom_it_waits_for() {
+    let world = World::new();
+    let (_desk, _, laptop, _phone) = space_with_a_member(&world);
+    laptop.ok("revoke phone --since now --until cut-off");
+    laptop.write("news/reply.txt", "queued");
+    let ended = laptop.exits(75, "sync --timeout 10s");
+    assert!(format!("{}{}", ended.out, ended.err).contains("ana/desk"), "{ended:?}");
+    assert!(laptop.run("status").out.contains("Saves wait for ana/desk"));
+}
+
+#[test]
+fn a_keeper_needs_this_spaces_kit_and_an_admins_invite() {
+    let world = World::new();
+    let (desk, machine) = (world.device("ana/desk"), world.device("ana/nas"));
+    machine.write("kit.txt", &world.create(&desk, "news"));
+    machine.write("other.txt", &world.create(&desk, "photos"));
+    let invite = desk.json("invite news").remove(0)["invite"].as_str().unwrap().to_owned();
+    let refusal =
+        |kit| machine.exits(1, &format!("keeper {invite} news --kit-file {kit} --yes")).err;
+    assert!(refusal("other.txt").contains("another space"));
+    machine.exits(2, "keeper - news --kit-file - --yes");
+    let _admitting = desk.daemon();
+    assert!(refusal("kit.txt").contains("Only an admin"));
 }

@@ -6,6 +6,7 @@ mod bus;
 mod cards;
 mod demo;
 mod desktop;
+mod edits;
 mod everyday;
 mod harness;
 mod joining;

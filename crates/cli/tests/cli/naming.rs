@@ -54,6 +54,8 @@ fn a_refused_name_is_not_remembered_and_lists_every_id_of_each_device() {
     let ids = Vec::from_iter(entries.iter().map(|it| &it["id"].as_str().unwrap()[..8]));
     assert!(ids.len() == 2 && refusal.contains(&ids.join(" ")), "{refusal}");
     assert!(desk.exits(0, &format!("revoke {}", ids[0])).err.contains("STAYS IN"));
+    let refusal = desk.exits(1, "revoke laptop").err;
+    assert!(refusal.contains(r#""ben/laptop" (partly revoked, id "#), "{refusal}");
     bens.ok("sync news");
 }
 

@@ -7,8 +7,11 @@ pub(super) type Change<'a> = (&'a [u8], Option<&'a [u8]>);
 
 /// A place among changes that are in key order.
 pub(super) trait Cursor {
-    /// The change there, unless all have been read.
-    fn current(&self) -> Option<Change<'_>>;
+    /// The key there, unless all have been read.
+    fn key(&self) -> Option<&[u8]>;
+
+    /// Its change. Only this reads a value that has a block to itself.
+    fn change(&mut self) -> Result<Option<Change<'_>>, DiskError>;
 
     /// Steps past that change.
     fn advance(&mut self) -> Result<(), DiskError>;
@@ -27,8 +30,12 @@ impl<'a, I: Iterator<Item = Change<'a>>> Changes<'a, I> {
 }
 
 impl<'a, I: Iterator<Item = Change<'a>>> Cursor for Changes<'a, I> {
-    fn current(&self) -> Option<Change<'_>> {
-        self.current
+    fn key(&self) -> Option<&[u8]> {
+        self.current.map(|change| change.0)
+    }
+
+    fn change(&mut self) -> Result<Option<Change<'_>>, DiskError> {
+        Ok(self.current)
     }
 
     fn advance(&mut self) -> Result<(), DiskError> {
@@ -42,14 +49,19 @@ pub(super) fn merge(
     mut cursors: Vec<Box<dyn Cursor + '_>>,
     mut visit: impl FnMut(Change) -> Result<bool, DiskError>,
 ) -> Result<(), DiskError> {
-    cursors.retain(|cursor| cursor.current().is_some());
+    cursors.retain(|cursor| cursor.key().is_some());
+    let first_with_least = |cursors: &[Box<dyn Cursor + '_>]| {
+        let keys = cursors.iter().enumerate().filter_map(|(at, it)| Some((it.key()?, at)));
+        keys.min().map(|(_, at)| at)
+    };
     let mut key = Vec::new();
-    while let Some(least) = cursors.iter().filter_map(|it| it.current()).min_by_key(|it| it.0)
+    while let Some(first) = first_with_least(&cursors)
+        && let Some(least) = cursors[first].change()?
         && visit(least)?
     {
         least.0.clone_into(&mut key);
-        for cursor in &mut cursors {
-            if cursor.current().is_some_and(|change| change.0 == key) {
+        for cursor in &mut cursors[first..] {
+            if cursor.key() == Some(&key) {
                 cursor.advance()?;
             }
         }

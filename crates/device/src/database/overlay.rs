@@ -114,6 +114,15 @@ impl Overlay {
         self.search(0..self.index.len(), key).ok().map(|place| self.change(&self.index[place]))
     }
 
+    /// The rows that it sets in one table, unless they weigh more than `bytes_max`.
+    pub(super) fn rows_of(&self, table: u8, bytes_max: usize) -> Option<Batch> {
+        let place = |key: &[u8]| self.search(0..self.index.len(), key).unwrap_or_else(|it| it);
+        let slots = &self.index[place(&[table])..place(&[table + 1])];
+        let rows = || slots.iter().map(|slot| self.change(slot)).filter_map(|(k, v)| Some((k, v?)));
+        let bytes: usize = rows().map(|(k, v)| k.len() + v.len() + size_of::<Slot>()).sum();
+        (bytes <= bytes_max).then(|| rows().map(|(k, v)| (k.to_vec(), Some(v.to_vec()))).collect())
+    }
+
     /// The changes from `start` to before `end`.
     pub(super) fn cursor(&self, start: &[u8], end: Option<&[u8]>) -> Box<dyn Cursor + '_> {
         let first = self.search(0..self.index.len(), start).unwrap_or_else(|place| place);

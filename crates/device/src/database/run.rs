@@ -49,7 +49,7 @@ struct Reader<'a> {
     run: Run,
     index: Arc<Block>,
     end: Option<&'a [u8]>,
-    /// The row of the index, and its block unless that is past the end.
+    /// The row of the index, and its block once that is needed. Until then the place is its first.
     row: usize,
     block: Option<Arc<Block>>,
     place: usize,
@@ -75,8 +75,9 @@ impl Run {
         let index = tables.block(self.index)?;
         let row = index.seek(start).max(1);
         let mut reader = Reader { tables, run: self, index, end, row, block: None, place: 0 };
-        reader.load()?;
-        reader.place = reader.block.as_ref().map_or(0, |block| block.seek(start));
+        if reader.key().is_some_and(|first| first < start) {
+            reader.place = reader.load()?.seek(start);
+        }
         Ok(Box::new(reader))
     }
 }
@@ -86,24 +87,34 @@ impl Reader<'_> {
         self.end.is_none_or(|end| key < end)
     }
 
-    fn load(&mut self) -> Result<(), DiskError> {
-        let first_key = self.index.at(self.row).and_then(|row| row.1);
-        let read = |_| self.tables.block(self.run.first + self.row as i64 - 1);
-        self.block = first_key.filter(|key| self.is_wanted(key)).map(read).transpose()?;
-        Ok(())
+    fn load(&mut self) -> Result<&Block, DiskError> {
+        let read = || self.tables.block(self.run.first + self.row as i64 - 1);
+        let block = self.block.take().map_or_else(read, Ok)?;
+        Ok(self.block.insert(block))
     }
 }
 
 impl Cursor for Reader<'_> {
-    fn current(&self) -> Option<Change<'_>> {
-        self.block.as_ref()?.at(self.place).filter(|change| self.is_wanted(change.0))
+    fn key(&self) -> Option<&[u8]> {
+        let key = match &self.block {
+            Some(block) => block.at(self.place)?.0,
+            None => self.index.at(self.row)?.1?,
+        };
+        self.is_wanted(key).then_some(key)
+    }
+
+    fn change(&mut self) -> Result<Option<Change<'_>>, DiskError> {
+        let place = self.place;
+        Ok(if self.key().is_some() { self.load()?.at(place) } else { None })
     }
 
     fn advance(&mut self) -> Result<(), DiskError> {
-        self.place += 1;
-        if self.block.as_ref().is_some_and(|block| block.at(self.place).is_none()) {
-            (self.row, self.place) = (self.row + 1, 0);
-            self.load()?;
+        let is_alone = self.index.at(self.row).is_none_or(|(last, first)| Some(last) == first);
+        let next = self.place + 1;
+        if is_alone || self.load()?.at(next).is_none() {
+            (self.row, self.block, self.place) = (self.row + 1, None, 0);
+        } else {
+            self.place = next;
         }
         Ok(())
     }

@@ -60,10 +60,10 @@ impl Shards {
         let print = Print::of(key);
         for run in self.stack_of(key).1.iter().rev() {
             if run.filter(tables)?(print)
-                && let Some((found, value)) = run.cursor(tables, key, None)?.current()
-                && found == key
+                && let mut cursor = run.cursor(tables, key, None)?
+                && cursor.key() == Some(key)
             {
-                return Ok(value.map(Vec::from));
+                return Ok(cursor.change()?.and_then(|change| change.1).map(Vec::from));
             }
         }
         Ok(None)
@@ -99,7 +99,7 @@ impl Shards {
         discard: impl FnOnce() -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {
         let shard_from = |start: &[u8]| {
-            let key = |overlay: &&Overlay| Some(overlay.cursor(start, None).current()?.0.to_vec());
+            let key = |overlay: &&Overlay| Some(overlay.cursor(start, None).key()?.to_vec());
             overlays.iter().filter_map(key).min().map(|key| self.around(&key))
         };
         let mut stacks = Vec::new();

@@ -17,6 +17,8 @@ enum Step {
     Write(Batch),
     Shed,
     Fold,
+    /// A fold that leaves one table's rows in the overlay.
+    FoldAround(u8),
     Reopen,
 }
 
@@ -31,6 +33,7 @@ fn any_step() -> impl Strategy<Value = Step> {
         4 => collection::btree_map(any_key(), proptest::option::of(value), 0..16).prop_map(Step::Write),
         2 => Just(Step::Shed),
         2 => Just(Step::Fold),
+        2 => (0..2u8).prop_map(Step::FoldAround),
         1 => Just(Step::Reopen),
     ]
 }
@@ -54,6 +57,11 @@ proptest! {
                 }
                 Step::Shed => database.lock().unwrap().shed().unwrap(),
                 Step::Fold => database.lock().unwrap().fold_past(0).unwrap(),
+                Step::FoldAround(table) => {
+                    let mut open = database.lock().unwrap();
+                    let kept = open.overlay.rows_of(table, usize::MAX).unwrap();
+                    open.fold_around(&kept).unwrap();
+                }
                 Step::Reopen => {
                     database.close();
                     database = Database::open(&path, &key(1)).unwrap();
@@ -179,6 +187,26 @@ fn removed_and_overwritten_rows_give_their_room_back() {
 }
 
 #[test]
+fn a_scan_reads_no_large_value_that_is_removed() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("a.db");
+    let database = Database::open(&path, &key(1)).unwrap();
+    let mut rows = numbered([1, 4].into_iter(), Some(b"small"));
+    rows.extend(numbered(2..4, Some(&[1; run::BLOCK_BYTES])));
+    database.write(rows, false).unwrap();
+    database.lock().unwrap().fold_past(0).unwrap();
+    database.write(numbered(2..4, None), false).unwrap();
+    database.close();
+
+    let spoil = "UPDATE blocks SET packed = x'00' WHERE size > ?";
+    let spoiled =
+        tables::connect(&path, &key(1)).unwrap().execute(spoil, [run::BLOCK_BYTES as u32]);
+    assert_eq!(spoiled, Ok(2));
+    let database = Database::open(&path, &key(1)).unwrap();
+    assert_eq!(database.scan(Bound::Unbounded, b"z", 9).unwrap().len(), 2);
+}
+
+#[test]
 fn rows_that_are_soon_removed_cause_no_fold_until_the_journal_is_long() {
     let dir = tempfile::tempdir().unwrap();
     let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
@@ -194,6 +222,26 @@ fn rows_that_are_soon_removed_cause_no_fold_until_the_journal_is_long() {
         }
     }
     assert!(written > JOURNAL_BYTES_MAX);
+}
+
+#[test]
+fn manifests_that_a_closing_will_remove_reach_no_run_and_outlive_a_crash() {
+    let (dir, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let database = Database::open(&dir.path().join("a.db"), &key(1)).unwrap();
+    let row = |table: Table, number: u64| (table.key(number).0, Some(vec![1; 1000]));
+    let mut saves = 0;
+    while database.lock().unwrap().shards.bytes == 0 {
+        let versions = (0..9).map(|it| row(Table::Version, 9 * saves + it));
+        database.write(versions.chain([row(Table::Manifest, saves)]).collect(), true).unwrap();
+        saves += 1;
+    }
+    assert!(database.lock().unwrap().shards.around(&Table::Manifest.key(()).0).runs.is_empty());
+
+    for file in fs::read_dir(dir.path()).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+    }
+    let copied = Database::open(&copy.path().join("a.db"), &key(1)).unwrap();
+    assert_eq!(copied.scan(Bound::Unbounded, b"z", usize::MAX).unwrap().len() as u64, 10 * saves);
 }
 
 #[test]

@@ -35,6 +35,11 @@ pub trait HomeFiles: Send + Sync {
 
     /// Differs once the files have been copied, restored or moved, or may have been.
     fn whereabouts(&self) -> Hash;
+
+    /// As [`cranny_engine::Disk::may_be_evicted`].
+    fn may_be_evicted(&self) -> bool {
+        false
+    }
 }
 
 /// What a crash may do to a file that is being replaced.

@@ -113,6 +113,7 @@ impl Home {
                 logins_shed: Default::default(),
                 testimonies: Default::default(),
                 cards: Default::default(),
+                enrolment: None,
             };
             self.write(&file, None)?;
             *contents = Contents::Open(file.into(), None);
@@ -169,6 +170,11 @@ impl Home {
     /// Whether the device file needs a passphrase.
     pub fn has_passphrase(&self) -> Result<bool> {
         Ok(Stored::read(self.files())?.salt().is_some())
+    }
+
+    /// Fails unless a passphrase opens the device file.
+    pub fn check_passphrase(&self, passphrase: &str) -> Result<()> {
+        Stored::read(self.files())?.open(Some(passphrase)).map(drop)
     }
 
     /// Seals the device file under a new passphrase, or under none. Earlier copies of the file open its
@@ -254,7 +260,8 @@ impl Home {
 
     fn write(&self, file: &DeviceFile, key: Option<&PassphraseKey>) -> Result<()> {
         let path = Stored::path(self.dir());
-        self.files.replace(&path, &file.to_bytes(key), Care::Atomic).map_err(Error::at(&path))
+        let bytes = file.to_bytes(Stored::header(self.files()), key);
+        self.files.replace(&path, &bytes, Care::Atomic).map_err(Error::at(&path))
     }
 }
 

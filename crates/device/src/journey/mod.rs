@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 #[cfg(unix)]
 pub(crate) use self::on_disk::is_marked_by;
-use crate::{DeviceFile, SlotId, device_file::Leaving};
+use crate::{Device, DeviceFile, Result, SlotId, device_file::Leaving};
 
 /// A directory's inode and time of birth.
 type Identity = (u64, Option<Duration>);
@@ -63,6 +63,27 @@ impl Leftover {
     /// The folder.
     pub fn folder(&self) -> &Path {
         Path::new(&self.folder)
+    }
+}
+
+impl Device {
+    /// The folders that are still to be removed.
+    pub fn leftovers(&self) -> Result<Vec<Leftover>> {
+        #[cfg(unix)]
+        self.note_returns()?;
+        self.home().read(|file| {
+            let missed = file.loose_ends.absent.iter().filter(|it| it.moved_with.is_none());
+            let missed = missed.map(|it| Leftover { is_absent: true, ..it.leftover.clone() });
+            file.leftovers.iter().cloned().chain(missed).collect()
+        })
+    }
+
+    /// Forgets one: it is gone, or its user keeps it.
+    pub fn drop_leftover(&self, folder: &Path) -> Result<()> {
+        self.home().update(|file| {
+            file.leftovers.retain(|it| it.folder() != folder);
+            file.loose_ends.absent.retain(|it| it.leftover.folder() != folder);
+        })
     }
 }
 

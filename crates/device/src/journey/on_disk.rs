@@ -58,8 +58,8 @@ impl Device {
         })
     }
 
-    /// The folders that are still to be removed.
-    pub fn leftovers(&self) -> Result<Vec<Leftover>> {
+    /// Makes leftovers of the absent folders that have shown up.
+    pub(super) fn note_returns(&self) -> Result<()> {
         let absent = self.home().read(|file| file.loose_ends.absent.clone())?;
         for back in absent.iter().filter(|it| it.is_back()) {
             let Leftover { folder, since_ns, .. } = &back.leftover;
@@ -70,19 +70,7 @@ impl Device {
                 file.note_leftover(leftover);
             })?;
         }
-        self.home().read(|file| {
-            let missed = file.loose_ends.absent.iter().filter(|it| it.moved_with.is_none());
-            let missed = missed.map(|it| Leftover { is_absent: true, ..it.leftover.clone() });
-            file.leftovers.iter().cloned().chain(missed).collect()
-        })
-    }
-
-    /// Forgets one: it is gone, or its user keeps it.
-    pub fn drop_leftover(&self, folder: &Path) -> Result<()> {
-        self.home().update(|file| {
-            file.leftovers.retain(|it| it.folder() != folder);
-            file.loose_ends.absent.retain(|it| it.leftover.folder() != folder);
-        })
+        Ok(())
     }
 
     /// What a space leaves behind by moving to `new`.

@@ -16,6 +16,7 @@ use cranny_format::{
     epoch::StoreSpec,
     keys::{DeviceKeys, Identity, Secret, WrapKey},
 };
+use cranny_org::Code;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
@@ -66,6 +67,14 @@ struct Reply {
 
 impl Signable for Reply {
     const KIND: &'static str = "pairing reply";
+}
+
+/// The same with its owner's code, from a device that is in an organisation.
+#[derive(Serialize, Deserialize)]
+struct EnrollingReply(Reply, Code);
+
+impl Signable for EnrollingReply {
+    const KIND: &'static str = "pairing reply with a code";
 }
 
 /// The old device's side.
@@ -126,6 +135,8 @@ impl Meeting {
     /// That code as text, which a program refuses if it could not read all of this device's open spaces.
     pub fn written_code(&self) -> String {
         let newest = self.device.open_sessions().iter().map(|it| it.space.format()).max();
+        let is_enrolled = self.device.enrolment().is_ok_and(|it| it.is_some());
+        let newest = newest.max(is_enrolled.then_some(Format::Four));
         write_code_for(newest.unwrap_or(Format::Two), "pair", &self.code)
     }
 
@@ -188,11 +199,17 @@ impl Meeting {
             offers: offers.clone(),
         };
         let place = self.code.reply();
-        let signed = Signed::new(&reply, SpaceId::default(), &self.keys);
-        let wrapped =
-            wrap(&caller.key, place.name, &signed, &mut self.device.rng()).map_err(garbled)?;
+        let tie = Tie::new(reply.tie.clone(), Side::Old, tag, landing, reply.offers.clone());
+        let (none, rng) = (SpaceId::default(), &mut self.device.rng());
+        let wrapped = match self.device.enrolment()? {
+            None => wrap(&caller.key, place.name, &Signed::new(&reply, none, &self.keys), rng),
+            Some(it) => {
+                let signed = Signed::new(&EnrollingReply(reply, it.code), none, &self.keys);
+                wrap(&caller.key, place.name, &signed, rng)
+            }
+        };
+        let wrapped = wrapped.map_err(garbled)?;
         // A caller that asks to enter before the tie is kept would be refused.
-        let tie = Tie::new(reply.tie, Side::Old, tag, landing, reply.offers);
         self.device.add_tie(carrier, tie, Some(role)).await?;
         self.mailbox.put(&place, &(self.keys.identity(), wrapped)).await?;
         Ok(lacking)
@@ -244,7 +261,20 @@ impl Greeting {
             return Err(Error::Invalid("the other device did not accept the words".to_owned()));
         }
         let signed: Signed<Reply> = unwrap(&self.keys, place.name, &wrapped).map_err(garbled)?;
-        let reply = signed.open(SpaceId::default(), &signer).map_err(garbled)?;
+        let reply = match signed.open(SpaceId::default(), &signer) {
+            Ok(reply) => reply,
+            Err(_) => {
+                let signed: Signed<EnrollingReply> =
+                    unwrap(&self.keys, place.name, &wrapped).map_err(garbled)?;
+                let EnrollingReply(reply, code) =
+                    signed.open(SpaceId::default(), &signer).map_err(garbled)?;
+                // One that has a code keeps it.
+                if self.device.enrolment()?.is_none() {
+                    self.device.enrol(code)?;
+                }
+                reply
+            }
+        };
         let mut slots = Vec::new();
         for offer in reply.offers.values() {
             slots.push(self.device.accept(offer, landing).await?);

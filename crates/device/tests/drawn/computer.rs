@@ -54,6 +54,12 @@ impl Computer {
         self.running = Some((process, device));
     }
 
+    /// Kills the process.
+    pub fn stop(&mut self) {
+        self.machine.crash();
+        self.running = None;
+    }
+
     pub fn device(&self) -> &Device {
         &self.running.as_ref().expect("it has been started").1
     }
@@ -133,7 +139,7 @@ impl Computer {
         Landing::new(self.path("paired"), Selection::all())
     }
 
-    fn path(&self, name: &str) -> PathBuf {
+    pub fn path(&self, name: &str) -> PathBuf {
         self.place.path().join(name)
     }
 }

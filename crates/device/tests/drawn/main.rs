@@ -5,6 +5,7 @@
 
 mod checks;
 mod computer;
+mod org;
 mod story;
 
 use std::{env, ops::Range, panic::catch_unwind, time::Duration};

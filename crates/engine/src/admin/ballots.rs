@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cranny_format::{Format, Hash, Signed, enrolment::Enrolment, manifest::Chore};
 use cranny_protocol::{
-    agreement::{Ballot, Outcome, Tally},
+    agreement::{Ballot, Outcome, Tally, Vote, is_unopposed},
     letter::Records,
 };
 
@@ -19,6 +19,10 @@ use crate::{
 
 /// No trial of a store raises its bound further, and a thief must not hold a ballot up for longer.
 const RAISED_BOUND_MAX: Duration = Duration::from_secs(120);
+
+/// For how long the signer of a record that begins no epoch keeps a lead that it is to waive. Joiners come
+/// in runs.
+const LEAD_TIME: Duration = Duration::from_secs(10);
 
 const BEING_REVOKED: Error = Error::Waiting("another admin has begun to revoke this device");
 
@@ -54,6 +58,56 @@ impl Space {
         self.admin.prepared_at.lock().is_some_and(|at| self.now() < at + self.reach.lease_length())
     }
 
+    /// Since when this admin has had a lead that is worth giving up. Any other's ballot then waits once,
+    /// and so does its own, which holds make up for.
+    fn lead_to_waive(&self) -> Option<Duration> {
+        let (head, since) = (*self.admin.leads_after.lock())?;
+        let is_worth_it = |state: &State| {
+            state.authority.own.head() == head
+                && state.format() >= Format::Four
+                && state.gains_by_holds()
+                && state.acting_admins().count() > 1
+        };
+        self.with(is_worth_it).then_some(since)
+    }
+
+    /// Gives such a lead up, and returns the vote that says so.
+    pub(super) fn take_waiver(&self) -> Option<(Hash, Vote<Records>)> {
+        self.lead_to_waive()?;
+        *self.admin.leads_after.lock() = None;
+        Some((self.with(|state| state.authority.place()), Vote::WAIVER))
+    }
+
+    /// Waives a lead that has gone unused, or else returns how long it is until that is due.
+    #[boxed]
+    pub(super) async fn waive_lead(&self) -> Option<Duration> {
+        let left = (self.lead_to_waive()? + LEAD_TIME).saturating_sub(self.now());
+        if !left.is_zero() {
+            return Some(left);
+        }
+        let mut outboxes = self.admin.outboxes.lock().await;
+        // If this fails, the others only wait in full.
+        let _ = self.announce_chain(&mut outboxes, Some(self.take_waiver()?)).await;
+        None
+    }
+
+    /// Whether the votes that have been read let an open ballot do with a single wait.
+    fn is_unopposed(&self, place: Hash) -> Result<bool> {
+        let (peers, signer) = self.with(|state| {
+            let last = state.authority.own.chain.chain().records().next_back();
+            (state.peers(), last.map(|record| record.signer))
+        });
+        let mut votes = Vec::new();
+        for peer in peers.iter().filter(|peer| peer.identity.id() != self.me) {
+            let (sender, inbox) = (peer.identity.id(), self.inbox(peer)?);
+            let cast =
+                inbox.votes.on(place).iter().cloned().chain(self.vote_by_hold(sender, place));
+            votes.extend(cast.map(|vote| (sender, vote)));
+        }
+        let votes = votes.iter().map(|(sender, vote)| (*sender, vote));
+        Ok(signer.is_some_and(|signer| is_unopposed(self.me, signer, votes)))
+    }
+
     /// Runs ballots until the chain has moved on, by whoever's record, or nothing is left to propose.
     #[boxed]
     pub(super) async fn decide(
@@ -65,7 +119,7 @@ impl Space {
             self.with(|it| (it.authority.place(), it.authority.own.head(), it.moved_wait()));
         self.tell_of_rivals(outboxes).await?;
         let Some(wish) = self.proposal(entrant)? else { return Ok(()) };
-        let leads = self.admin.leads_after.lock().take() == Some(head)
+        let leads = self.admin.leads_after.lock().take().is_some_and(|(it, _)| it == head)
             && !self.with(|it| it.authority.is_forked);
         let ballot = match leads {
             true => Ballot::lead(self.me, wish),
@@ -74,14 +128,30 @@ impl Space {
         *self.admin.prepared_at.lock() = None;
         let round = Signal::new(0);
         let holds = async {
-            // One that leads does not wait. Without holds, the drain only takes longer.
-            let _ = self.put_holds(place, round.wait_for(|round| *round > 0).await).await;
+            // One that leads does not wait.
+            let round = round.wait_for(|round| *round > 0).await;
+            // After a double wait no closing would come sooner for it, so the saves under way may finish.
+            if self.is_unopposed(place) != Ok(true) {
+                self.clock().sleep(self.staleness() / 2).await;
+            }
+            // Without holds, the drain only takes longer.
+            let _ = self.put_holds(place, round).await;
+            std::future::pending().await
+        };
+        let (spreads, peers) = self.with(|it| (it.is_large() && it.needs_rotation(), it.peers()));
+        let earlier_letters = async {
+            if spreads && self.reach.are_homes_at_ease() {
+                // The drain would have to, and does if this fails.
+                self.clock().sleep(self.staleness() / 2).await;
+                let _ = self.spread_mail(&peers).await;
+            }
             std::future::pending().await
         };
         tokio::select! {
             biased;
             outcome = self.vote(outboxes, entrant, (place, moved), ballot, &round) => outcome,
             never = holds => never,
+            never = earlier_letters => never,
         }
     }
 
@@ -97,12 +167,12 @@ impl Space {
         let began = self.now();
         while self.is_undecided(place) {
             round.change(|round| *round = ballot.vote().round);
-            self.send(outboxes, Some((place, ballot.vote().clone()))).await?;
+            self.send_vote(outboxes, (place, ballot.vote().clone())).await?;
             trace::step(self.me, "voted");
-            if self.keeps(Safeguard::BallotWait) {
-                self.wait_after_vote(place, &ballot, moved).await?;
-            }
-            let seen = self.read_votes(place).await?;
+            let seen = match self.keeps(Safeguard::BallotWait) {
+                true => self.read_after_wait(place, &ballot, moved).await?,
+                false => self.read_votes(place).await?,
+            };
             if ballot.vote().value.is_some() {
                 self.let_targets_finish(place, began).await?;
             }
@@ -128,25 +198,28 @@ impl Space {
         Ok(())
     }
 
-    /// Waits until the votes may be read, or until the chain has moved on.
-    async fn wait_after_vote(
+    /// Reads the votes once that may be done, or once the chain has moved on.
+    async fn read_after_wait(
         &self,
         place: Hash,
         ballot: &Ballot<Records>,
         moved: Duration,
-    ) -> Result<()> {
+    ) -> Result<Tally<Records>> {
         // The others may go by a bound that is decided and not yet committed.
         let raised = if self.with(State::is_committed) { Duration::ZERO } else { moved };
         let (voted, bound) = (self.now(), self.staleness().max(raised.min(RAISED_BOUND_MAX)));
         let wait = ballot.wait(bound, moved);
         if wait > bound {
             self.clock().sleep_until(voted + bound).await;
-            self.read_votes(place).await?;
+            let seen = self.read_votes(place).await?;
+            if self.is_undecided(place) && self.is_unopposed(place)? {
+                return Ok(seen);
+            }
         }
         if self.is_undecided(place) {
             self.clock().sleep_until(voted + wait).await;
         }
-        Ok(())
+        self.read_votes(place).await
     }
 
     /// Reads the votes, and lets a ballot that may be under way finish. Outbidding it would cost both
@@ -240,7 +313,7 @@ impl Space {
         if !is_mine {
             self.reach.rare("an admin finished another's record");
         }
-        *self.admin.leads_after.lock() = head.filter(|_| is_mine);
+        *self.admin.leads_after.lock() = head.filter(|_| is_mine).map(|head| (head, self.now()));
         Ok(())
     }
 }

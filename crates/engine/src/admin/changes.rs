@@ -22,7 +22,7 @@ impl Space {
             if !state.is_kit() {
                 state.require_admin()?;
             }
-            let mut stores = state.standing.stores.clone();
+            let mut stores = (*state.standing.stores).clone();
             if stores.get(&spec.id).is_some_and(|known| known.url != spec.url) {
                 return Err(Error::Invalid("the space has that store under another URL; use that one".into()));
             }
@@ -95,7 +95,7 @@ impl Space {
             }
             if role != Role::Admin && state.is_last_lender(device) {
                 return Err(Error::Forbidden(
-                    "that is the last lender; first run `cranny lender off` there or `cranny lender on` elsewhere, or revoke it if it is lost",
+                    "that is the last keeper; first run `cranny lender off` there or `cranny lender on` elsewhere, or revoke it if it is lost",
                 ));
             }
             if will_be(device) != role {

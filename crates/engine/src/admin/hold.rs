@@ -50,16 +50,25 @@ pub(super) struct Holding {
 impl State {
     /// In a small space a revoked device's last saves hold the closing up for nearly as long as the drain.
     pub(crate) fn may_have_had_holds(&self) -> bool {
-        self.format() >= Format::Three && self.roster.devices.len() > SMALL_SPACE_DEVICES
+        // Programs of format 3 counted the revoked devices too.
+        let founded = self.authority.roster().epochs().next();
+        let devices = match self.authority.first_in(Format::Four) == founded {
+            true => self.headcount_of(self.standing.top.id()),
+            false => self.roster.devices.len(),
+        };
+        self.format() >= Format::Three && devices > SMALL_SPACE_DEVICES
+    }
+
+    /// Whether this admin is likely to put holds in a ballot on a revocation.
+    pub(super) fn gains_by_holds(&self) -> bool {
+        self.may_have_had_holds()
+            && self.is_acting_admin()
+            && self.authority.sides().len() == 1
+            && self.standing.staleness >= STALENESS_MIN
     }
 
     fn suits_holds(&self) -> bool {
-        self.may_have_had_holds()
-            && self.is_acting_admin()
-            && self.is_committed()
-            && self.authority.sides().len() == 1
-            && !self.standing.is_clean()
-            && self.standing.staleness >= STALENESS_MIN
+        self.gains_by_holds() && self.is_committed() && !self.standing.is_clean()
     }
 }
 
@@ -70,14 +79,21 @@ impl Space {
         if !self.with(State::suits_holds) {
             return Ok(());
         }
-        // No closing follows its commit by less than S, so the saves that are under way may finish.
-        self.clock().sleep(self.staleness() / 2).await;
-        // A hold would stop an earlier revocation's closing, or its move.
+        // A hold would stop an earlier revocation's closing, or its helpers. The look that ends their move
+        // needs no put, and no `done` waits for any other move.
         let is_busy = |state: &State| {
-            state.standing.open.len() > 1 || state.active_job().is_some_and(|(job, _)| job.moves)
+            let excluded = &state.standing.top.stratum.excluded;
+            state.standing.open.len() > 1
+                || state.open_jobs().iter().any(|(job, it)| job.moves && !it.is_swept(true))
+                    && state.live_epochs().any(|it| state.epochs.strata[&it].excluded != *excluded)
         };
+        // Any that the decision overtakes only have each grant put twice.
+        let latest = self.now() + self.staleness() * 2 / 3;
         while self.with(is_busy) {
             tokio::join!(biased; self.read_signs(), self.clock().sleep(self.reach.patience()));
+            if self.now() > latest {
+                return Ok(());
+            }
         }
         let top = self.leases.hold_epoch().await?.epoch;
         let Some(mut holding) = self.plan_holds(&top, place, round) else { return Ok(()) };

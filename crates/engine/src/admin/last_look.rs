@@ -14,7 +14,11 @@ use cranny_format::{
 
 use super::mail::Peer;
 use crate::{
-    Error, Result, Space, Traffic, reach::Need, state::State, tasks::try_concurrently, waits::Wait,
+    Error, Result, Space, Traffic,
+    reach::Need,
+    state::{State, authority::Branch},
+    tasks::try_concurrently,
+    waits::Wait,
 };
 
 const REPORTS_AT_ONCE: usize = 256;
@@ -71,8 +75,9 @@ impl Space {
         if self.with(|state| state.local.rotate_from == Some(state.standing.top.id())) {
             return Err(ROTATING_AGAIN);
         }
-        let _alone = self.admin.outboxes.lock().await;
-        self.spread_mail(&self.with(State::open_peers)).await
+        let (mut outboxes, peers) =
+            (self.admin.outboxes.lock().await, self.with(State::open_peers));
+        self.spread_mail_after_ballot(&mut outboxes, peers).await
     }
 
     /// Hears of every chain beside `epoch` that an admin has published, or a device has saved under.
@@ -196,9 +201,14 @@ impl Space {
                 && self.shows(homes, offer.key.marker().name, need).await?
             {
                 // Another admin of that epoch may have put the marker back, and cannot make this one's grants.
+                // Nor does any grant follow on a void fork, whose marker may have landed after a restore.
+                let gets_no_grant = |state: &State, branch: &Branch| {
+                    state.forgot_part_of(branch)
+                        || branch.is_void_beside(&state.authority.own.chain)
+                };
                 if !commit
                     .as_ref()
-                    .is_some_and(|(it, _)| self.with(|state| state.forgot_part_of(it)))
+                    .is_some_and(|(it, _)| self.with(|state| gets_no_grant(state, it)))
                 {
                     continue;
                 }

@@ -3,7 +3,10 @@
 //! A letter is wrapped to its reader, and then sealed under the pair's secret. So its sender can tell
 //! it from a corrupt copy, and send it again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cranny_format::{
@@ -21,11 +24,12 @@ use cranny_protocol::{
     mailbox::{Letter, Sender},
     proven::Proven,
 };
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Result, Space, Traffic,
-    reach::{Cover, Found, Need},
+    reach::{Cover, Found, Need, Rest},
     state::{State, Update, authority::Branch},
     tables::{self, Key, Table},
     tasks::{concurrently, try_concurrently},
@@ -36,6 +40,8 @@ const PEERS_AT_ONCE: usize = 32;
 const READ_AHEAD_MAX: u64 = 16;
 /// The most letters of one mailbox in one reading. A thief must not keep an admin reading.
 const LETTERS_MAX: u64 = 100_000;
+/// For how long a store's acknowledgement of a letter saves a drain from asking for it.
+const ACKNOWLEDGEMENT_LASTS: Duration = Duration::from_secs(60);
 
 /// Another admin, and the stores that the two write to each other on.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +59,8 @@ pub(super) struct Outbox {
     told: Option<Hash>,
     /// Whether the last letter had a vote.
     has_voted: bool,
+    /// The latest letters by their positions, each with when it was sent and its last copies.
+    latest: BTreeMap<u64, (Duration, Rest)>,
 }
 
 /// What has been read of one mailbox.
@@ -124,21 +132,29 @@ impl State {
 }
 
 impl Space {
-    /// Tells every peer the chain, with a vote on what follows it, and returns once a quorum has each
-    /// letter. Those that a record has just removed are told too, and so are the homes that it left.
+    /// Tells every peer the chain, with a vote on what follows it, and returns once a quorum has each letter.
     #[boxed]
-    pub(super) async fn send(
+    pub(super) async fn send_vote(
         &self,
         outboxes: &mut Outboxes,
-        vote: Option<(Hash, Vote<Records>)>,
+        vote: (Hash, Vote<Records>),
     ) -> Result<()> {
-        let mut peers = self.with(State::peers);
-        match vote {
-            None => peers = outboxes.keys().cloned().collect(),
-            Some(_) => outboxes.retain(|peer, _| peers.contains(peer)),
-        }
-        let own = self.with(|state| state.authority.own.clone());
-        self.tell(outboxes, peers, (&own, vote)).await
+        let (peers, own) = self.with(|state| (state.peers(), state.authority.own.clone()));
+        outboxes.retain(|peer, _| peers.contains(peer));
+        self.tell(outboxes, peers, (&own, Some(vote))).await
+    }
+
+    /// Tells the chain to those that had the last vote, perhaps with a `waiver`. So those that a record has
+    /// just removed are told too, and so are the homes that it left.
+    #[boxed]
+    pub(super) async fn announce_chain(
+        &self,
+        outboxes: &mut Outboxes,
+        waiver: Option<(Hash, Vote<Records>)>,
+    ) -> Result<()> {
+        let (peers, own) = (outboxes.keys().cloned(), self.with(|it| it.authority.own.clone()));
+        let peers = peers.collect();
+        self.tell(outboxes, peers, (&own, waiver)).await
     }
 
     /// Tells some peers a chain, which need not be this admin's own, and perhaps a vote.
@@ -186,7 +202,10 @@ impl Space {
                 }
                 // After a failure the mailbox is read again, as after a crash.
                 while let Some((position, letter)) = outbox.sender.poll_put() {
-                    self.put_letter(&peer, position, letter).await?;
+                    let (sent, rest) =
+                        (self.now(), self.put_letter(&peer, position, letter).await?);
+                    outbox.latest.retain(|_, (at, _)| sent < *at + ACKNOWLEDGEMENT_LASTS);
+                    outbox.latest.insert(position, (sent, rest));
                     outbox.sender.handle_ack();
                 }
                 Ok((peer, outbox))
@@ -214,7 +233,8 @@ impl Space {
         let vote = vote.as_ref().map(|(place, Vote { round, value })| {
             (*place, Vote { round: *round, value: value.as_ref().map(|it| it.shown_to(to)) })
         });
-        (outbox.told, outbox.has_voted) = (Some(chain.head()), vote.is_some());
+        (outbox.told, outbox.has_voted) =
+            (Some(chain.head()), vote.as_ref().is_some_and(|(_, it)| !it.is_waiver()));
         // An admin whose key does not work has only itself to blame, and must not stop the rest.
         let name = self.letter(peer, true, 0).name;
         let Ok(wrapped) = wrap(&key, name, &Message { decided, vote }, &mut self.rng()) else {
@@ -274,7 +294,8 @@ impl Space {
         }
         let length = from + letters.len() as u64;
         let last = letters.pop().and_then(|mut found| found.values.pop());
-        Ok(Outbox { sender: Sender::resume(length, last), told: None, has_voted: false })
+        let sender = Sender::resume(length, last);
+        Ok(Outbox { sender, told: None, has_voted: false, latest: BTreeMap::new() })
     }
 
     /// Puts blanks where the stores have lost the last of the first `length` letters. A peer that has
@@ -292,11 +313,54 @@ impl Space {
         Ok(())
     }
 
-    async fn put_letter(&self, peer: &Peer, position: u64, letter: &Letter<Bytes>) -> Result<()> {
+    async fn put_letter(&self, peer: &Peer, position: u64, letter: &Letter<Bytes>) -> Result<Rest> {
         let place = self.letter(peer, true, position);
         let sealed = place.seal(letter, &mut self.rng());
         let _sending = Sending(self);
-        self.reach.put_quorum(&cover(), &peer.homes, place.name, sealed).await.map(drop)
+        self.reach.put_quorum(&cover(), &peer.homes, place.name, sealed).await
+    }
+
+    /// [`Self::spread_mail`], which asks for no letters that every home has just acknowledged.
+    #[boxed]
+    pub(super) async fn spread_mail_after_ballot(
+        &self,
+        outboxes: &mut Outboxes,
+        peers: BTreeSet<Peer>,
+    ) -> Result<()> {
+        let spreads = peers.into_iter().map(|peer| {
+            let latest = outboxes.get_mut(&peer).map(|it| std::mem::take(&mut it.latest));
+            async move {
+                match self.acknowledged_length(&peer, latest.unwrap_or_default()).await? {
+                    Some(length) => self.note_spread(&peer, length),
+                    None => self.spread_mail(&[peer].into()).await,
+                }
+            }
+        });
+        try_concurrently(PEERS_AT_ONCE, Vec::from_iter(spreads)).await.map(drop)
+    }
+
+    /// The length of a mailbox, if all that is not spread yet is among its `latest` letters, and has landed.
+    async fn acknowledged_length(
+        &self,
+        peer: &Peer,
+        mut latest: BTreeMap<u64, (Duration, Rest)>,
+    ) -> Result<Option<u64>> {
+        let from = self.spread_length(peer)?;
+        let unspread = latest.split_off(&from);
+        let Some(&(sent, _)) = unspread.get(&from) else { return Ok(None) };
+        let landings = join_all(unspread.values().map(|(_, rest)| rest.is_everywhere()));
+        let landings = self.clock().timeout(self.reach.lease_length(), landings).await;
+        let has_landed = landings.is_some_and(|it| !it.contains(&false))
+            && self.now() < sent + ACKNOWLEDGEMENT_LASTS
+            && !self.reach.was_any_out_since(&peer.homes, sent);
+        Ok(has_landed.then_some(from + unspread.len() as u64))
+    }
+
+    fn note_spread(&self, peer: &Peer, length: u64) -> Result<()> {
+        self.update(|_, update| {
+            update.tx.put(self.row(Table::Sent, peer), &length);
+            Ok(())
+        })
     }
 
     /// Puts on every home store the letters of this admin's that only some have.
@@ -312,10 +376,7 @@ impl Space {
                 self.reach.put_everywhere(&cover(), stores, name, bytes).await
             });
             try_concurrently(READ_AHEAD_MAX as usize, puts).await?;
-            self.update(|_, update| {
-                update.tx.put(self.row(Table::Sent, peer), &(from + letters.len() as u64));
-                Ok(())
-            })
+            self.note_spread(peer, from + letters.len() as u64)
         });
         try_concurrently(PEERS_AT_ONCE, spreads).await.map(drop)
     }
@@ -333,10 +394,7 @@ impl Space {
             let from = self.spread_length(peer)?;
             // The last two may not show yet.
             let end = from + self.letters((peer, true), from, Need::All).await?.len() as u64 + 2;
-            self.update(|_, update| {
-                update.tx.put(self.row(Table::Sent, peer), &end);
-                Ok(())
-            })?;
+            self.note_spread(peer, end)?;
             let names = (0..end).map(|position| self.letter(peer, true, position).name);
             let deletions =
                 names.map(|name| self.reach.delete_all(&peer.homes, name, Traffic::Control));

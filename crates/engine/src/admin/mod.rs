@@ -53,16 +53,14 @@ const STATEMENT_PATIENCE: Duration = Duration::from_secs(20);
 pub(crate) struct Admin {
     /// Held for a whole decision, since an admin has one ballot at a time.
     outboxes: tokio::sync::Mutex<Outboxes>,
-    /// The record that this run has just signed and decided, after which it may lead once.
-    leads_after: Mutex<Option<Hash>>,
+    /// The record that this run has just signed and decided, after which it may lead once, and since when.
+    leads_after: Mutex<Option<(Hash, Duration)>>,
     is_rotating: Mutex<bool>,
     /// Its latest epoch whose grants a move has seen to stay.
     confirmed: tokio::sync::Mutex<Option<EpochId>>,
     /// When the last copy of some grant most recently landed.
     pub grant_landed_at: Mutex<Duration>,
     grants_out: Mutex<publish::GrantsOut>,
-    /// When the latest of those was acknowledged, and its name.
-    last_grant_out: Mutex<Option<(Duration, cranny_format::Name)>>,
     /// Whether it has made a lost grant anew, and no manifest has followed that.
     has_regranted: Mutex<bool>,
     /// Whether it has read what earlier runs decided.
@@ -104,8 +102,8 @@ impl Admin {
     }
 
     /// Lets a founder decide its first record in one step.
-    pub fn lead_after(&self, head: Hash) {
-        *self.leads_after.lock() = Some(head);
+    pub fn lead_after(&self, head: Hash, now: Duration) {
+        *self.leads_after.lock() = Some((head, now));
     }
 }
 
@@ -162,7 +160,8 @@ impl Space {
             }
             self.waits.reset_all(Wait::Decide);
             self.clear_backlog().await;
-            return Ok(hearing?.map_or(Next::Idle, Next::After));
+            let waiver = self.waive_lead().await;
+            return Ok(hearing?.into_iter().chain(waiver).min().map_or(Next::Idle, Next::After));
         }
         let (epoch, turn) = self.with(|state| (state.standing.top.id(), state.turn_to_decide()));
         let deference = self.wait_left(self.deference(turn), Wait::Decide, epoch);
@@ -263,7 +262,8 @@ impl Space {
             }
         }
         // Others learn of a decision from the ballots too, so publishing need not wait for this.
-        let announced = self.send(&mut outboxes, None);
+        let waiver = self.with(State::owes_commit).then(|| self.take_waiver()).flatten();
+        let announced = self.announce_chain(&mut outboxes, waiver);
         let published = async {
             if self.with(State::owes_commit) {
                 return self.publish_epoch().await;

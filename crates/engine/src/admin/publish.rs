@@ -44,9 +44,19 @@ pub(super) enum Under {
     SecondName,
 }
 
-/// The grants of an unfinished rotation that a quorum has, so that another try puts only the rest. Each has
-/// the moment at which it was sent, and its last copies.
-pub(super) type GrantsOut = BTreeMap<(EpochId, DeviceId, u32, Under), (Duration, Vec<Rest>)>;
+/// The grants of an unfinished rotation that a quorum has, so that another try puts only the rest.
+pub(super) type GrantsOut = BTreeMap<(EpochId, DeviceId, u32, Under), GrantOut>;
+
+#[derive(Clone)]
+pub(super) struct GrantOut {
+    name: Name,
+    /// When the try began that put it.
+    tried: Duration,
+    sent: Duration,
+    acknowledged: Duration,
+    /// Its last copies.
+    rests: Vec<Rest>,
+}
 
 impl State {
     /// The latest epoch that this admin has committed and that is still open, with its chain.
@@ -91,7 +101,7 @@ impl Space {
     /// Hands a new space's first epoch to the kit.
     #[boxed]
     pub(crate) async fn publish_first_epoch(&self) -> Result<()> {
-        self.admin.lead_after(self.with(|state| state.authority.own.head()));
+        self.admin.lead_after(self.with(|state| state.authority.own.head()), self.now());
         self.publish_epoch().await
     }
 
@@ -277,46 +287,64 @@ impl Space {
         let grants = Vec::from_iter(grants.into_iter().flat_map(|(to, number)| {
             self.names_for_grant(to, number).iter().map(move |under| (to, number, *under))
         }));
-        if !grants.is_empty() {
-            self.forget_grants_out_if_gone(places).await?;
-        }
-        let puts = grants.into_iter().map(|(to, number, under)| async move {
+        let put = |(to, number, under), tried| async move {
             let (key, sent) = ((epoch.id(), to, number, under), self.now());
-            let is_enough = |(sent, rests): &(Duration, Vec<Rest>)| {
+            let is_enough = |out: &GrantOut| {
                 let has_landed = |rest: &Rest| rest.is_everywhere().now_or_never() == Some(true);
-                (!everywhere || rests.iter().all(has_landed))
-                    && !places.iter().any(|homes| self.reach.was_any_out_since(homes, *sent))
+                (!everywhere || out.rests.iter().all(has_landed))
+                    && !places.iter().any(|homes| self.reach.was_any_out_since(homes, out.sent))
             };
             let out = self.admin.grants_out.lock().get(&key).cloned();
-            if let Some((_, rests)) = out.filter(is_enough) {
-                return Ok(rests);
+            if let Some(out) = out.filter(is_enough) {
+                return Ok((out.rests.clone(), Some(out)));
             }
             let grant = Grant { to, number, offer: offer.clone(), format: epoch.format };
-            let rests = self.put_grant(grant, under, places, everywhere).await?;
             // One that had no key to be wrapped to may get it yet.
-            if !rests.is_empty() {
-                self.admin.grants_out.lock().insert(key, (sent, rests.clone()));
+            let Some((name, rests)) = self.put_grant(grant, under, places, everywhere).await?
+            else {
+                return Ok((Vec::new(), None));
+            };
+            let acknowledged = self.now();
+            let out = GrantOut { name, tried, sent, acknowledged, rests: rests.clone() };
+            self.admin.grants_out.lock().insert(key, out);
+            Ok::<_, Error>((rests, None))
+        };
+        loop {
+            let tried = self.now();
+            let puts = Vec::from_iter(grants.iter().map(|grant| put(*grant, tried)));
+            let (rests, skipped): (Vec<_>, Vec<_>) =
+                try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().unzip();
+            if self.are_still_out(skipped.into_iter().flatten().collect(), places).await? {
+                return Ok(rests.concat());
             }
-            Ok(rests)
-        });
-        Ok(try_concurrently(GRANTS_AT_ONCE, puts).await?.into_iter().flatten().collect())
+            self.admin.grants_out.lock().clear();
+        }
     }
 
-    /// The stores may have gone back to a backup since the last try, and then lack its latest grant.
+    /// Whether the stores still have the grants of earlier tries. One that went back to a backup between two
+    /// tries lacks the last grant of the first, and must show that S after it has taken the rest.
     #[boxed]
-    async fn forget_grants_out_if_gone(&self, places: &BTreeSet<Vec<StoreId>>) -> Result<()> {
-        let last = *self.admin.last_grant_out.lock();
-        let shows = last.filter(|(at, _)| self.now() >= *at + self.staleness());
-        let is_any_out = !self.admin.grants_out.lock().is_empty();
-        let Some((_, name)) = shows.filter(|_| is_any_out) else { return Ok(()) };
-        for homes in places {
-            let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, Some).await?;
-            // A try that has failed may have put other bytes there.
-            if found.values.is_empty() {
-                self.admin.grants_out.lock().clear();
+    async fn are_still_out(
+        &self,
+        mut grants: Vec<GrantOut>,
+        places: &BTreeSet<Vec<StoreId>>,
+    ) -> Result<bool> {
+        if grants.is_empty() {
+            return Ok(true);
+        }
+        self.clock().sleep(self.staleness()).await;
+        grants.sort_by_key(|it| it.acknowledged);
+        let last = BTreeMap::from_iter(grants.iter().map(|it| (it.tried, it.name)));
+        for name in last.into_values() {
+            for homes in places {
+                // A try that has failed may have put other bytes there.
+                let found = self.reach.find(homes, name, Need::Quorum, Traffic::Control, Some);
+                if found.await?.values.is_empty() {
+                    return Ok(false);
+                }
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn put_grant(
@@ -325,12 +353,10 @@ impl Space {
         under: Under,
         places: &BTreeSet<Vec<StoreId>>,
         everywhere: bool,
-    ) -> Result<Vec<Rest>> {
+    ) -> Result<Option<(Name, Vec<Rest>)>> {
         let (to, number) = (grant.to, grant.number);
         let _granting = self.admin.begin_granting(to);
-        let Some((name, bytes)) = self.wrap_grant(grant, under).await? else {
-            return Ok(Vec::new());
-        };
+        let Some((name, bytes)) = self.wrap_grant(grant, under).await? else { return Ok(None) };
         let is_kits_earlier = self.with(|state| {
             let latest = state.authority.roster().rotations().get(&self.me);
             state.is_kit() && to == self.me && Some(&number) < latest
@@ -346,8 +372,7 @@ impl Space {
                 false => self.reach.put_quorum(&cover, homes, name, bytes).await?,
             });
         }
-        *self.admin.last_grant_out.lock() = Some((self.now(), name));
-        Ok(rests)
+        Ok(Some((name, rests)))
     }
 
     /// One of the kit's grants to itself, as a home has it. The admin that it let in takes any other

@@ -127,7 +127,7 @@ impl Space {
             let id = peer.identity.id();
             if self.with(|state| state.standing.revoked.contains(&id) && !state.is_silenced(id))
                 && !self.admin.awaited.lock().contains(&id)
-                && !self.inbox(&peer)?.votes.on(place).is_empty()
+                && self.inbox(&peer)?.votes.on(place).iter().any(|vote| !vote.is_waiver())
             {
                 voters.insert(peer);
             }

@@ -25,7 +25,7 @@ use cranny_format::{
 };
 use futures::{FutureExt, future::join_all};
 
-use super::{LOOKS, escrow::Deposit, remains::Finding};
+use super::{LOOKS, Prospect, escrow::Deposit, remains::Finding};
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::{Object, leeway::Leeway},
@@ -49,12 +49,20 @@ pub(crate) enum Ground<'a> {
     Replaced,
     /// The same, and this job empties their epochs.
     Moved(&'a Job),
+    /// The same, and the new copy may have just been put. That only makes the gate ask for it more often.
+    Copied(&'a Job),
     /// They were put too late, or for a save that was given up.
     Vain,
     /// A compaction has found that no version needs the blob.
     Garbage(&'a Verdict),
     /// A full store needs the room of one piece, and the others are enough.
     Surplus,
+}
+
+impl<'a> Ground<'a> {
+    fn job(self) -> Option<&'a Job> {
+        if let Self::Moved(job) | Self::Copied(job) = self { Some(job) } else { None }
+    }
 }
 
 /// While this lives, the names that it covers may be deleted. Only this module can make one.
@@ -148,7 +156,7 @@ impl Space {
         let (mut proven, rest): (Vec<_>, _) = pieces.into_iter().partition(|it| proof.covers(it.1));
         let Some((_, first)) = proven.first() else { return Ok(rest) };
         let are_members = bundles::slot(&*self.db, first.blob.upload)?.is_some();
-        let is_final = are_members || matches!(ground, Ground::Moved(_));
+        let is_final = are_members || ground.job().is_some();
         let delete = |piece: Piece| async move {
             let _room = match leeway {
                 Some(leeway) => Some(leeway.admit(&self.reach, 1, 0).await),
@@ -179,7 +187,7 @@ impl Space {
                 return Ok(Proof::of(names_of(pieces), None));
             }
             Ground::Surplus => return self.prove_surplus(pieces).await,
-            Ground::Replaced | Ground::Moved(_) | Ground::Vain => {}
+            Ground::Replaced | Ground::Moved(_) | Ground::Copied(_) | Ground::Vain => {}
         }
         let (doomed, mut proven, mut needed) = (names_of(pieces), Vec::new(), Vec::new());
         for &name in &doomed {
@@ -209,14 +217,24 @@ impl Space {
         self.spend_on_proof(size).await;
         let _room = self.freight.proving.admit_blob(holder).await;
         let mut refuges = self.with(|state| state.refuges(&row, holder, &doomed));
-        if let Ground::Moved(job) = ground {
+        if let Some(job) = ground.job() {
             let leaves = |name: BlobName| job.from.contains(&name.epoch) && self.is_common(name);
             refuges.retain(|it| !leaves(it.name()));
             if !self.keeps(Safeguard::OtherCopy) {
                 refuges = self.with(|state| state.refuges(&row, holder, &BTreeSet::new()));
             }
         }
-        let Some(plain) = self.read_any(refuges, &row, holder).await? else {
+        let is_new = |it: &mut Arc<Layout>| {
+            matches!(ground, Ground::Copied(_)) && it.name().epoch == self.top().id()
+        };
+        let mut found = Ok(None);
+        if let Some(new) = refuges.extract_if(.., is_new).next() {
+            found = self.read_laid_out(&new, &row, holder, Traffic::Move, Prospect::JustPut).await;
+        }
+        if !matches!(found, Ok(Some(_))) {
+            found = self.read_any(refuges, &row, holder).await?.map_or(found, |it| Ok(Some(it)));
+        }
+        let Some(plain) = found? else {
             self.refund_move(size);
             return Ok(Proof::of(proven, None));
         };
@@ -230,6 +248,7 @@ impl Space {
         if !self.keeps(Safeguard::Escrow) || !self.keeps(Safeguard::OtherCopy) {
             return Ok(Proof::of(proven, None));
         }
+        self.require_lasting_disk()?;
         Ok(Proof::of(proven, Some(self.deposit(holder, plain, doomed).await?)))
     }
 
@@ -247,16 +266,15 @@ impl Space {
             let own = Vec::from_iter(pieces.iter().copied().filter(|it| it.1 == name));
             if !self.shows_any(&own).await? {
                 // A move reads it back. Nothing would see to a late put that does not show yet.
-                proof.vacant.extend(matches!(ground, Ground::Moved(_)).then_some(name));
+                proof.vacant.extend(ground.job().map(|_| name));
                 continue;
             }
             let _room = self.freight.proving.admit_blob(blob).await;
             let layout = Arc::new(Layout::new(&self.stratum(name.epoch), blob));
             if let Some(plain) = self.read_any(vec![layout], &row, blob).await? {
+                self.require_lasting_disk()?;
                 proof.deposit = Some(self.deposit(blob, plain, BTreeSet::from([name])).await?);
-                let from =
-                    if let Ground::Moved(job) = ground { job.below } else { self.top().id() };
-                self.put_move_token(from).await?;
+                self.put_move_token(ground.job().map_or(self.top().id(), |job| job.below)).await?;
             }
         }
         Ok(proof)
@@ -289,7 +307,7 @@ impl Space {
             // Only a lender can read a vault. Any other device has its word.
             let is_anothers = |(_, id)| state.live_kept_vaults().iter().all(|it| it.id != id);
             let has_word = || match ground {
-                Ground::Moved(job) => {
+                Ground::Moved(job) | Ground::Copied(job) => {
                     !state.has_first_copy(row, [name.epoch]) || state.is_vouched_for(row, job)
                 }
                 _ => !is_common || matches!(ground, Ground::Vain),
@@ -349,7 +367,7 @@ impl Space {
     ) -> Result<Option<Bytes>> {
         let mut result = Ok(None);
         for layout in places {
-            match self.read_laid_out(&layout, row, blob, Traffic::Move, None).await {
+            match self.read_laid_out(&layout, row, blob, Traffic::Move, Prospect::Unknown).await {
                 Ok(None) => {}
                 Err(error) => result = Err(error),
                 found => return found,
@@ -360,7 +378,7 @@ impl Space {
 
     /// Whether a name is one that every device of its epoch knows, unlike a vault's.
     pub(super) fn is_common(&self, name: BlobName) -> bool {
-        Layout::new(&self.stratum(name.epoch), name.blob).name() == name
+        BlobName::common(&self.stratum(name.epoch), name.blob) == name
     }
 }
 
@@ -372,19 +390,20 @@ impl State {
         blob: BlobId,
         doomed: &BTreeSet<BlobName>,
     ) -> Vec<Arc<Layout>> {
+        let name_in = |epoch: EpochId| BlobName::common(&self.epochs.strata[&epoch], blob);
         let common = |epoch: EpochId| Arc::new(Layout::new(&self.epochs.strata[&epoch], blob));
         let own = doomed.iter().filter(|name| name.blob == blob);
-        let (left, shelves): (Vec<&BlobName>, _) =
-            own.partition(|it| common(it.epoch).name() == **it);
+        let (left, shelves): (Vec<&BlobName>, _) = own.partition(|it| name_in(it.epoch) == **it);
         let mut places = Vec::new();
         if row.vaulted().is_none() {
             // Two deletions must not each rest on the other's copy, so a move's count only upward.
-            let job = self.active_job().map(|(job, _)| job).filter(|job| job.moves);
+            let job = self.open_jobs().pop().map(|(job, _)| job).filter(|job| job.moves);
             let counts = |epoch: &EpochId| {
                 job.is_none_or(|job| !job.from.contains(epoch))
                     || left.iter().all(|name| name.epoch < *epoch)
             };
-            places.extend(self.holders(row).into_iter().rev().filter(counts).map(common));
+            let epochs = self.holders(row).into_iter().rev().filter(counts);
+            places.extend(epochs.filter(|it| !doomed.contains(&name_in(*it))).map(common));
         }
         if row.vaulted().is_some() || !shelves.is_empty() {
             for vault in self.live_kept_vaults() {

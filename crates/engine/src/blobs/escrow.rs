@@ -64,6 +64,8 @@ struct Ledger {
     entries: BTreeMap<BlobId, Entry>,
     bytes: u64,
     room: Room,
+    /// What an ample disk may hold beyond the usual.
+    extra: u64,
 }
 
 /// What the disk has been found to take.
@@ -197,7 +199,7 @@ impl Escrow {
 impl Ledger {
     fn is_full(&self) -> bool {
         let most = match self.room {
-            Room::Ample => DISK_BYTES_MAX,
+            Room::Ample => DISK_BYTES_MAX + self.extra,
             Room::Bytes(most) => most,
             Room::Nothing => MEMORY_BYTES_MAX,
         };
@@ -280,6 +282,11 @@ impl Space {
                 return Ok(deposit);
             }
         }
+    }
+
+    /// Lets the escrow hold this much more than usual, in place of the last such allowance.
+    pub(crate) fn widen_escrow(&self, extra: u64) {
+        self.freight.escrow.edit(|ledger| ledger.extra = extra);
     }
 
     pub(super) async fn is_escrow_empty(&self) -> Result<bool> {
@@ -550,7 +557,7 @@ impl Space {
                 }
             }
             let bytes = entries.values().map(|it| it.bytes).sum();
-            *escrow.ledger.lock() = Ledger { entries, bytes, room: Room::Ample };
+            *escrow.ledger.lock() = Ledger { entries, bytes, ..Ledger::default() };
             Ok(())
         };
         escrow.listed.get_or_try_init(list).await.copied()

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use cranny_env::Arrival;
 use cranny_format::{
     content_only::Size,
     document::BlobId,
@@ -22,9 +23,53 @@ use crate::{
 /// How long a read may take before another store is asked too.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// The same for a read whose bytes are coming.
+const PATIENCE_WITH_HEADWAY: Duration = Duration::from_secs(4);
+
+/// A link is only uneven while renewals take up to this many of its quickest round trips more. Beyond that the
+/// stores are full, and would be no quicker for being asked twice.
+const QUEUED_TRIPS_MAX: u32 = 4;
+
 /// A blob up to one of these sizes is asked for as no larger. A store's client queues a get by the most
 /// that it may bring, so a note or a report would otherwise wait behind every photo.
 const SHORT_BYTES_MAX: [usize; 2] = [64 << 10, 960 << 10];
+
+/// A store may be stale for only some of its answers. So each piece that shows of a blob earns this many more
+/// requests for those that have not, and so does the knowledge that it was just put.
+const REPEATS: usize = 4;
+
+/// What a reader knows of a blob's place.
+pub(crate) enum Prospect {
+    Unknown,
+    /// This device has just put it there.
+    JustPut,
+    /// It may be elsewhere. This is dropped as soon as that is likely.
+    OneOfSeveral(oneshot::Sender<()>),
+}
+
+/// The order in which a blob's stores are asked.
+struct Ranks {
+    /// Those that are used first, and the stand-ins.
+    usual: VecDeque<usize>,
+    stand_ins: VecDeque<usize>,
+    /// The usual ones that may have been stale, and how many more times any may be asked.
+    stale: VecDeque<usize>,
+    repeats: usize,
+}
+
+impl Ranks {
+    fn len(&self) -> usize {
+        self.usual.len() + self.stale.len().min(self.repeats) + self.stand_ins.len()
+    }
+
+    fn next(&mut self) -> Option<usize> {
+        if self.usual.is_empty() && !self.stale.is_empty() && self.repeats > 0 {
+            self.repeats -= 1;
+            return self.stale.pop_front();
+        }
+        self.usual.pop_front().or_else(|| self.stand_ins.pop_front())
+    }
+}
 
 impl Space {
     /// Fetches a blob from whichever epoch holds it. A move puts the new copy before it deletes the
@@ -159,7 +204,9 @@ impl Space {
         traffic: Traffic,
         doubt: Option<oneshot::Sender<()>>,
     ) -> Result<Option<Bytes>> {
-        self.read_laid_out(&Arc::new(Layout::new(stratum, blob)), row, blob, traffic, doubt).await
+        let prospect = doubt.map_or(Prospect::Unknown, Prospect::OneOfSeveral);
+        self.read_laid_out(&Arc::new(Layout::new(stratum, blob)), row, blob, traffic, prospect)
+            .await
     }
 
     /// [`Self::read_blob`] at any place.
@@ -170,29 +217,61 @@ impl Space {
         row: &UploadRow,
         blob: BlobId,
         traffic: Traffic,
-        mut doubt: Option<oneshot::Sender<()>>,
+        prospect: Prospect,
     ) -> Result<Option<Bytes>> {
-        let mut untried = VecDeque::from(self.ranks_to_try(layout));
+        let size = row.blob_size(blob.index).unwrap_or(u64::MAX);
+        // A move ends with its slowest blob, and on a long link a few bytes cost less than a slow or stale answer.
+        let is_wide = traffic == Traffic::Move
+            && Size::of(blob.upload) == Size::Small
+            && size <= SHORT_BYTES_MAX[0] as u64
+            && self.reach.is_link_long()
+            && self.reach.time_queued() <= QUEUED_TRIPS_MAX * self.reach.quickest_round_trip();
+        let spares = |count: usize| if is_wide { count } else { 0 };
+        let (mut doubt, repeats, spares) = match prospect {
+            Prospect::Unknown => (None, 0, spares(1)),
+            Prospect::JustPut => (None, REPEATS * (1 + spares(2)), spares(2)),
+            Prospect::OneOfSeveral(doubt) => (Some(doubt), 0, 0),
+        };
+        let mut usual = VecDeque::from(self.ranks_to_try(layout));
+        let stand_ins = usual.split_off(layout.scheme.kept.min(usual.len()));
+        // A store for content only counts every request.
+        let may_be_stale = |rank: &usize| {
+            let spec = self.reach.spec(layout.stores[*rank]);
+            spec.is_some_and(|it| !it.content_only && !it.staleness.is_zero())
+        };
+        let repeatable = usual.clone();
+        let mut untried = Ranks { usual, stand_ins, stale: VecDeque::new(), repeats };
         let (mut flight, mut awaited) = (FuturesUnordered::new(), VecDeque::new());
         let (mut pieces, mut result) = (Pieces::new(), Ok(None));
-        let (mut to_ask, mut hedge, mut doubtful) = (layout.scheme.needed, None, false);
-        let mut lacking = 0;
-        let size = row.blob_size(blob.index).unwrap_or(u64::MAX);
+        let (mut to_ask, mut hedge, mut doubtful) = (layout.scheme.needed + spares, None, false);
+        let (mut lacking, arrival) = (0, Arrival::default());
         let most = SHORT_BYTES_MAX.into_iter().find(|most| size <= *most as u64);
         let limit = most.map_or(usize::MAX, sealed_size);
         loop {
-            for rank in untried.drain(..to_ask.min(untried.len())) {
-                let piece = self.read_piece_within(limit, layout, rank, traffic);
+            let short_of = layout.scheme.needed.saturating_sub(pieces.len() + awaited.len());
+            for rank in std::iter::from_fn(|| untried.next()).take(to_ask.max(short_of)) {
+                let read = move || self.read_piece_within(limit, layout, rank, traffic);
+                let piece = match is_wide {
+                    true => self.reach.promptly(layout.stores[rank], read).boxed().left_future(),
+                    false => read().right_future(),
+                };
                 flight.push(piece.map(move |piece| (rank, piece)));
                 awaited.push_back(rank);
             }
-            let is_short = lacking > 0 && untried.is_empty();
+            let has_more = untried.len() > 0;
+            let is_short = lacking > 0 && !has_more;
             if is_short && pieces.len() + awaited.len() < layout.scheme.quorum {
                 // Only a blob that has lost pieces can still turn up, so others may have the turn.
                 (doubt, hedge) = (None, None);
             }
+            let flight_has_one = flight.len() == 1;
             let hedge_due = async {
+                let latest = self.now() + PATIENCE_WITH_HEADWAY;
                 self.clock().sleep(PATIENCE).await;
+                // A shard's bytes say nothing of the other stores.
+                while flight_has_one && arrival.has_advanced() && self.now() < latest {
+                    self.clock().sleep(PATIENCE).await;
+                }
                 // A read that already has its turn keeps it, to get past a second slow store.
                 if hedge.is_none() {
                     hedge = self.freight.hedges.acquire().await.ok();
@@ -200,8 +279,8 @@ impl Space {
             };
             let answer = tokio::select! {
                 biased;
-                answer = flight.next() => answer,
-                () = hedge_due, if !untried.is_empty() => {
+                answer = arrival.over(flight.next()) => answer,
+                () = hedge_due, if has_more => {
                     to_ask = 1;
                     continue;
                 }
@@ -213,11 +292,17 @@ impl Space {
             let Some((rank, piece)) = answer else { return result };
             let position = awaited.iter().position(|it| *it == rank).expect("it was asked");
             awaited.remove(position);
-            lacking += usize::from(matches!(piece, Ok(None)));
+            if matches!(piece, Ok(None)) {
+                lacking += 1;
+                untried
+                    .stale
+                    .extend(Some(rank).filter(|it| repeatable.contains(it) && may_be_stale(it)));
+            }
             to_ask = match piece {
                 Ok(Some(piece)) => {
                     pieces.insert(rank, piece);
                     if pieces.len() < layout.scheme.needed {
+                        untried.repeats += REPEATS;
                         0
                     } else if let Some(plain) = self.join(layout, row, blob, &pieces).await {
                         if doubtful {
@@ -232,6 +317,10 @@ impl Space {
                         doubtful = true;
                         1
                     }
+                }
+                // A long run of stale answers is not waited out one by one.
+                Ok(None) if untried.repeats > 0 => {
+                    1 + usize::from(lacking == 3 * layout.scheme.needed)
                 }
                 // The likeliest cause is that this epoch has none of it, so ask the rest at once.
                 Ok(None) if pieces.is_empty() && (awaited.is_empty() || lacking > 1) => {
@@ -270,7 +359,10 @@ impl Space {
             return Ok(None);
         };
         let shared = layout.clone();
-        let piece = offload(&self.runtime(), move || shared.open(rank, sealed).ok()).await;
+        let piece = match self.runtime().cipher() {
+            Some(cipher) => Box::pin(layout.open_with(cipher, rank, sealed)).await.ok(),
+            None => self.work_on(sealed.len(), move || shared.open(rank, sealed).ok()).await,
+        };
         self.freight.spoiled.note(layout, rank, piece.is_none());
         if piece.is_none() {
             self.reach.report_tampering(store);
@@ -291,7 +383,8 @@ impl Space {
         let (key, hash) = (self.content_key(), row.hash(blob.index));
         // Every member has the read key, so only the signed hash shows that these are the bytes.
         let accept = move |plain: &[u8]| hash.is_none_or(|hash| key.hash(plain) == hash);
-        offload(&self.runtime(), move || scheme.join(&pieces, accept)).await
+        let bytes = pieces.values().map(Bytes::len).sum();
+        self.work_on(bytes, move || scheme.join(&pieces, accept)).await
     }
 
     /// Reports the stores whose pieces do not agree with `plain`, and returns their ranks.

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
-    DocId, DocPath,
+    DocId, DocPath, Hash,
     document::{BlobId, Chunk, UploadId},
     encode,
 };
@@ -142,6 +142,14 @@ impl Space {
         files.sort();
         files.dedup();
         Ok(files)
+    }
+
+    /// Changes whenever a blob is lost or found. There is none if nothing is lost, or if
+    /// [`Self::lost_files`] has other causes too.
+    pub fn loss_stamp(&self) -> Result<Option<Hash>> {
+        let blobs = self.lost_blobs()?;
+        let tells = !blobs.is_empty() && !tables::any(&*self.db, &Table::Orphan.key(()))?;
+        Ok(tells.then(|| Hash::of(&encode(&blobs))))
     }
 
     pub(crate) fn is_lost(&self, blob: BlobId) -> Result<bool> {

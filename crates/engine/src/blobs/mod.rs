@@ -46,6 +46,7 @@ pub(crate) use self::{
     clearance::Clearance,
     disposal::{Ground, Piece, Proof, UNSERVED},
     escrow::Deposit,
+    get::Prospect,
     local::Recipes,
     permit::{Pass, Warrant},
     transfer::Transfer,
@@ -53,13 +54,16 @@ pub(crate) use self::{
 pub use self::{escrow::may_be_last_copy, remains::is_remains};
 use crate::{
     LocalFiles, Space,
-    content::{Budget, Window},
+    content::{Budget, Window, offload},
     state::{State, uploads::UploadRow},
 };
 
 /// The most second tries at slow reads at once. When it is this device's own link that is slow,
 /// every read is late, and trying each twice would halve its speed.
 const HEDGES_MAX: usize = 2;
+
+/// So many bytes take about as long to encrypt as a thread takes to wake.
+const BYTES_IN_PLACE_MAX: usize = 64 << 10;
 
 /// Opens the user's files, if they are there.
 type Lender = dyn Fn() -> Option<Arc<dyn LocalFiles>> + Send + Sync;
@@ -119,6 +123,15 @@ impl Default for Freight {
 }
 
 impl Space {
+    /// Encrypts, decrypts or hashes so many bytes, on another thread unless the change would cost more.
+    async fn work_on<T: Send + 'static>(
+        &self,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= BYTES_IN_PLACE_MAX { work() } else { offload(&self.runtime(), work).await }
+    }
+
     /// A blob's name in an epoch, and every store that may hold a piece of it.
     pub(crate) fn blob_sites(&self, stratum: &Stratum, blob: BlobId) -> (BlobName, Vec<StoreId>) {
         let layout = Layout::new(stratum, blob);

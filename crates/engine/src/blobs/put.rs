@@ -24,7 +24,7 @@ use super::{
     permit::{NOT_KEPT, Permit, Warrant},
 };
 use crate::{
-    Error, Obstacle, Result, Space, Traffic,
+    Error, Obstacle, Result, Safeguard, Space, Traffic,
     content::{SMALL_SHIFT, offload},
     leased::{
         litter::{Litter, When},
@@ -140,7 +140,8 @@ impl Space {
                     continue;
                 }
             };
-            let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Record)?, plain).await;
+            let permit = self.permit(&lease, blob, Warrant::Reservation)?;
+            let sealed = self.seal_blob(permit, plain).await;
             let epoch = lease.epoch.id();
             match self.spread_blob(sealed.clone(), traffic).await {
                 Ok(true) => {
@@ -185,14 +186,15 @@ impl Space {
         if row.as_ref().is_some_and(|row| !row.is_kept(blob.index)) {
             return Err(NOT_KEPT);
         }
-        match row.is_some_and(|row| row.epochs.contains(&epoch)) {
+        let is_recorded = row.is_some_and(|row| row.epochs.contains(&epoch));
+        match is_recorded || !self.keeps(Safeguard::OlderBlob) {
             true => self.flush().await?,
             false => self.publish(vec![Fact::Copied { upload: blob.upload, epoch }]).await?,
         }
         let insurance = self.insure_put(blob, &plain).await?;
         let lease = self.hold_epoch_to_copy(source).await?;
         if lease.epoch.id() == epoch {
-            let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Record)?, plain).await;
+            let sealed = self.seal_blob(self.permit(&lease, blob, Warrant::Copied)?, plain).await;
             if self.spread_blob(sealed, Traffic::Move).await? {
                 insurance.into_iter().for_each(Deposit::settle);
                 return self.note_found(blob);
@@ -236,9 +238,13 @@ impl Space {
         let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
         let ranks = self.ranks_to_try(&layout);
         let _copy = self.freight.budget.admit_copy(blob).await;
-        offload(&self.runtime(), move || {
-            let first = &ranks[..ranks.len().min(layout.scheme.kept)];
-            let pieces = layout.seal(&plain, first, &mut rng).into();
+        let kept = ranks.len().min(layout.scheme.kept);
+        if let Some(cipher) = self.runtime().cipher() {
+            let pieces = layout.seal_with(cipher, &plain, &ranks[..kept], &mut rng).await.into();
+            return Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces };
+        }
+        self.work_on(plain.len(), move || {
+            let pieces = layout.seal(&plain, &ranks[..kept], &mut rng).into();
             Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces }
         })
         .await

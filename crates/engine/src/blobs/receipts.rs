@@ -25,8 +25,8 @@ const WITNESSES: usize = 4;
 /// A manifest that is saved later than this may have sat out an outage that this run never saw.
 pub(super) const QUEUE_SECONDS_MAX: u64 = 5;
 
-/// A blob that enough stores had acknowledged by a moment.
-type Receipt = (BlobId, EpochId, Duration);
+/// A blob that enough stores had acknowledged.
+type Receipt = (BlobId, EpochId);
 
 /// What one transfer has put.
 #[derive(Default)]
@@ -45,6 +45,8 @@ struct Tally {
     refusals: u64,
     /// Those that were the latest when an outage began, until the stores have answered for them.
     doubted: Vec<Receipt>,
+    /// When the first blob after the latest outage was acknowledged. A cache may show lost ones for S more.
+    back_at: Option<Duration>,
 }
 
 impl Receipts {
@@ -55,11 +57,13 @@ impl Receipts {
             open.insert(blob.upload, Arc::downgrade(self));
         }
         let (now, refusals_now) = (space.now(), space.refusals_of_sole_stores());
-        let Tally { times, latest, doubted, refusals } = &mut *self.0.lock();
+        let Tally { times, latest, doubted, refusals, back_at } = &mut *self.0.lock();
         // Such an outage is sat out further down, so no put fails here.
         if std::mem::replace(refusals, refusals_now) != refusals_now {
             doubted.extend(latest.drain(..));
+            *back_at = None;
         }
+        back_at.get_or_insert(now);
         times.insert(blob, now);
         // Blobs of the other size may be on another store.
         let mut alike = 0;
@@ -68,12 +72,13 @@ impl Receipts {
             alike += usize::from(is_alike);
             !is_alike || alike < WITNESSES
         });
-        latest.push_front((blob, epoch, now));
+        latest.push_front((blob, epoch));
     }
 
     /// Notes that a put has failed, and returns how many have not.
     pub fn note_outage(&self) -> usize {
-        let Tally { times, latest, doubted, .. } = &mut *self.0.lock();
+        let Tally { times, latest, doubted, back_at, .. } = &mut *self.0.lock();
+        *back_at = None;
         doubted.extend(latest.drain(..));
         times.len()
     }
@@ -100,9 +105,13 @@ impl Receipts {
     /// Asks for the blobs that an outage has put in doubt, and says whether none is lost.
     #[boxed]
     pub async fn still_hold(&self, space: &Space) -> bool {
-        let doubted = self.0.lock().doubted.clone();
-        let looks =
-            doubted.into_iter().map(|it| async move { (it, space.keeps_receipt(it).await) });
+        let (doubted, back_at) = {
+            let tally = self.0.lock();
+            (tally.doubted.clone(), tally.back_at.unwrap_or(space.now()))
+        };
+        let looks = doubted
+            .into_iter()
+            .map(|it| async move { (it, space.keeps_receipt(it, back_at).await) });
         for (receipt, is_kept) in concurrently(WITNESSES, looks).await {
             match is_kept {
                 Some(true) => self.0.lock().doubted.retain(|it| *it != receipt),
@@ -151,7 +160,7 @@ impl Space {
     async fn has_kept_last_blobs(&self, store: StoreId, upload: UploadId) -> bool {
         let receipts = self.freight.receipts.0.lock().get(&upload).and_then(Weak::upgrade);
         let last = receipts.iter().flat_map(|it| it.overtaken_by(self.refusals_of_sole_stores()));
-        let layouts = last.map(|(blob, epoch, _)| Layout::new(&self.stratum(epoch), blob));
+        let layouts = last.map(|(blob, epoch)| Layout::new(&self.stratum(epoch), blob));
         let names = layouts.filter(|it| it.stores.contains(&store)).map(|it| it.name());
         let looks = BTreeSet::from_iter(names).into_iter();
         let looks = looks.map(|name| self.reach.holds(store, name, Traffic::Content));
@@ -159,8 +168,8 @@ impl Space {
     }
 
     /// Whether as many stores hold a blob as a save needs, unless that rests on one that is out.
-    async fn keeps_receipt(&self, (blob, epoch, at): Receipt) -> Option<bool> {
-        self.clock().sleep_until(at + self.staleness_for(Size::of(blob.upload))).await;
+    async fn keeps_receipt(&self, (blob, epoch): Receipt, back_at: Duration) -> Option<bool> {
+        self.clock().sleep_until(back_at + self.staleness_for(Size::of(blob.upload))).await;
         let (mut held, mut unknown) = (0, 0);
         let layout = Layout::new(&self.stratum(epoch), blob);
         let stores = self.reach.existing(&layout.stores);

@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use cranny_format::{
     DocId, DocPath, Hash,
+    content_only::Size,
     document::{BlobId, Chunk, UploadId},
     encode,
     epoch::EpochId,
@@ -181,6 +182,7 @@ impl LargeFile {
     /// The blobs that were lately seen in the stores, if each store still has the first and the last
     /// of them that it got. So none has lost its disk since, or been restored from a backup.
     async fn vouch(&self, space: &Space) -> Result<BTreeSet<u32>> {
+        self.outlast_stale_copies(space).await?;
         let (top, wall) = (space.top(), space.wall());
         let seen = self.progress.lock().as_mut().map_or_else(Vec::new, |progress| {
             let Progress { upload, blobs, seen, .. } = progress;
@@ -204,6 +206,21 @@ impl LargeFile {
         }
         // Before anything is put again, which would hide the loss from the next attempt.
         self.doubt(space).map(|()| BTreeSet::new())
+    }
+
+    /// A sole store may have come back with a backup just now, and can serve what it has lost for S more.
+    async fn outlast_stale_copies(&self, space: &Space) -> Result<()> {
+        let has_puts = self.progress.lock().as_ref().is_some_and(|it| !it.blobs.is_empty());
+        let Some(size) = self.upload().filter(|_| has_puts).map(Size::of) else { return Ok(()) };
+        if let Some(store) = space.sole_store_for(size) {
+            // Any answer shows that it is back.
+            space
+                .reach
+                .holds(store, space.top().stratum.key.marker().name, Traffic::Control)
+                .await?;
+            space.clock().sleep(space.staleness_for(size)).await;
+        }
+        Ok(())
     }
 
     /// Has the next attempt ask for every blob that was put so far.

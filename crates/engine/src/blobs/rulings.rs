@@ -80,11 +80,19 @@ fn open_words(db: &Arc<dyn Db>, again: bool) -> Result<Vec<Word>> {
     }
     // A vaulted bundle becomes garbage once its members are said to be in another.
     let mut former = BTreeMap::new();
-    for bundle in
-        tables::values::<Bundle>(db, Table::Bundle.key(())).take_while(|_| !shelved.is_empty())
-    {
+    let bundles =
+        || tables::values::<Bundle>(db, Table::Bundle.key(())).take_while(|_| !shelved.is_empty());
+    let mut members = Vec::new();
+    for bundle in bundles() {
+        members.extend(bundle?.members.into_iter().map(|(id, _)| id));
+    }
+    members.sort_unstable();
+    let repeated = members.array_windows().filter(|[one, next]| one == next).map(|[id, _]| *id);
+    let repeated = BTreeSet::from_iter(repeated);
+    for bundle in bundles().take_while(|_| !repeated.is_empty()) {
         let bundle = bundle?;
-        for (id, slot) in bundle.slots().filter(|_| shelved.contains(&bundle.upload)) {
+        let is_open = |(id, _): &(_, _)| shelved.contains(&bundle.upload) && repeated.contains(id);
+        for (id, slot) in bundle.slots().filter(is_open) {
             if let Some(now) = bundles::slot(&**db, id)?.filter(|now| *now > slot)
                 && !Word::Freed(slot.blob(), slot.epoch).is_upheld(&**db)?
             {

@@ -41,7 +41,9 @@ type Rank = (u32, u64);
 
 #[derive(Clone, Default)]
 struct Pool {
-    free: u64,
+    /// It is below 0 for a while after the pool has been narrowed.
+    free: i64,
+    extra: u64,
     waiting: BTreeSet<Rank>,
     windows_opened: u64,
 }
@@ -66,7 +68,7 @@ struct Waiting<'a>(&'a Window);
 
 impl Default for Budget {
     fn default() -> Self {
-        let pool = |free| Arc::new(Signal::new(Pool { free, ..Pool::default() }));
+        let pool = |free: u64| Arc::new(Signal::new(Pool { free: free as i64, ..Pool::default() }));
         let copies = Semaphore::new(COPY_BYTES as usize);
         Self { blobs: pool(BLOB_BYTES), steps: pool(STEP_BYTES), copies }
     }
@@ -85,6 +87,13 @@ impl Budget {
     /// A window for a move. It can last for days, so it goes after the user's own transfers.
     pub fn for_move(&self) -> Window {
         Window::new(&self.blobs, u64::MAX)
+    }
+
+    /// Allows this many more bytes of blobs on their way than usual, in place of the last such allowance.
+    pub fn widen(&self, extra: u64) {
+        self.blobs.change(|pool| {
+            pool.free += extra as i64 - std::mem::replace(&mut pool.extra, extra) as i64;
+        });
     }
 
     /// Waits for room for a second copy of a blob. Nothing that waits may happen while it is held.
@@ -132,10 +141,12 @@ impl Window {
     async fn share(&self, bytes: u64) -> Room {
         self.shared.change(|pool| pool.waiting.insert(self.rank));
         let _waiting = Waiting(self);
-        let is_due = |pool: &Pool| pool.free >= bytes && pool.waiting.first() == Some(&self.rank);
+        let is_due =
+            |pool: &Pool| pool.free >= bytes as i64 && pool.waiting.first() == Some(&self.rank);
         loop {
             self.shared.wait_for(is_due).await;
-            if self.shared.change(|pool| is_due(pool).then(|| pool.free -= bytes)).is_some() {
+            if self.shared.change(|pool| is_due(pool).then(|| pool.free -= bytes as i64)).is_some()
+            {
                 return Room { _own: None, shared: Some((self.shared.clone(), bytes)) };
             }
         }
@@ -151,7 +162,7 @@ impl Drop for Waiting<'_> {
 impl Drop for Room {
     fn drop(&mut self) {
         if let Some((shared, bytes)) = &self.shared {
-            shared.change(|pool| pool.free += bytes);
+            shared.change(|pool| pool.free += *bytes as i64);
         }
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cranny_format::{Name, epoch::StoreSpec};
 use futures::future::join_all;
 
+use super::neighbours::Trials;
 use crate::{
     Connector, Error, Outside, Power, Result, Space, StoreError, StoreErrorKind, Traffic,
     own_logins::Finding, suits_cards,
@@ -46,7 +47,7 @@ impl Space {
         let (lists, undeletes) =
             (self.allows(store, Power::List), self.allows(store, Power::Undelete));
         Ok(tokio::try_join!(biased; lists, undeletes)? == (false, false)
-            && !self.opens_a_neighbour(store).await?)
+            && !self.opens_a_neighbour(store, &Trials::default()).await?)
     }
 
     /// Whether a shared credential that this disk has, other than a store's present one, can undelete there.
@@ -140,13 +141,13 @@ impl Space {
         })
     }
 
-    async fn try_narrow_credentials(&self, store: &StoreSpec) -> Result<()> {
+    async fn try_narrow_credentials(&self, store: &StoreSpec, begun: &Trials) -> Result<()> {
         for old in self.replaced_narrow_credentials(store) {
             let works = !self.is_turned_away(&old).await?
                 && !self.allows(&old, Power::List).await?
                 && !self.allows(&old, Power::Undelete).await?;
             self.require_working(store).await?;
-            let is_unfit = if works { self.try_neighbours(&old).await? } else { Some(true) };
+            let is_unfit = if works { self.try_neighbours(&old, begun).await? } else { Some(true) };
             match is_unfit {
                 Some(false) => self.record_finding(Finding::WorksNarrowly, &old)?,
                 Some(true) => self.forget_finding(Finding::WorksNarrowly, &old)?,
@@ -176,6 +177,7 @@ impl Space {
     /// run has lately. A card is given only the narrow ones, so it cannot try the rest itself.
     #[boxed]
     pub(crate) async fn try_unused_credentials(&self, stores: &[StoreSpec]) -> Result<()> {
+        let begun = Trials::default();
         let trials = stores.iter().map(async |store| {
             let due = &self.credential_tests.unused_due;
             let (epoch, now) = (self.top().id(), self.now());
@@ -196,8 +198,8 @@ impl Space {
                 biased;
                 self.clock().timeout(RETRIAL_PATIENCE, self.can_unused_list(store, is_unused)),
                 self.clock().timeout(RETRIAL_PATIENCE, trial),
-                self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store)),
-                self.try_on_neighbours(std::slice::from_ref(store))
+                self.clock().timeout(RETRIAL_PATIENCE, self.try_narrow_credentials(store, &begun)),
+                self.try_logins_of(std::slice::from_ref(store), &begun)
             );
             noted?;
             match lists {

@@ -3,6 +3,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -11,6 +12,8 @@ use cranny_format::{
     epoch::{StoreSpec, StoreState, StrongCredential},
 };
 use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use super::holders::{OPEN_TRIAL_PAUSE, RETRIAL_PATIENCE};
 use crate::{Error, Power, Result, Space, own_logins::Finding, state::State, suits_cards};
@@ -18,10 +21,17 @@ use crate::{Error, Power, Result, Space, own_logins::Finding, state::State, suit
 /// The logins that still await a first trial on a neighbour. Finding them takes a look at each pair of stores,
 /// so that is done only when the stores have changed, or a finding has been withdrawn.
 pub(super) struct Untried {
-    among: BTreeMap<StoreId, StoreSpec>,
+    among: Arc<BTreeMap<StoreId, StoreSpec>>,
     for_card: bool,
     logins: Vec<StoreSpec>,
 }
+
+/// The trials that one caller has begun, by neighbour and credential. Stores that share a credential would
+/// otherwise each ask every neighbour the same.
+#[derive(Default)]
+pub(super) struct Trials(Mutex<BTreeMap<(StoreId, String), Arc<Trial>>>);
+
+type Trial = OnceCell<Result<Option<bool>>>;
 
 impl Space {
     /// The space's other stores in use on a store's server.
@@ -92,6 +102,7 @@ impl Space {
     pub(crate) async fn try_new_neighbours(&self, for_card: bool) -> Result<Option<Duration>> {
         let logins = self.untried_logins(for_card);
         let (due, epoch) = (&self.credential_tests.neighbours_due, self.top().id());
+        let begun = Trials::default();
         let trials = logins.iter().map(async |login| {
             let key = (login.id, login.credential.clone());
             let is_up = |it: &StoreSpec| self.reach.trouble(it.id).is_none();
@@ -103,7 +114,7 @@ impl Space {
             {
                 return Ok(());
             }
-            self.try_briefly(login).await?;
+            self.try_briefly(login, &begun).await?;
             due.lock().insert(key, (epoch, self.now() + OPEN_TRIAL_PAUSE));
             if !self.awaits_trial(login) {
                 self.reach.wake_duties();
@@ -117,27 +128,18 @@ impl Space {
     /// Whether a store's credential can list or undelete on one of its neighbours. `None` if that rests on
     /// what is recorded of one that is out: it has the same credential, or has had this one tried before.
     #[boxed]
-    pub(super) async fn try_neighbours(&self, store: &StoreSpec) -> Result<Option<bool>> {
+    pub(super) async fn try_neighbours(
+        &self,
+        store: &StoreSpec,
+        begun: &Trials,
+    ) -> Result<Option<bool>> {
         if store.credential.is_empty() {
             return Ok(Some(false));
         }
         let trials = self.neighbours(store).into_iter().map(|neighbour| async move {
-            let works = self.require_working(&neighbour);
-            let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
-            if self.is_untried_on(store, &neighbour) {
-                works.await?;
-            } else if there == neighbour && !suits_cards(&neighbour) {
-                return Ok(Some(true));
-            } else if self.clock().timeout(RETRIAL_PATIENCE, works).await != Some(Ok(())) {
-                return Ok(None);
-            }
-            let opens = self.allows(&there, Power::List).await?
-                || self.allows(&there, Power::Undelete).await?;
-            match opens {
-                true => self.withdraw_finding(Finding::Harmless, &there)?,
-                false => self.record_finding(Finding::Harmless, &there)?,
-            }
-            Result::Ok(Some(opens))
+            let key = (neighbour.id, store.credential.clone());
+            let trial = begun.0.lock().entry(key).or_default().clone();
+            trial.get_or_init(|| self.try_neighbour(store, neighbour)).await.clone()
         });
         let answers = join_all(Vec::from_iter(trials)).await;
         if answers.contains(&Ok(Some(true))) {
@@ -146,10 +148,33 @@ impl Space {
         Ok(Result::<Vec<_>>::from_iter(answers)?.iter().all(Option::is_some).then_some(false))
     }
 
-    /// The same, where the last finding stands for such a neighbour.
+    async fn try_neighbour(&self, store: &StoreSpec, neighbour: StoreSpec) -> Result<Option<bool>> {
+        let works = self.require_working(&neighbour);
+        let there = StoreSpec { credential: store.credential.clone(), ..neighbour.clone() };
+        if self.is_untried_on(store, &neighbour) {
+            works.await?;
+        } else if there == neighbour && !suits_cards(&neighbour) {
+            return Ok(Some(true));
+        } else if self.clock().timeout(RETRIAL_PATIENCE, works).await != Some(Ok(())) {
+            return Ok(None);
+        }
+        let opens =
+            self.allows(&there, Power::List).await? || self.allows(&there, Power::Undelete).await?;
+        match opens {
+            true => self.withdraw_finding(Finding::Harmless, &there)?,
+            false => self.record_finding(Finding::Harmless, &there)?,
+        }
+        Ok(Some(opens))
+    }
+
+    /// [`Self::try_neighbours`], where the last finding stands for such a neighbour.
     #[boxed]
-    pub(super) async fn opens_a_neighbour(&self, store: &StoreSpec) -> Result<bool> {
-        match self.try_neighbours(store).await? {
+    pub(super) async fn opens_a_neighbour(
+        &self,
+        store: &StoreSpec,
+        begun: &Trials,
+    ) -> Result<bool> {
+        match self.try_neighbours(store, begun).await? {
             Some(true) => self.record_finding(Finding::OpensNeighbour, store)?,
             Some(false) => self.withdraw_finding(Finding::OpensNeighbour, store)?,
             None => {}
@@ -161,16 +186,21 @@ impl Space {
     /// Where a trial is left open, the last finding stands.
     #[boxed]
     pub async fn try_on_neighbours(&self, stores: &[StoreSpec]) -> Result<()> {
+        self.try_logins_of(stores, &Trials::default()).await
+    }
+
+    pub(super) async fn try_logins_of(&self, stores: &[StoreSpec], begun: &Trials) -> Result<()> {
         let mut logins = Vec::new();
         for shared in stores.iter().filter_map(|it| self.reach.spec(it.id)) {
             logins.extend([shared.with_own(&self.reach.env.own_credentials), shared]);
         }
         logins.dedup();
-        join_all(logins.iter().map(|it| self.try_briefly(it))).await.into_iter().collect()
+        join_all(logins.iter().map(|it| self.try_briefly(it, begun))).await.into_iter().collect()
     }
 
-    async fn try_briefly(&self, login: &StoreSpec) -> Result<()> {
-        match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login)).await {
+    async fn try_briefly(&self, login: &StoreSpec, begun: &Trials) -> Result<()> {
+        match self.clock().timeout(2 * RETRIAL_PATIENCE, self.opens_a_neighbour(login, begun)).await
+        {
             Some(Err(error @ Error::Disk(_))) => Err(error),
             _ => Ok(()),
         }

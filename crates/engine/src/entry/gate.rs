@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use async_trait::async_trait;
 use cranny_format::{
-    DeviceId, DeviceTag, SpaceId,
+    DeviceId, DeviceTag, MemberId, SpaceId,
     code::Invite,
     enrolment::{Request, Role},
     keys::MemberKey,
@@ -36,6 +36,32 @@ pub trait OtherSpaces: Send + Sync {
 
     /// Reads their news, within a bounded time. `None` says that nobody may be let in for now.
     async fn consult(&self) -> Option<Elsewhere>;
+
+    /// Says what this space's organisation makes of each joiner, within a bounded time. It has been told of
+    /// those who may go on. Without an organisation, that is all of them, at once.
+    async fn introduce(&self, joiners: &[Joiner]) -> Vec<Introduction>;
+}
+
+/// A device at the gate.
+#[derive(Clone, Debug)]
+pub struct Joiner {
+    /// The entry that it asks for.
+    pub id: DeviceId,
+    /// The device.
+    pub tag: DeviceTag,
+    /// What it came with.
+    pub invite: Invite,
+}
+
+/// What [`OtherSpaces::introduce`] says of one joiner.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Introduction {
+    /// It may go on, as a device of this member if there is one.
+    Made(Option<MemberId>),
+    /// Not yet.
+    Later,
+    /// The invite is for somebody else.
+    Refused,
 }
 
 /// One revocation in another space.

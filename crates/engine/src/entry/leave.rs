@@ -69,7 +69,7 @@ impl Space {
     #[boxed]
     pub async fn hindrance_to_leaving(&self) -> Result<Option<Hindrance>> {
         let status = self.status();
-        if self.is_needed_by_revocation()? {
+        if self.is_needed_among(status.role, &status.revocations)? {
             return Ok(Some(Hindrance::Revocation));
         }
         if status.vault.lenders.contains(&self.me) || self.with(|it| it.has_last_key()) {
@@ -89,15 +89,16 @@ impl Space {
         Ok((!self.has_way_back().await?).then_some(Hindrance::NoWayBack))
     }
 
-    /// Whether [`Hindrance::Revocation`] holds. It makes no request.
-    pub fn is_needed_by_revocation(&self) -> Result<bool> {
-        let status = self.status();
-        // No other device is needed for one: a helper's pieces pass on.
+    /// [`Self::is_needed_by_revocation`], for a device in this role and these revocations.
+    pub(crate) fn is_needed_among(
+        &self,
+        role: Role,
+        revocations: &[crate::Revocation],
+    ) -> Result<bool> {
         let is_needed = |device| {
-            status.role == Role::Admin
-                || self.with(|state| state.local.intents.contains_key(device))
+            role == Role::Admin || self.with(|state| state.local.intents.contains_key(device))
         };
-        Ok(status.revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device))
+        Ok(revocations.iter().any(|it| it.stage < Stage::Done && is_needed(&it.device))
             || self.has_changes_at_risk()?)
     }
 

@@ -25,7 +25,7 @@ mod waymarks;
 
 pub use departure::Departure;
 pub use dependants::Dependant;
-pub use gate::{Elsewhere, OtherSpaces, RevokedEntry};
+pub use gate::{Elsewhere, Introduction, Joiner, OtherSpaces, RevokedEntry};
 pub use leave::{EarlierPickups, Hindrance};
 pub use recover::Recovery;
 pub(crate) use sponsor::Sponsor;

@@ -1,5 +1,6 @@
 //! Inviting and admitting devices.
 
+mod people;
 mod preface;
 mod unused;
 
@@ -83,6 +84,16 @@ struct Rest {
     span: Option<RangeInclusive<u64>>,
 }
 
+/// Whom an invite is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Invitee {
+    Anyone,
+    Device(DeviceTag),
+    Member(MemberId),
+    /// One person of an organisation. The device knows which.
+    Person,
+}
+
 /// An invite that this device made.
 #[derive(Clone, Serialize, Deserialize)]
 struct Offered {
@@ -144,20 +155,21 @@ impl Space {
     ///
     /// Hand out its code only after [`Self::announce_invite`].
     pub fn invite(&self, terms: InviteTerms) -> Result<Invite> {
-        self.offer(terms, None, None)
+        self.offer(terms, Invitee::Anyone)
     }
 
     /// Makes an invite that only the device with this tag can use, so that revoking that device by
     /// its tag covers whoever used it.
     pub fn invite_device(&self, terms: InviteTerms, tag: DeviceTag) -> Result<Invite> {
-        self.offer(terms, Some(tag), None)
+        self.offer(terms, Invitee::Device(tag))
     }
 
     /// Makes an invite whose user becomes a device of this member. Only an admin may.
     pub fn invite_member(&self, terms: InviteTerms, member: MemberId) -> Result<Invite> {
         self.with(|state| state.require_format(Format::Three, "an invite for an existing member"))?;
         let mine = self.with(|state| state.roster.owner(self.me)) == Some(member);
-        self.offer(InviteTerms { mine, ..terms }, None, Some(member).filter(|_| !mine))
+        let invitee = if mine { Invitee::Anyone } else { Invitee::Member(member) };
+        self.offer(InviteTerms { mine, ..terms }, invitee)
     }
 
     /// Whether an invite made for the device with this tag has yet to be answered.
@@ -232,12 +244,8 @@ impl Space {
         Ok(Gate::load(&*self.db, &offered.invite)?.is_closed(state, tag, joiner))
     }
 
-    fn offer(
-        &self,
-        terms: InviteTerms,
-        only: Option<DeviceTag>,
-        member: Option<MemberId>,
-    ) -> Result<Invite> {
+    fn offer(&self, terms: InviteTerms, invitee: Invitee) -> Result<Invite> {
+        let only = if let Invitee::Device(tag) = invitee { Some(tag) } else { None };
         self.with(State::check_upgraded)?;
         let mut rng = self.rng();
         let elsewhere = self.reach.env.other_spaces.as_ref().map(|it| it.known_revoked());
@@ -251,10 +259,10 @@ impl Space {
             if !terms.mine && role != Role::Admin {
                 return Err(Error::Forbidden("only an admin can invite another person"));
             }
-            let top = &state.standing.top;
+            let (top, secret) = (&state.standing.top, Secret::random(&mut rng));
             let invite = Invite {
                 space: self.space,
-                secret: Secret::random(&mut rng),
+                secret: if invitee == Invitee::Person { Invite::personal(&secret) } else { secret },
                 sponsor: self.me,
                 homes: state.home_specs(),
                 lease: top.settings.lease,
@@ -265,7 +273,7 @@ impl Space {
             } else {
                 MemberKey(Secret::random(&mut rng))
             };
-            if let Some(member) = member {
+            if let Invitee::Member(member) = invitee {
                 update.tx.put(named_member(&owner), &member);
             }
             let offered = Offered {
@@ -462,7 +470,8 @@ impl Space {
         let is_held = elsewhere.as_ref().is_some_and(waits);
         let passed = self.sort_out(all, elsewhere.as_ref(), Passage::Open).await?;
         *self.sponsor.awaits_elsewhere.lock() = is_held;
-        Ok(passed)
+        // The gate may shut meanwhile, and a joiner may turn out to be a member who is barred.
+        self.sort_out(self.introduce(passed).await?, elsewhere.as_ref(), Passage::Open).await
     }
 
     /// Reads whatever had closed an invite before this call. A run may have been suspended since it last

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cranny_format::manifest::Fact;
+use cranny_format::{DeviceId, manifest::Fact};
 
 use crate::{
     Result, Space,
@@ -13,7 +13,19 @@ use crate::{
 impl Space {
     /// How many files have changes of this device's that no closing or other device's view covers.
     pub fn unread_changes(&self) -> Result<usize> {
-        let others = self.with(|state| Vec::from_iter(state.active().filter(|id| *id != self.me)));
+        if !tables::any(&*self.db, &Table::Manifest.key(self.me))? {
+            return Ok(0);
+        }
+        let device = |key: Vec<u8>| DeviceId(*key.last_chunk().expect("the key ends with an id"));
+        let viewers = tables::rows(&self.db, Table::View.key(())).map(|row| Ok(device(row?.0)));
+        let mut others = viewers.collect::<Result<Vec<_>>>()?;
+        self.with(|state| {
+            others.retain(|id| {
+                *id != self.me
+                    && state.roster.devices.contains_key(id)
+                    && !state.standing.revoked.contains(id)
+            });
+        });
         let mut read = self.with(|state| state.chains.get(self.me).archived);
         for other in others {
             read = read.max(self.view_of(other)?.get(&self.me).copied().unwrap_or(0));

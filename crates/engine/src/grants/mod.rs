@@ -35,6 +35,8 @@ pub(crate) struct Grants {
     space: SpaceId,
     /// What a walk asks of the homes.
     need: Need,
+    /// Whether a walk asks at its first leads one after another.
+    is_unhurried: bool,
 }
 
 /// What following every lead turned up.
@@ -49,12 +51,18 @@ pub(crate) struct Walk {
 
 impl Grants {
     pub fn new(reach: Reach, keys: Arc<DeviceKeys>, space: SpaceId) -> Self {
-        Self { reach, keys, space, need: Need::Quorum }
+        Self { reach: reach.vital(), keys, space, need: Need::Quorum, is_unhurried: false }
     }
 
     /// Walks that count the "not found" of a store that has gone back. No lease may rest on them.
     pub fn credulous(&self) -> Self {
         Self { need: Need::Intact, ..Self::new(self.reach.clone(), self.keys.clone(), self.space) }
+    }
+
+    /// Walks that need only one connection to each home while they find nothing. A device that polls seldom
+    /// would otherwise open one for each admin every time, which takes as long.
+    pub fn unhurried(&self) -> Self {
+        Self { is_unhurried: true, ..Self::new(self.reach.clone(), self.keys.clone(), self.space) }
     }
 
     /// Follows grants from each lead until none is left. A grant whose commit is gone still names the

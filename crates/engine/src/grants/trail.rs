@@ -48,7 +48,10 @@ impl Grants {
             put_off.lock().extend((!is_early).then(|| (lead.clone(), offer.clone())));
             is_early
         };
+        let (first, turns) = (&leads.clone(), &tokio::sync::Mutex::new(()));
         let follow = |lead| async move {
+            let waits = self.is_unhurried && first.contains(&lead);
+            let _turn = if waits { Some(turns.lock().await) } else { None };
             let followed = self.follow(known, lead, holds, is_early).await?;
             found.fetch_add(followed.iter().filter(|(_, read)| read.0.is_some()).count(), Relaxed);
             Ok(followed)

@@ -48,7 +48,8 @@ impl HungPuts {
     pub(crate) fn take_due(&self, now: Duration) -> Vec<(EpochId, (Object, Vec<StoreId>))> {
         let mut due = Vec::new();
         self.0.lock().retain(|copies, put| {
-            let age = now - put.failed_at;
+            // A put may have failed since `now` was read.
+            let age = now.saturating_sub(put.failed_at);
             if age < put.age {
                 return true;
             }

@@ -6,7 +6,7 @@
 mod holds;
 mod slow;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use cranny_format::{
     Name,
@@ -26,6 +26,10 @@ use crate::{
 
 /// This many looks in a row, each outlasting the lease that it was to give, mean a slow link.
 const LOOKS_BEFORE_SLOW: u32 = 3;
+
+/// For how long looks do not count as slow while this device's own timers are late, and how often those are tried.
+const HELD_UP_TIME_MAX: Duration = Duration::from_secs(30);
+const TIMER_TICK: Duration = Duration::from_millis(100);
 
 const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a write");
 
@@ -127,7 +131,8 @@ impl Leases {
         length: Duration,
         margin: Duration,
     ) -> Result<EpochLease> {
-        for attempt in 0..LOOKS_BEFORE_SLOW + 3 {
+        let (began, mut attempt) = (self.reach.now(), 0);
+        while attempt < LOOKS_BEFORE_SLOW + 3 {
             let is_short = self.reach.are_homes_short();
             let margin = if attempt == 0 && !is_short { margin } else { Duration::ZERO };
             if let Some(lease) =
@@ -143,9 +148,31 @@ impl Leases {
             if is_slow && !self.is_held() {
                 self.take_long_epoch_lease().await?;
             }
-            self.look_for_grants().await?;
+            // A slow flag lengthens the next drain for everyone, and a busy processor is no slow link.
+            if (1..LOOKS_BEFORE_SLOW).contains(&attempt)
+                && self.reach.now() < began + HELD_UP_TIME_MAX
+            {
+                attempt += u32::from(self.lateness_during_look().await? <= length / 4);
+            } else {
+                self.look_for_grants().await?;
+                attempt += 1;
+            }
         }
         Err(Error::Waiting("the stores answer too slowly to confirm the current keys"))
+    }
+
+    /// Looks for grants, and returns by how much this device's timers were late meanwhile.
+    #[boxed]
+    async fn lateness_during_look(self: &Arc<Self>) -> Result<Duration> {
+        let (mut look, mut lateness) = (pin!(self.look_for_grants()), Duration::ZERO);
+        loop {
+            let due = self.reach.now() + TIMER_TICK;
+            let outcome = self.reach.runtime().timeout(TIMER_TICK, &mut look).await;
+            lateness += self.reach.now().saturating_sub(due);
+            if let Some(outcome) = outcome {
+                return outcome.map(|()| lateness);
+            }
+        }
     }
 
     /// Whether the latest look took over a quarter of the lease that it gave.
@@ -171,6 +198,21 @@ impl Leases {
     pub async fn recheck_epoch(self: &Arc<Self>) -> Result<EpochLease> {
         self.look_afresh().await?;
         self.hold_epoch().await
+    }
+
+    /// Begins the look that a put which is sent now will need in order to count, unless the latest is likely
+    /// to do. It would otherwise follow that put.
+    pub fn look_beside_put(self: &Arc<Self>) {
+        let acknowledged = self.reach.now() + self.reach.mean_latency();
+        let Ok(length) = self.holder().map(|it| it.put_lease_length()) else { return };
+        if self.epoch_lease(length).is_some_and(|it| it.sure_until <= acknowledged)
+            && !self.is_held()
+            && self.reach.are_homes_at_ease()
+        {
+            let leases = self.clone();
+            // Whoever needs it makes it again if it fails.
+            self.reach.spawn(async move { drop(leases.look_for_grants().await) });
+        }
     }
 
     /// Whether a put that was sent under `lease`, and has just been acknowledged, is sure to be
@@ -267,16 +309,19 @@ impl Leases {
         let (checked, is_held) = (*self.looked_at.lock())?;
         let holder = self.holder().ok()?;
         let epoch = holder.newest_epoch();
+        let end = |length: Duration| {
+            (checked + length).saturating_sub(self.reach.runtime().unseen_suspend_max())
+        };
         if is_held {
             // Every lease loses as much as the one for puts, of which only the sure part is left.
             let for_puts = holder.put_lease_length();
-            let until = checked + length.saturating_sub(for_puts) + sure_part(for_puts);
+            let until = end(length.saturating_sub(for_puts) + sure_part(for_puts));
             return Some(EpochLease { until, sure_until: Duration::ZERO, epoch });
         }
         if self.had_slow_flag(epoch.id(), checked) {
             length = length.max(SLOW_EPOCH_LEASE);
         }
-        Some(EpochLease { until: checked + length, sure_until: checked + sure_part(length), epoch })
+        Some(EpochLease { until: end(length), sure_until: end(sure_part(length)), epoch })
     }
 
     fn holder(&self) -> Result<Box<dyn Holder>> {

@@ -1,6 +1,6 @@
-//! Reading a link back: in a repair, and after a put of it has failed.
+//! Reading a link back: in a repair, and after a put or a deletion in it has failed.
 //!
-//! Such a put may land at any later time, over a part or the head of a newer edition.
+//! Such a request may land at any later time, on a part or the head of a newer edition.
 
 use std::{io, time::Duration};
 
@@ -33,7 +33,7 @@ impl Sink for Discard {
 }
 
 impl Space {
-    /// Notes that a put of a link failed or was cut short, which starts its readings afresh.
+    /// Notes that a put or a deletion in a link failed or was cut short, which starts its readings afresh.
     pub(super) fn doubt_link(&self, id: LinkId) -> Result<()> {
         self.keeper.audits.lock().remove(&id);
         self.edit_link(id, |row| row.doubted = true)

@@ -84,3 +84,17 @@ fn words_on(state: &State, kept: &Kept) -> impl Iterator<Item = Exposed> {
     let said = state.remarks.about::<Exposed>(&kept.id);
     said.filter(|it| state.is_confidant(it.author, kept.sharer)).map(|it| it.value)
 }
+
+#[cfg(test)]
+mod tests {
+    use cranny_format::encode;
+
+    use super::*;
+
+    #[test]
+    fn the_stored_remark_is_frozen() {
+        let remark = Exposed { link: DeviceId([4; _]), to: vec![DeviceId([5; _])], ended_at: 6 };
+        let frozen = [&[133, 1, 1, 0][..], &[4; 16], &[4; 16], &[1], &[5; 16], &[6]];
+        assert_eq!(encode(&(Exposed::KIND, remark.subject(), &remark)), frozen.concat());
+    }
+}

@@ -45,7 +45,10 @@ impl Space {
                 || self.reach.trouble(*store).is_none_or(|it| it.kind == StoreErrorKind::Full)
         });
         let key = &ticket.link_key();
-        let sweeps = stores.into_iter().map(|store| async move {
+        let unanswered =
+            || stores.iter().map(|store| self.reach.unanswered_deletions(*store)).sum::<u64>();
+        let before = unanswered();
+        let sweeps = stores.iter().copied().map(|store| async move {
             let mut parts = Vec::from_iter(key.other_parts(number, count).map(|it| it.name));
             if let Some(sole) = sole {
                 let had = sole.parts.as_ref().map_or(0, Vec::len);
@@ -61,8 +64,12 @@ impl Space {
             let deletions = Vec::from_iter(deletions);
             try_concurrently(DELETIONS_AT_ONCE, deletions).await
         });
-        let sweeps = Vec::from_iter(sweeps);
-        match Result::<Vec<_>>::from_iter(concurrently(copies, sweeps).await) {
+        let swept = concurrently(copies, Vec::from_iter(sweeps)).await;
+        // One may still land, on a part of the next edition.
+        if unanswered() != before {
+            self.doubt_link(ticket.link_signer().id())?;
+        }
+        match Result::<Vec<_>>::from_iter(swept) {
             Err(Error::Unavailable { .. }) if copies > 1 => Ok(false),
             deleted => deleted.map(|swept| swept.len() == copies),
         }

@@ -45,7 +45,11 @@ use self::{
     audit::Audit,
     turns::{Turn, Turns},
 };
-pub use self::{open::open_link, packing::Selection, snapshot_reader::SnapshotReader};
+pub use self::{
+    open::open_link,
+    packing::{Selection, name_in_zip},
+    snapshot_reader::SnapshotReader,
+};
 use crate::{
     Error, LinkInfo, LinkStage, Result, Space,
     state::{State, handouts::Handout, links::LinkRow},

@@ -146,13 +146,7 @@ impl Space {
         let (mut zip, mut index) = (ZipArchiveWriter::new(parts), Vec::new());
         for (path, _, file) in &selection.files {
             let path = &path.as_str()[selection.path.as_str().len() + 1..];
-            // In a ZIP file these would mean a folder and a drive. No two names may come out the same.
-            let name = format!("{}/{path}", selection.path.file_name())
-                .replace("%25", "%2525")
-                .replace("%5C", "%255C")
-                .replace("%3A", "%253A")
-                .replace('\\', "%5C")
-                .replace(':', "%3A");
+            let name = name_in_zip(&format!("{}/{path}", selection.path.file_name()));
             let modified = UtcDateTime::from_unix(file.attributes.modified_ns / 1_000_000_000);
             let begun =
                 zip.new_file(&name).last_modified(modified).unix_permissions(0o100644).start();
@@ -170,6 +164,12 @@ impl Space {
         zip.finish().map_err(unpackable)?;
         Ok(Some(index))
     }
+}
+
+/// Escapes what would mean a folder or a drive in a ZIP file. No two names come out the same.
+pub fn name_in_zip(path: &str) -> String {
+    let kept_apart = path.replace("%25", "%2525").replace("%5C", "%255C").replace("%3A", "%253A");
+    kept_apart.replace('\\', "%5C").replace(':', "%3A")
 }
 
 fn unpackable(error: impl std::fmt::Display) -> Error {

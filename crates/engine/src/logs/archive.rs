@@ -227,8 +227,10 @@ impl Space {
         self.settle_to_write().await?;
         Box::pin(self.read_logs_closed_by_hearsay()).await?;
         Box::pin(self.read_beneath_claims(below)).await?;
-        // A queued manifest that meets a twin's needs the lock too.
-        self.flush().await?;
+        // A queued manifest that meets a twin's needs the lock too. One that is on its way is mostly a sign of work.
+        if !self.with(State::is_large) || self.writer.putting.try_lock().is_ok() {
+            self.flush().await?;
+        }
         let alone = self.reader.archiving.lock().await;
         // Once it is archived nobody forwards it, and its blobs may lie in an emptied epoch.
         if !self.missed_manifests()?.is_empty() {
@@ -279,7 +281,7 @@ impl Space {
         let draft = |state: &State| {
             // A reader of these pages must know every device that may carry what they lack.
             facts.extend(state.unstated_papers(&*self.db)?);
-            facts.extend(state.next_job(below).map(Fact::Clear));
+            facts.extend(state.next_job(below).into_iter().flat_map(|job| state.start_of(job)));
             Ok(Draft { facts, closing: Some(Box::new(closing)), ..Draft::default() })
         };
         let mut entry = None;

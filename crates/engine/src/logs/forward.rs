@@ -74,7 +74,13 @@ impl Space {
         }
         // Many readers may hold the same manifest. Its author goes first, and then they go in turn.
         let mine = missed.iter().any(|(manifest, _)| manifest.author == self.me);
-        let turn = if mine { Duration::ZERO } else { self.turn_in_crowd(self.top().id()) };
+        // So does an admin whose closing waits for this.
+        let is_closer = |state: &State| {
+            let mut own = state.open_records().filter(|epoch| epoch.issuer == self.me);
+            own.any(|epoch| epoch.stratum.parents.iter().any(|it| state.standing.open.contains(it)))
+        };
+        let is_first = mine || self.with(is_closer);
+        let turn = if is_first { Duration::ZERO } else { self.turn_in_crowd(self.top().id()) };
         if let Some(wait) = self.wait_left(turn, Wait::Forward, self.top().id()) {
             return Ok(Next::After(wait));
         }

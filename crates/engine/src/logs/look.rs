@@ -20,6 +20,9 @@ use crate::{
 
 const FLAGS_AT_ONCE: usize = 8;
 
+/// About what a poll in the background takes in any case.
+const UNHURRIED_TIME_MAX: Duration = Duration::from_millis(600);
+
 /// How long after a change of keys that is not closed, beyond 2S, its grant is read again, and how often then.
 const GRANT_PAUSES: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(600)];
 
@@ -190,7 +193,12 @@ impl Space {
     async fn walk_from(&self, leads: BTreeSet<Lead>) -> Result<Walk> {
         let (known, kit) =
             (self.with(|state| state.authority.own.chain.clone()), self.top().settings.kit.0);
-        self.grants.walk(Some(&known), kit, leads).await
+        let trip = self.reach.mean_latency().max(self.reach.round_trip());
+        let has_time = trip * leads.len() as u32 <= UNHURRIED_TIME_MAX;
+        match has_time && self.news.is_bystander(self.now()) && self.reach.are_homes_at_ease() {
+            true => self.grants.unhurried().walk(Some(&known), kit, leads).await,
+            false => self.grants.walk(Some(&known), kit, leads).await,
+        }
     }
 
     /// How much longer a drain that has `waited` must go on, if an epoch below `epoch` has the flag.

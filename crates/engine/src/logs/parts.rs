@@ -6,7 +6,7 @@ use cranny_format::epoch::EpochId;
 use parking_lot::Mutex;
 
 use super::{pull::Log, seat::Seating, tally::Tallying};
-use crate::tasks::SingleFlight;
+use crate::tasks::{Signal, SingleFlight};
 
 /// The writer of this device's own log.
 pub(crate) struct Writer {
@@ -22,6 +22,8 @@ pub(crate) struct Writer {
     pub(super) looked: Mutex<Option<(EpochId, Duration)>>,
     /// The epoch that was last found to follow no writes of a copy.
     pub(super) looked_behind: Mutex<Option<EpochId>>,
+    /// Held while it looks for those.
+    pub(super) looking_behind: tokio::sync::Mutex<()>,
     pub(super) seating: Seating,
     pub(super) tallying: Tallying,
     /// Held while this device stops for its twin.
@@ -48,6 +50,7 @@ impl Writer {
             putting,
             looked,
             looked_behind: None.into(),
+            looking_behind: Default::default(),
             seating,
             tallying: Tallying::default(),
             yielding,
@@ -89,6 +92,10 @@ pub(crate) struct Reader {
     /// When the latest reading of every open log began, and the newest epoch that it read.
     pub(super) read_all_from: Mutex<Option<(Duration, EpochId)>>,
     pub(super) covered: Mutex<Option<Duration>>,
+    /// Until when a read waits out the staleness bound.
+    pub(super) waits_until: Mutex<Duration>,
+    /// Whether the latest poll failed, or found that both lanes need a relay.
+    pub is_unaided: Signal<bool>,
     /// For each log that is being read in several goes, the size of its largest entry so far.
     pub(super) largest_entries: Mutex<BTreeMap<Log, usize>>,
     /// Each read of a log holds a copy, which counts them.

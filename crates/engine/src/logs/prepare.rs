@@ -19,6 +19,7 @@ impl Space {
     /// does whatever has failed here, or has lapsed by then.
     #[boxed]
     pub(crate) async fn prepare_put(&self) -> Result<()> {
+        self.leases.look_beside_put();
         // A put that is under way has seen to both.
         let Ok(_alone) = self.writer.putting.try_lock() else { return Ok(()) };
         if !self.reach.are_homes_at_ease() || !self.keeps(Safeguard::Bell) {

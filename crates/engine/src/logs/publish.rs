@@ -91,7 +91,9 @@ impl Space {
         let unsaved = |state: &State| {
             state.chains.get(self.me).head.sequence.saturating_sub(state.chains.saved)
         };
-        if self.writer.putting.try_lock().is_ok() || self.with(unsaved) > 1 {
+        // A hold is soon over, and must not keep an earlier revocation's admin from ending its move.
+        let is_queued = self.writer.putting.try_lock().is_ok() || self.with(unsaved) > 1;
+        if is_queued && !self.leases.is_held() {
             self.flush().await?;
         }
         self.enqueue(draft, then).await?;
@@ -203,8 +205,8 @@ impl Space {
     /// [`Self::flush`], for a caller that knows where its log ends.
     #[boxed]
     pub(super) async fn put_outbox(&self) -> Result<()> {
-        // Saves queue behind this, so its looks must not wait for upkeep's turns.
-        Urgency::current().min(Urgency::Move).over(self.put_each_queued()).await
+        // Saves queue behind this, so its looks must not wait for the turns of a move or of upkeep.
+        Urgency::current().min(Urgency::News).over(self.put_each_queued()).await
     }
 
     async fn put_each_queued(&self) -> Result<()> {
@@ -242,11 +244,11 @@ impl Space {
                 self.ask_members().await?;
                 continue;
             }
-            if !entry.carried.is_empty() {
-                self.glance_behind(manifest.epoch).await?;
-            }
             if !self.report_epoch(&lease).await? {
                 continue;
+            }
+            if !entry.carried.is_empty() {
+                self.glance_behind(manifest.epoch).await?;
             }
             tokio::join!(biased; self.look_for_twin(&entry, &manifest), self.look_at_seat()).0?;
             if !self.hold_seat().await? {
@@ -256,7 +258,10 @@ impl Space {
             let place = stratum.key.log(self.me, manifest.position);
             self.note_if_put_in_vain(stratum, place.name)?;
             let bytes = place.seal(&entry, &mut self.rng());
-            let put = self.put_own_entry(&lease, manifest.position, bytes);
+            let put = async {
+                self.leases.look_beside_put();
+                self.put_own_entry(&lease, manifest.position, bytes).await
+            };
             let first_sent = self.first_try(manifest.sequence);
             match self.announced(&lease, &manifest, put).await {
                 Err(_) if self.top().id() != stratum.id => continue,

@@ -9,6 +9,10 @@ use cranny_format::{
     manifest::LogEntry,
     pickup::read_quorum,
 };
+use futures::{
+    TryFutureExt,
+    future::{join_all, try_join_all},
+};
 
 use super::{
     scan::{BULKY_BYTES, Bulky, Lengths},
@@ -17,7 +21,7 @@ use super::{
 use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     placement::{Placement, Site},
-    promise::wait_for_promise,
+    promise::{PROMISE, wait_for_promise},
     reach::Need,
     state::{State, chains::Verified, drops},
     tasks::{concurrently, try_concurrently},
@@ -30,8 +34,19 @@ pub(crate) type Log = (EpochId, DeviceId);
 const READ_AHEAD_MAX: u64 = 32;
 /// A long one may take its share of this many, among the logs that are being read.
 const LONG_READ_AHEAD: u64 = 384;
+/// On a long link, a closing begins with this many of each log that has grown lately.
+const LAST_READ_AHEAD: u64 = 5;
 /// Up to this many devices, one that has just started reads this many times as far ahead as it has come.
 const GROWTHS: [(usize, u64); 2] = [(32, 16), (150, 4)];
+/// A crowd's reader that asks for so many positions together takes one copy of each entry.
+const SKIMMED_MIN: u64 = 4;
+/// How long relays that are at work are given to bring a device up to date.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(60);
+/// News that is this old is about to be late.
+const OVERDUE_AFTER: Duration = Duration::from_secs(22);
+/// A relay for more devices than this asks again, so many times, for a position that must be stale.
+const STALE_GAP_DEVICES: usize = 150;
+const STALE_GAP_TRIES: usize = 2;
 /// A longer log is taken in several goes, to bound memory.
 const BYTES_AT_ONCE: usize = 4 << 20;
 /// Manifests grow severalfold as rows in memory, so this many bytes of them make one commit.
@@ -118,10 +133,16 @@ impl Space {
         self.catch_up_from(self.sleep_until_visible(from).await).await
     }
 
+    /// Whether a read is waiting until the stores can no longer give an old answer.
+    pub fn waits_out_staleness(&self) -> bool {
+        self.now() < *self.reader.waits_until.lock()
+    }
+
     /// Waits for a moment that rests on the staleness bound, and returns it. It comes sooner if that falls.
     async fn sleep_until_visible(&self, mut moment: Duration) -> Duration {
         loop {
             moment = moment.min(self.now() + self.staleness());
+            *self.reader.waits_until.lock() = moment;
             if self.reach.until_bound_falls(self.clock().sleep_until(moment)).await.is_some() {
                 return moment;
             }
@@ -194,11 +215,33 @@ impl Space {
     /// Catches up unless that has happened in this run.
     #[boxed]
     pub(crate) async fn catch_up_once(&self) -> Result<()> {
+        self.let_relays_catch_up().await;
         let _alone = self.reader.catching_up.lock().await;
         if !self.is_caught_up() {
             self.catch_up().await?;
         }
         Ok(())
+    }
+
+    /// Gives a crowd's relays time to bring a device that has just started up to date. Its own reading would
+    /// ask for every log, and thousands may be starting.
+    #[boxed]
+    async fn let_relays_catch_up(&self) {
+        // `cut off` waits for this, and the lost device may be a relay.
+        let may_wait = |it: &State| it.is_crowd() && it.local.intents.values().all(|it| it.stated);
+        let waits = || !self.is_caught_up() && self.is_resident() && self.with(may_wait);
+        let wait = async {
+            while let changes = self.reach.changed.get()
+                && waits()
+            {
+                tokio::select! {
+                    biased;
+                    _ = self.reader.is_unaided.wait_for(|it| *it) => break,
+                    _ = self.reach.changed.wait_for(|now| *now != changes) => {}
+                }
+            }
+        };
+        self.clock().timeout(CATCH_UP_PATIENCE, wait).await;
     }
 
     /// Records that everything saved before `moment` has been read.
@@ -262,7 +305,7 @@ impl Space {
         // A revoked or demoted device can go on writing for an old epoch for ever. That is harmless
         // only if a reader first learns whether the epoch has closed.
         if self.with(|state| entries.iter().any(|entry| state.may_be_late(entry))) {
-            Box::pin(self.look_for_closings()).await?;
+            self.look_for_new_closings().await?;
         }
         self.accept_unguarded(entries).await
     }
@@ -270,7 +313,23 @@ impl Space {
     /// Reads the admins' logs, newest epoch first, so that closed logs are never read.
     #[boxed]
     pub(crate) async fn look_for_closings(&self) -> Result<()> {
-        for mut logs in self.with(State::admin_logs) {
+        self.read_admin_logs(self.with(State::admin_logs)).await
+    }
+
+    /// The same, to learn only whether an open epoch has closed. Its closing is in a later epoch's log, so
+    /// the lowest are left out. While keys are being changed, those are long and keep growing.
+    #[boxed]
+    pub(super) async fn look_for_new_closings(&self) -> Result<()> {
+        let logs = self.with(|state| {
+            let mut logs = state.admin_logs();
+            logs.retain(|logs| logs.iter().any(|(epoch, _)| state.awaits_closing(*epoch)));
+            logs
+        });
+        self.read_admin_logs(logs).await
+    }
+
+    async fn read_admin_logs(&self, by_epoch: Vec<BTreeSet<Log>>) -> Result<()> {
+        for mut logs in by_epoch {
             let revoked = self.with(|state| state.standing.revoked.clone());
             logs.retain(|(_, admin)| !revoked.contains(admin));
             self.scan_with(logs, &Lengths::new(), Need::Quorum, false).await?;
@@ -316,13 +375,20 @@ impl Space {
     pub(crate) async fn take_in_admin_logs(&self) -> Result<()> {
         let (epoch, admins) =
             self.with(|s| (s.standing.top.id(), Vec::from_iter(s.acting_admins())));
-        for admin in admins {
-            let (entries, _) =
-                self.read_log((epoch, admin), None, Need::Quorum, &Bulky::default()).await?;
+        let bulky = Bulky::default();
+        let reads = admins.iter().map(|it| self.read_log((epoch, *it), None, Need::Quorum, &bulky));
+        for read in join_all(Vec::from_iter(reads)).await {
+            let (entries, _) = read?;
             self.leases.hold_epoch().await?;
+            let mut taken = Vec::new();
             self.update(|state, update| {
-                entries.iter().try_for_each(|entry| state.accept(update, entry, false).map(drop))
+                for entry in &entries {
+                    taken.extend(state.accept(update, entry, false)?.then_some(entry));
+                }
+                Ok(())
             })?;
+            // A relay that only listed them would send all its readers to that log.
+            self.note_news(taken);
         }
         Ok(())
     }
@@ -347,14 +413,28 @@ impl Space {
         let bold = GROWTHS.into_iter().find(|(most, _)| devices <= *most).map(|(_, growth)| growth);
         // A log that this run has read before is at most an entry or two longer.
         let is_read = start > 0 && self.with(|state| state.chains.heard.contains_key(&log.1));
-        let growth = bold
-            .filter(|_| !is_read && !self.is_caught_up() && !self.reach.are_homes_short())
-            .unwrap_or(1);
+        // So may one whose news is overdue, and on a long link it has no time for many round trips.
+        let is_overdue = self.reader.covered().is_some_and(|at| at + OVERDUE_AFTER < self.now());
+        let is_behind = !is_read && !self.is_caught_up() || is_overdue && self.reach.is_link_long();
+        let growth = bold.filter(|_| is_behind && !self.reach.are_homes_short()).unwrap_or(1);
         // Large manifests alternate with small reservations, so the latest entry is no guide.
         let earlier = self.reader.largest_entries.lock().remove(&log);
         let mut largest = earlier.unwrap_or(1);
         let is_urgent = self.with(|state| state.holds_up_request(log.1, self.now()));
-        let (reading, least) = (self.reader.reading.clone(), 1 + u64::from(self.reach.is_far()));
+        let (reading, mut least) =
+            (self.reader.reading.clone(), 1 + u64::from(self.reach.is_far()));
+        // A closing waits for the log that is furthest ahead of the news.
+        let heard = self.with(|state| state.chains.heard.get(&log.1).copied());
+        if need == Need::All
+            && heard.is_some_and(|at| self.now() < at + 2 * PROMISE)
+            && self.reach.is_link_long()
+        {
+            least = LAST_READ_AHEAD;
+        }
+        let may_skim = need == Need::Quorum
+            && log.1 != self.me
+            && !self.news.is_relaying()
+            && self.with(|state| state.is_crowd() && !state.is_acting_admin() && !state.is_kit());
         while bytes < BYTES_AT_ONCE {
             let room = (2 * (BYTES_AT_ONCE - bytes)).div_ceil(largest) as u64;
             let guess = if earlier.is_some() || is_urgent { room } else { (next - start) * growth };
@@ -363,11 +443,19 @@ impl Space {
             let share = LONG_READ_AHEAD / (Arc::strong_count(&reading) as u64 - 1);
             let most = share.min((next - start) / 2).max(READ_AHEAD_MAX);
             let window = next..next + guess.max(least).min(most.min(room));
+            let (skims, last) = (may_skim && window.end - next >= SKIMMED_MIN, window.end - 1);
             let reads = window.map(|position| async move {
+                let need = if skims && position < last { Need::One } else { need };
                 Ok((position, self.read_entry(log, position, need).await?))
             });
             let mut found = try_concurrently(most as usize, reads).await?;
             found.sort_by_key(|(position, _)| *position);
+            if skims {
+                self.confirm_skimmed(log, &mut found).await?;
+            }
+            if length.is_some() && self.news.is_relaying() && devices > STALE_GAP_DEVICES {
+                Box::pin(self.fill_stale_gaps(log, need, &mut found)).await?;
+            }
             for (_, values) in found {
                 if values.is_empty() {
                     return Ok((entries, false));
@@ -383,6 +471,41 @@ impl Space {
         }
         self.reader.largest_entries.lock().insert(log, largest);
         Ok((entries, true))
+    }
+
+    /// Ends what was read from one home each with a quorum's word on the first empty position, and on the
+    /// entry before it. An entry is put only once a quorum has the one before, so the others need none.
+    #[boxed]
+    async fn confirm_skimmed(&self, log: Log, found: &mut Vec<(u64, Vec<Verified>)>) -> Result<()> {
+        let Some(gap) = found.iter().position(|(_, values)| values.is_empty()) else {
+            return Ok(());
+        };
+        let skimmed = found.len() - 1;
+        found.truncate(gap + 1);
+        let doubted = found.iter_mut().take(skimmed).skip(gap.saturating_sub(1));
+        let reads = doubted.map(|(position, values)| {
+            self.read_entry(log, *position, Need::Quorum).map_ok(|again| *values = again)
+        });
+        try_join_all(Vec::from_iter(reads)).await.map(drop)
+    }
+
+    /// Asks again for the positions that seem empty before one that is not. One stale answer would hold up
+    /// a busy writer's later entries until the next reading, and then another would.
+    async fn fill_stale_gaps(
+        &self,
+        log: Log,
+        need: Need,
+        found: &mut [(u64, Vec<Verified>)],
+    ) -> Result<()> {
+        let last = found.iter().rposition(|(_, values)| !values.is_empty()).unwrap_or(0);
+        for _ in 0..STALE_GAP_TRIES {
+            let gaps = found[..last].iter_mut().filter(|(_, values)| values.is_empty());
+            let reads = gaps.map(|(position, values)| {
+                self.read_entry(log, *position, need).map_ok(|again| *values = again)
+            });
+            try_join_all(Vec::from_iter(reads)).await?;
+        }
+        Ok(())
     }
 
     /// Whether some of an epoch's home stores lack this device's share, and all of those still have
@@ -418,7 +541,9 @@ impl Space {
             (entry.manifest.epoch == epoch && entry.manifest.position == position).then_some(entry)
         };
         let need = self.reach.for_absence(need);
-        let find = |need| self.reach.find(stores, place.name, need, Traffic::Control, open);
+        let vital = (device == self.me && self.writer.knows_own_log()).then(|| self.reach.vital());
+        let reach = vital.as_ref().unwrap_or(&self.reach);
+        let find = |need| reach.find(stores, place.name, need, Traffic::Control, open);
         // A disk that is a backup may not know it, and one home may have lost its last entries.
         let is_settling = device == self.me && !self.writer.knows_own_log();
         let asks_all = is_settling && !stores.iter().any(|it| self.reach.is_shunned(*it));
@@ -442,7 +567,8 @@ impl Space {
         self.note_heard(log, position, &found);
         // An older epoch may be half deleted, so nothing is put back there. Its closing reads every
         // store.
-        let is_scarce = (1..read_quorum(stores.len())).contains(&found.holders.len());
+        let is_scarce =
+            need != Need::One && (1..read_quorum(stores.len())).contains(&found.holders.len());
         if is_scarce && self.keeps(Safeguard::WriteBack) {
             let lease = self.leases.hold_epoch().await?;
             if lease.epoch.id() == epoch

@@ -62,13 +62,16 @@ impl Space {
     #[boxed]
     pub(crate) async fn accept_relayed(&self, mut entries: Vec<Verified>) -> Result<()> {
         let may_be_late = |entry: &Verified| self.with(|state| state.may_be_late(entry));
-        if !entries.iter().any(may_be_late) {
+        if !entries.iter().any(may_be_late)
+            || !self.with(|it| it.awaits_closing(it.standing.top.id()))
+        {
             return self.accept(entries).await;
         }
-        let mut vouched = self.with(|state| state.closed_heads(&entries));
+        let (mut vouched, mut unread) =
+            (self.with(|state| state.closed_heads(&entries)), Vec::new());
         if vouched.is_empty() {
             self.accept(entries.extract_if(.., |it| !may_be_late(it)).collect()).await?;
-            let unread = self.peek_at_admin_logs().await?;
+            unread = self.peek_at_admin_logs().await?;
             vouched = self.with(|state| state.closed_heads(&unread));
         }
         self.leases.hold_epoch_for(Default::default()).await?;
@@ -81,6 +84,8 @@ impl Space {
             |it: &mut Verified| may_be_late(it) && !vouched.contains(&it.entry.manifest.hash());
         let doubted = entries.extract_if(.., is_doubted).collect();
         self.accept_unguarded(entries).await?;
+        // The look for closings then begins where this one ended.
+        self.accept(unread).await?;
         self.accept(doubted).await
     }
 

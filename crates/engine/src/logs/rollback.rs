@@ -405,18 +405,31 @@ impl Space {
         epoch: EpochId,
         device: DeviceId,
     ) -> Result<BTreeMap<u64, Verified>> {
+        let entries = self.entries_where(epoch, |(author, _)| author == device)?;
+        Ok(entries.into_iter().map(|((_, position), entry)| (position, entry)).collect())
+    }
+
+    /// The same for any log, by author and position.
+    pub(crate) fn entries_where(
+        &self,
+        epoch: EpochId,
+        is_wanted: impl Fn((DeviceId, u64)) -> bool,
+    ) -> Result<BTreeMap<(DeviceId, u64), Verified>> {
         let mut kept = BTreeMap::new();
         for row in tables::values::<ManifestRow>(&self.db, Table::Manifest.key(())) {
             let signed = row?.signed;
             kept.insert(signed.hash(), signed);
         }
         let rebuild = |signed: &Signed<Manifest>| {
+            let (of, author, position) = signed.claimed_place()?;
+            if of != epoch || !is_wanted((author, position)) {
+                return None;
+            }
             let manifest = signed.unverified().ok()?;
-            let belongs = manifest.author == device && manifest.epoch == epoch;
             let carried = manifest.carried.iter().map(|hash| kept.get(hash).cloned());
             let entry =
                 LogEntry { manifest: signed.clone(), carried: carried.collect::<Option<_>>()? };
-            belongs.then_some((manifest.position, Verified { entry, manifest }))
+            Some(((author, position), Verified { entry, manifest }))
         };
         Ok(kept.values().filter_map(rebuild).collect())
     }

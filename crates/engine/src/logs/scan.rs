@@ -103,15 +103,18 @@ impl Space {
     ) -> Result<()> {
         let mut result = Ok(());
         while !logs.is_empty() {
-            let (sender, receiver) = mpsc::channel(LOGS_PER_BATCH);
+            // A revoked device's entries need a look for closings, which the others need not wait for.
+            let [(trusted, of_trusted), (suspect, of_suspect)] =
+                [(); 2].map(|()| mpsc::channel(LOGS_PER_BATCH));
             // The reads go on while a batch is accepted. One that was left unpolled would keep its
             // place in the store's queue, in front of the requests that accepting makes.
-            let (read, (unfinished, accepted)) = tokio::join!(
+            let (read, first, second) = tokio::join!(
                 biased;
-                self.read_logs(logs, lengths, need, bulky, sender),
-                self.accept_as_read(receiver, guarded),
+                self.read_logs(logs, lengths, need, bulky, [trusted, suspect]),
+                self.accept_as_read(of_trusted, guarded),
+                self.accept_as_read(of_suspect, guarded),
             );
-            (logs, result) = (unfinished, result.and(accepted).and(read));
+            (logs, result) = (&first.0 | &second.0, result.and(first.1).and(second.1).and(read));
         }
         result
     }
@@ -122,18 +125,20 @@ impl Space {
         lengths: &Lengths,
         need: Need,
         bulky: &Bulky,
-        sender: mpsc::Sender<Read>,
+        senders: [mpsc::Sender<Read>; 2],
     ) -> Result<()> {
         // Only a closing asks every store, and `done` waits for it.
         let rounds = if need == Need::All { 1 } else { ROUNDS };
         let at_once = (logs.len() / rounds).clamp(LOGS_AT_ONCE[0], LOGS_AT_ONCE[1]);
-        let sender = &sender;
+        let senders = &senders;
         let read = |log| async move {
             let (entries, may_go_on) =
                 self.read_log(log, lengths.get(&log).copied(), need, bulky).await?;
             if !entries.is_empty() {
+                let is_suspect = self.with(|it| it.standing.revoked.contains(&log.1));
                 // The receiver outlives the sender.
-                let _ = sender.send(Read { log, entries, may_go_on }).await;
+                let _ =
+                    senders[usize::from(is_suspect)].send(Read { log, entries, may_go_on }).await;
             }
             Ok(())
         };
@@ -142,12 +147,13 @@ impl Space {
     }
 
     /// Accepts logs in batches until all are read. Returns those that may go on.
+    #[boxed]
     async fn accept_as_read(
         &self,
         mut receiver: mpsc::Receiver<Read>,
         guarded: bool,
     ) -> (BTreeSet<Log>, Result<()>) {
-        let (mut unfinished, mut result, mut suspect) = (BTreeSet::new(), Ok(()), Vec::new());
+        let (mut unfinished, mut result) = (BTreeSet::new(), Ok(()));
         while let Some(first) = receiver.recv().await {
             let mut batch = vec![first];
             // Each batch costs a write to disk, so it waits a moment for others. It may also cost a
@@ -162,17 +168,9 @@ impl Space {
             let linger =
                 if self.reach.are_homes_short() { LINGER_MAX } else { self.reach.patience() };
             self.clock().timeout(linger, fill).await;
-            // A revoked device's entries need a look for closings, which the others need not wait for.
-            let is_suspect =
-                |read: &mut Read| self.with(|it| it.standing.revoked.contains(&read.log.1));
-            suspect.extend(batch.extract_if(.., is_suspect));
-            if suspect.len() >= LOGS_PER_BATCH {
-                batch.append(&mut suspect);
-            }
             result = result.and(self.accept_batch(batch, guarded, &mut unfinished).await);
         }
-        let accepted = self.accept_batch(suspect, guarded, &mut unfinished).await;
-        (unfinished, result.and(accepted))
+        (unfinished, result)
     }
 
     async fn accept_batch(

@@ -259,8 +259,8 @@ impl Space {
     async fn latest_mark(&self) -> Result<Option<u64>> {
         let (place, homes) = (self.keys.seat(), &self.top().stratum.homes);
         let open = |bytes| place.open(bytes).ok();
-        let found =
-            self.reach.find(homes, place.name, Need::Intact, Traffic::Control, open).await?;
+        let reach = self.reach.vital();
+        let found = reach.find(homes, place.name, Need::Intact, Traffic::Control, open).await?;
         Ok(found.values.into_iter().max())
     }
 

@@ -21,7 +21,7 @@ impl State {
     }
 
     /// Whether `epoch` follows an open one, so that a closing in it would be news.
-    fn awaits_closing(&self, epoch: EpochId) -> bool {
+    pub(super) fn awaits_closing(&self, epoch: EpochId) -> bool {
         !self.epochs.ancestors(epoch).is_disjoint(&self.standing.open)
     }
 }

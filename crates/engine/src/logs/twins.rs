@@ -56,6 +56,8 @@ impl Space {
     /// new epoch, says nothing of those.
     #[boxed]
     pub(crate) async fn look_behind(&self, epoch: EpochId) -> Result<()> {
+        // A device that is behind has several saves waiting, and one reading does for all.
+        let _alone = self.writer.looking_behind.lock().await;
         if self.may_have_missed_a_twin(epoch) {
             self.hear_twins().await?;
         }
@@ -113,7 +115,7 @@ impl Space {
         self.leases.hold_epoch().await?;
         // A log is deleted only after its closing, so one of the two shows what it held.
         self.scan(self.with(|state| state.logs_of([self.me])), Need::Quorum).await?;
-        self.look_for_closings().await
+        self.look_for_new_closings().await
     }
 
     /// Lets go of the spare reservation unless no image of this run, which has it too, has written since.

@@ -1,8 +1,11 @@
 //! Which helper does which piece of a job. Devices that have heard the same reports agree.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use cranny_format::{DeviceId, Hash, encode};
+use cranny_format::{
+    DeviceId, Hash, encode,
+    manifest::{JOB_PIECES, Job},
+};
 
 /// A helper is relieved only while it has this many pieces left, so that its relief, working from
 /// the far end, does not meet it.
@@ -16,13 +19,20 @@ pub(super) struct Crew<'a> {
     pub alive: Vec<DeviceId>,
     /// The pieces that nobody has reported finished, in order.
     pub left: Vec<u16>,
+    /// Those that are deleted, and need only be read back.
+    pub swept: &'a BTreeSet<u16>,
     /// How many each has reported.
     pub tallies: &'a BTreeMap<DeviceId, usize>,
 }
 
 /// The helper that a piece was dealt to.
-pub(crate) fn owner(helpers: &[DeviceId], piece: u16) -> Option<DeviceId> {
+pub(super) fn owner(helpers: &[DeviceId], piece: u16) -> Option<DeviceId> {
     helpers.get(usize::from(piece) % helpers.len().max(1)).copied()
+}
+
+/// How many pieces are dealt to one helper.
+pub(super) fn share_of(job: &Job) -> usize {
+    usize::from(JOB_PIECES).div_ceil(job.helpers.len().max(1))
 }
 
 impl Crew<'_> {
@@ -39,6 +49,7 @@ impl Crew<'_> {
             self.alive.iter().copied().filter(|id| !queues.contains_key(id)).collect();
         let mut behind = queues;
         behind.retain(|helper, queue| {
+            queue.retain(|piece| !self.swept.contains(piece));
             let done = self.tallies.get(helper).copied().unwrap_or(0).max(1);
             queue.len() >= RELIEF_FROM_PIECES && is_worth_relief(queue.len() as f64 / done as f64)
         });
@@ -62,10 +73,11 @@ impl Crew<'_> {
     }
 
     /// The helper that a piece falls to once its owner is silent.
-    fn heir(&self, piece: u16) -> Option<DeviceId> {
+    pub fn heir(&self, piece: u16) -> Option<DeviceId> {
         let others = || self.alive.iter().filter(|id| Some(**id) != owner(self.helpers, piece));
-        // Dividing first spreads one helper's pieces, which all leave the same remainder.
-        let turn = usize::from(piece) / self.helpers.len().max(1);
+        // The quotient spreads one helper's pieces, and the remainder those of different helpers.
+        let (piece, helpers) = (usize::from(piece), self.helpers.len().max(1));
+        let turn = piece / helpers + piece % helpers;
         others().nth(turn.checked_rem(others().count())?).copied()
     }
 
@@ -90,16 +102,15 @@ impl Crew<'_> {
 
 #[cfg(test)]
 mod tests {
-    use cranny_format::manifest::JOB_PIECES;
-
     use super::*;
 
     const HELPERS: [DeviceId; 4] =
         [DeviceId([0; 16]), DeviceId([1; 16]), DeviceId([2; 16]), DeviceId([3; 16])];
 
     fn shares(alive: &[DeviceId], left: &[u16], relief: bool) -> Vec<Vec<u16>> {
-        let tallies = &BTreeMap::new();
-        let crew = Crew { tallies, helpers: &HELPERS, alive: alive.to_vec(), left: left.to_vec() };
+        let (tallies, swept) = (&BTreeMap::new(), &BTreeSet::new());
+        let crew =
+            Crew { tallies, swept, helpers: &HELPERS, alive: alive.to_vec(), left: left.to_vec() };
         alive.iter().map(|me| crew.share(*me, |_| relief)).collect()
     }
 

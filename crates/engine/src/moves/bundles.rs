@@ -11,9 +11,11 @@ use cranny_format::{
     bundle::{BUNDLE_SHIFT, Bundle, MEMBERS_MAX, offsets},
     content_only::Size,
     document::{BlobId, Upload},
+    epoch::EpochId,
     manifest::Fact,
 };
 use futures::FutureExt;
+use parking_lot::Mutex;
 
 use crate::{
     Error, Result, Space, Traffic,
@@ -36,6 +38,13 @@ const BLOBS_AT_ONCE: usize = 8;
 
 /// An upload, and the bytes of its one blob.
 type Member = (Arc<UploadRow>, Bytes);
+
+/// For each epoch that this run has moved small uploads into, those in which they were put.
+#[derive(Default)]
+pub(super) struct Unbundled {
+    from: Mutex<BTreeMap<EpochId, BTreeSet<EpochId>>>,
+    turn: tokio::sync::Mutex<()>,
+}
 
 /// Shares uploads out among bundles, in order. Those that fit in none are left out.
 pub(crate) fn in_bundles(rows: Vec<Arc<UploadRow>>) -> Vec<Vec<Arc<UploadRow>>> {
@@ -66,7 +75,7 @@ impl Space {
         let reads = rows.into_iter().enumerate().map(|(place, row)| async move {
             self.with(check)?;
             let mut epochs = self.with(|state| match row.slot {
-                Some(slot) => state.former_epochs(&Span::of(&row, slot.epoch)),
+                Some(slot) => state.all_former_epochs(&Span::of(&row, slot.epoch)),
                 None => state.holders(&row),
             });
             epochs.reverse();
@@ -133,6 +142,26 @@ impl Space {
         Ok(Upload { id, epochs, size: stream.len() as u64, blobs: hashes })
     }
 
+    /// Puts it [on record](crate::state::unbundled) that an upload goes `into` an epoch, if a bundle may hold it.
+    /// The uploads that wait meanwhile share the next manifest.
+    #[boxed]
+    pub(super) async fn tell_of_unbundled(&self, row: &UploadRow, into: EpochId) -> Result<()> {
+        if !self.with(|state| state.may_be_a_member(row)) {
+            return Ok(());
+        }
+        let Unbundled { from, turn } = &self.mover.unbundled;
+        from.lock().entry(into).or_default().extend(&row.epochs);
+        let turn = turn.lock().await;
+        let from = from.lock()[&into].clone();
+        let Some(word) = self.with(|state| state.word_on_unbundled(&from, into)) else {
+            drop(turn);
+            // An earlier try may have left it queued.
+            return self.flush().await;
+        };
+        self.reach.rare("a move met small blobs that a bundling had left");
+        self.publish(vec![word]).await
+    }
+
     /// Sees that each of these members can be read from its bundle, or else bundles it again.
     #[boxed]
     pub(crate) async fn secure_members(&self, mut rows: Vec<Arc<UploadRow>>) -> Result<()> {
@@ -144,7 +173,7 @@ impl Space {
             }
             self.reach.rare("a bundle did not hold its members");
             let spans = exposed.iter().filter_map(|row| Some(Span::of(row, row.slot?.epoch)));
-            let former = |span| self.with(|state| state.former_epochs(&span));
+            let former = |span| self.with(|state| state.all_former_epochs(&span));
             let stores = self
                 .stores_for(Size::Small, BTreeSet::from_iter(spans).into_iter().flat_map(former));
             let look = |rows| self.bundle_again(rows);

@@ -2,6 +2,7 @@
 //! and every closed log, is deleted and read back.
 
 mod ahead;
+mod others;
 mod sole;
 
 use std::{
@@ -11,11 +12,12 @@ use std::{
 
 use bytes::Bytes;
 use cranny_format::{
-    Hash, Name, StoreId,
+    Format, Hash, Name, StoreId,
     bundle::BUNDLE_SHIFT,
     content_only::Size,
     document::BlobId,
     encode,
+    enrolment::Role,
     epoch::{EpochId, Stratum},
     layout::{Layout, Scheme},
     manifest::{Fact, JOB_PIECES, Job, Vector},
@@ -24,8 +26,8 @@ use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-use self::ahead::Ahead;
-use super::assignment::owner;
+pub(super) use self::ahead::Ahead;
+use super::{assignment::owner, relief::LARGE_CREW};
 use crate::{
     Error, Event, Result, Safeguard, Space, Traffic,
     blobs::{Deposit, Ground, LOOKS, Piece, Recipes, UNSERVED, Warrant},
@@ -33,7 +35,7 @@ use crate::{
     reach::{Object, leeway::Leeway},
     state::{
         State,
-        jobs::JobState,
+        jobs::{HELPERS_MAX, JobState},
         uploads::{self, UploadRow},
     },
     tables::{self, Table},
@@ -47,6 +49,9 @@ const OBJECTS_AT_ONCE: usize = 512;
 /// About how many stores an object is put on, or deleted from, at once.
 const COPIES: u64 = 3;
 
+/// Among so many devices, a crew is at most a tenth.
+const CROWD_MIN: usize = 10 * HELPERS_MAX;
+
 /// A mover looks at so many versions for files to rebuild from, and at one more for each so many bytes
 /// that it would otherwise download.
 const VERSIONS_SEARCHED: usize = 100_000;
@@ -58,7 +63,7 @@ const KEYS_CHANGED: Error = Error::Waiting("the keys changed during a move");
 #[derive(Clone)]
 enum Task {
     Blob(Arc<UploadRow>, BlobId),
-    Control(Name, Arc<Stratum>),
+    Control(Name, Vec<StoreId>),
 }
 
 impl Task {
@@ -85,13 +90,25 @@ type Deleted = Vec<(StoreId, Object)>;
 #[derive(Default)]
 struct Tried {
     deleted: Deleted,
+    /// Whether more was deleted, which is [left to the look](Space::leaves_to_look).
+    has_unlisted: bool,
     /// The blobs that were not found, and so were left alone.
     missing: Vec<Task>,
 }
 
+impl Tried {
+    /// Whether nothing is to be read back or looked for.
+    fn is_plain(&self) -> bool {
+        self.deleted.is_empty() && self.missing.is_empty()
+    }
+}
+
 /// What became of an object that was to be cleared.
 enum Cleared {
+    /// These names should be empty, though some may have been left alone.
     Gone(Deleted),
+    /// Each store has just confirmed the deletion of its name, or has denied it.
+    Absent(Deleted),
     /// It is a kept blob that was not found.
     Missing,
     /// It is a blob whose new copy does not show yet.
@@ -113,18 +130,31 @@ enum Pass {
 struct Round {
     space: Space,
     job: Job,
+    /// Those of its epochs in which it deletes. It still fetches from any.
+    epochs: Vec<EpochId>,
     pass: Pass,
+    /// [`Space::leaves_to_look`].
+    leaves_to_look: bool,
     /// For each size of blob, the one store that stays, if others are left.
     last_stores: BTreeMap<Size, StoreId>,
     recipes: Recipes,
     ahead: Arc<Ahead>,
     window: Window,
+    /// For the blobs, which are spread over all stores, and for the records, which lie on the homes. With few
+    /// stores they are one.
     leeway: Arc<Leeway>,
+    record_leeway: Arc<Leeway>,
     /// For the blobs whose new copies did not show at once. They do not queue behind all the others.
     second_looks: Leeway,
     slots: Semaphore,
     /// The pieces of which some blob may have been made from local files.
     rebuilt: Mutex<BTreeSet<u16>>,
+    /// The pieces of which some blob was not under its old name.
+    vacated: Mutex<BTreeSet<u16>>,
+    /// The pieces that were reported deleted before this round.
+    swept_before: BTreeSet<u16>,
+    /// The pieces that it has given up, since another device has deleted them meanwhile.
+    given_up: Mutex<BTreeSet<u16>>,
 }
 
 pub(crate) fn piece_of(key: &impl serde::Serialize) -> u16 {
@@ -143,13 +173,15 @@ impl Space {
         ahead: Arc<Ahead>,
         finished: &Mutex<Vec<u16>>,
     ) -> Result<()> {
-        // If the closing is this device's own, the logs must not go before the stores have it.
         trace::step(self.me, "pieces begun");
         if job.moves && job.helpers.len() > 1 {
             self.reach.rare("a move was shared");
         }
         self.require_heirs()?;
-        self.flush().await?;
+        // If the closing is this device's own, the logs must not go before the stores have it.
+        if self.with(|state| state.ever_was(self.me, Role::Admin)) {
+            self.flush().await?;
+        }
         self.release_ripe_deposits().await?;
         self.secure_first_copies(job, |blob| pieces.contains(&piece_of(blob))).await?;
         let mut tasks = self.tasks(job, pieces)?;
@@ -159,37 +191,99 @@ impl Space {
         let queue: Vec<_> = covered.filter_map(|(_, piece)| tasks.remove_entry(piece)).collect();
         let count = queue.len();
         let workers = usize::from(JOB_PIECES).div_ceil(count.max(1)).min(job.helpers.len());
-        let leeway =
-            ahead.take_leeway().unwrap_or_else(|| Leeway::new(workers, &self.reach).into());
-        let round = &Round::new(self, job, recipes, (Pass::First, leeway), ahead);
+        let leeway = ahead.take_leeway().unwrap_or_else(|| self.blob_leeway(workers).into());
+        let round = &Round::new(self, job, recipes, (Pass::First, leeway, workers), ahead);
 
         let cleared = stream::iter(queue)
             .map(|(piece, tasks)| async move { (piece, round.try_all(piece, tasks).await) });
         let at_once = (2 * OBJECTS_AT_ONCE / per_piece.max(1)).max(2);
-        let mut swept = Vec::new();
-        let confirmed = cleared.buffer_unordered(at_once).boxed().map(|(piece, deleted)| {
-            swept.extend(deleted.is_ok().then_some(piece));
-            let all = (swept.len() == count).then(|| std::mem::take(&mut swept));
+        let (mut swept, mut plain, told) = (Vec::new(), Vec::new(), &Mutex::new(Vec::new()));
+        let is_done_here = |piece: &u16| !round.given_up.lock().contains(piece);
+        let confirmed = cleared.buffer_unordered(at_once).boxed().map(|(piece, tried)| {
+            swept.extend(tried.is_ok().then_some(piece));
+            plain.extend(
+                tried
+                    .as_ref()
+                    .is_ok_and(|it| round.leaves_to_look && it.is_plain())
+                    .then_some(piece),
+            );
+            let all = (swept.len() == count).then(|| {
+                [&mut swept, &mut plain].map(|it| Vec::from_iter(it.drain(..).filter(is_done_here)))
+            });
+            let tell = async move {
+                let Some([swept, plain]) = all else { return };
+                told.lock().clone_from(&plain);
+                finished.lock().retain(|it| !plain.contains(it));
+                if self.report_swept(&round.job, swept, plain.clone()).await.is_err() {
+                    finished.lock().extend(plain);
+                }
+            };
             async move {
-                let told = self.report_swept(&round.job, all);
-                let confirmed = tokio::join!(biased; round.confirm(piece, deleted), told).0;
-                confirmed.map(|()| finished.lock().push(piece))
+                tokio::join!(biased; tell, round.confirm(piece, tried)).1?;
+                finished
+                    .lock()
+                    .extend(Some(piece).filter(|it| is_done_here(it) && !told.lock().contains(it)));
+                Ok(())
             }
         });
-        let results: Vec<_> = confirmed.buffer_unordered(JOB_PIECES.into()).boxed().collect().await;
+        let results: Vec<Result<()>> =
+            confirmed.buffer_unordered(JOB_PIECES.into()).boxed().collect().await;
         results.into_iter().collect()
     }
 
-    /// Tells the job's admin that these pieces are deleted. If that fails, the markers only go later.
-    async fn report_swept(&self, job: &Job, pieces: Option<Vec<u16>>) {
-        let Some(pieces) = pieces.filter(|_| job.moves) else { return };
+    /// A helper's leeway for blobs. It shares each store with only some of the other `workers`.
+    fn blob_leeway(&self, workers: usize) -> Leeway {
+        self.leeway_among(workers.div_ceil(self.sets_of_stores()))
+    }
+
+    /// How many blobs can be put at once, each on stores of its own.
+    fn sets_of_stores(&self) -> usize {
+        let stores = Size::ALL.into_iter().map(|size| self.top().stratum.stores_for(size).len());
+        (stores.min().unwrap_or(0) / COPIES as usize).max(1)
+    }
+
+    fn leeway_among(&self, workers: usize) -> Leeway {
+        let leeway = Leeway::new(workers, &self.reach);
+        if self.with(|state| state.roster.devices.len()) >= CROWD_MIN {
+            leeway.in_a_crowd()
+        } else {
+            leeway
+        }
+    }
+
+    /// Tells the job's admin that some pieces are deleted, and that the `plain` ones need no more. If that fails, the
+    /// markers only go later.
+    async fn report_swept(&self, job: &Job, pieces: Vec<u16>, plain: Vec<u16>) -> Result<()> {
+        if !job.moves || pieces.is_empty() {
+            return Ok(());
+        }
         trace::step(self.me, "pieces deleted");
+        let mut facts = Vec::new();
         if self.with(|state| progress(state, job).is_some_and(|it| it.is_planned_by(self.me))) {
             self.state.lock().jobs.note_swept(job.below, self.me, &pieces);
             self.reach.wake_duties();
         } else {
-            let _ = self.publish(vec![Fact::Swept(job.below, pieces)]).await;
+            facts.push(Fact::Swept(job.below, pieces));
         }
+        if !plain.is_empty() {
+            facts.push(Fact::Progress { below: job.below, moves: true, pieces: plain });
+        }
+        if facts.is_empty() {
+            return Ok(());
+        }
+        // It is a sign of life too.
+        *self.mover.reported_at.lock() = self.now();
+        self.publish(facts).await
+    }
+
+    /// Whether the admin's look, which asks for every name, is the only one at the deletions that stores have
+    /// confirmed. Before format 4, the admin may be of a release that asks only for a sample.
+    fn leaves_to_look(&self, job: &Job) -> bool {
+        job.moves
+            && job.helpers.len() >= LARGE_CREW
+            && self.with(State::format) >= Format::Four
+            && self.last_stores_of(job).is_empty()
+            && job.from.iter().all(|it| self.stratum(*it).content_only.is_empty())
     }
 
     /// How to make these pieces' blobs from local files, in one batch for each piece.
@@ -226,11 +320,15 @@ impl Space {
         let mut tasks: BTreeMap<_, _> = pieces.iter().map(|piece| (*piece, Vec::new())).collect();
         let mut add =
             |piece, task| tasks.get_mut(&piece).map(|tasks: &mut Vec<Task>| tasks.push(task));
-        for stratum in job.from.iter().map(|epoch| self.stratum(*epoch)) {
+        let epochs = self.with(|state| state.epochs_to_clear(job));
+        for stratum in epochs.iter().map(|epoch| self.stratum(*epoch)) {
             let mut names = self.unarchived_log_names(&stratum)?;
             names.extend(stratum.key.commits().map(|it| it.name).into_iter().filter(|_| job.moves));
             for name in names {
-                add(piece_of(&name), Task::Control(name, stratum.clone()));
+                add(piece_of(&name), Task::Control(name, stratum.homes.clone()));
+            }
+            for (mirror, name) in self.with(|state| state.unarchived_mirrored_names(&stratum)) {
+                add(piece_of(&name), Task::Control(name, vec![mirror]));
             }
         }
         // A stolen admin can say that a blob was freed long ago.
@@ -238,7 +336,7 @@ impl Space {
         for row in uploads::stored(&self.db).take_while(|_| job.moves) {
             let row = Arc::new(row?);
             self.with(|state| {
-                if job.from.iter().any(|epoch| state.may_have_tried(&row, *epoch)) {
+                if epochs.iter().any(|epoch| state.may_have_tried(&row, *epoch)) {
                     let is_due =
                         |blob: &BlobId| doubts_all || !state.is_forgotten(&row, blob.index);
                     for blob in row.blobs().filter(is_due) {
@@ -285,46 +383,62 @@ impl Round {
         space: &Space,
         job: &Job,
         recipes: Recipes,
-        (pass, leeway): (Pass, Arc<Leeway>),
+        (pass, leeway, workers): (Pass, Arc<Leeway>, usize),
         ahead: Arc<Ahead>,
     ) -> Arc<Self> {
         Arc::new(Self {
             space: space.clone(),
             job: job.clone(),
+            epochs: space.with(|state| state.epochs_to_clear(job)),
             pass,
+            leaves_to_look: space.leaves_to_look(job),
             last_stores: space.last_stores_of(job),
             recipes,
             ahead,
             window: space.freight.budget.for_move(),
+            record_leeway: match space.sets_of_stores() {
+                1 => leeway.clone(),
+                _ => space.leeway_among(workers).into(),
+            },
             leeway,
-            second_looks: Leeway::new(job.helpers.len(), &space.reach),
+            second_looks: space.blob_leeway(job.helpers.len()),
             slots: Semaphore::new(OBJECTS_AT_ONCE),
             rebuilt: Mutex::default(),
+            vacated: Mutex::default(),
+            swept_before: space.progress_of(job).swept,
+            given_up: Mutex::default(),
         })
     }
 
-    /// Waits for room in the leeway for an object of this size.
-    async fn admit(&self, size: u64) -> SemaphorePermit<'_> {
-        let copies = COPIES.min(self.space.top().stratum.stores.len() as u64);
-        self.leeway.admit(&self.space.reach, COPIES, copies * size).await
+    /// Waits for room in the leeway for an object.
+    async fn admit(&self, task: &Task) -> SemaphorePermit<'_> {
+        let (leeway, bytes) = match task {
+            Task::Blob(_, blob) => (&*self.leeway, self.bytes_to_put(*blob, task.size())),
+            Task::Control(..) => (&*self.record_leeway, 0),
+        };
+        leeway.admit(&self.space.reach, COPIES, bytes).await
     }
 
-    /// Whether another helper has reported this piece finished.
-    fn is_finished(&self, piece: u16) -> bool {
-        let has = |job: &JobState| self.pass == Pass::First && job.finished.contains(&piece);
-        self.space.with(|state| progress(state, &self.job).is_some_and(has))
+    /// The bytes in all the new pieces of a blob of this size.
+    fn bytes_to_put(&self, blob: BlobId, size: u64) -> u64 {
+        let stores = self.space.top().stratum.stores_for(Size::of(blob.upload)).len();
+        let scheme = Scheme::of(stores, blob.upload.shift);
+        size * scheme.kept.min(stores) as u64 / scheme.needed as u64
     }
 
     /// Clears each object once. One that fails does not stop the others.
     async fn try_all(self: &Arc<Self>, piece: u16, tasks: Vec<Task>) -> Result<Tried> {
         let work = tasks.into_iter().map(|task| async move {
-            self.clear_patiently(piece, &task).await.map(|deleted| deleted.ok_or(task))
+            self.clear_patiently(piece, &task).await.map(|cleared| (cleared, task))
         });
         let mut tried = Tried::default();
         for result in concurrently(OBJECTS_AT_ONCE, work).boxed().await {
             match result? {
-                Ok(deleted) => tried.deleted.extend(deleted),
-                Err(task) => tried.missing.push(task),
+                (Cleared::Absent(_), _) if self.leaves_to_look => tried.has_unlisted = true,
+                (Cleared::Gone(deleted) | Cleared::Absent(deleted), _) => {
+                    tried.deleted.extend(deleted)
+                }
+                (Cleared::Missing | Cleared::Unseen(_), task) => tried.missing.push(task),
             }
         }
         Ok(tried)
@@ -332,21 +446,22 @@ impl Round {
 
     /// Clears an object, unless it is missing. It has no turn while it waits for a new copy to show.
     #[boxed]
-    async fn clear_patiently(self: &Arc<Self>, piece: u16, task: &Task) -> Result<Option<Deleted>> {
+    async fn clear_patiently(self: &Arc<Self>, piece: u16, task: &Task) -> Result<Cleared> {
         let space = &self.space;
         // Most stores are far quicker than their bounds.
         let (mut parts, mut copied_at) = ([16, 8, 4, 2, 1].into_iter(), None);
         loop {
             let turn = match copied_at {
-                None => (self.slots.acquire().await.ok(), self.admit(task.size()).await),
+                // Records take no memory, and must not keep the blobs from their slots.
+                None if matches!(task, Task::Control(..)) => (None, self.admit(task).await),
+                None => (self.slots.acquire().await.ok(), self.admit(task).await),
                 Some(_) => (None, self.second_looks.admit(&space.reach, COPIES, task.size()).await),
             };
             let cleared =
                 space.reach.apart(self.clone().clear(piece, task.clone(), copied_at.is_some()));
             let blob = match cleared.await? {
-                Cleared::Gone(deleted) => return Ok(Some(deleted)),
-                Cleared::Missing => return Ok(None),
                 Cleared::Unseen(blob) => blob,
+                cleared => return Ok(cleared),
             };
             drop(turn);
             let age = space.time_to_show(blob) / parts.next().ok_or(UNSERVED)?;
@@ -362,11 +477,18 @@ impl Round {
             Task::Control(..) if !space.keeps(Safeguard::MoverDeletes) => {
                 return Ok(Cleared::Gone(Deleted::new()));
             }
-            Task::Control(name, stratum) => {
-                let homes = space.reach.existing(&stratum.homes);
-                let erasures = homes.iter().map(|it| space.reach.erase(*it, *name, Traffic::Move));
+            Task::Control(name, stores) => {
+                let stores = space.reach.existing(stores);
+                let names = stores.iter().map(|it| (*it, (*name).into())).collect();
+                if self.is_finished(piece) {
+                    return Ok(Cleared::Gone(Deleted::new()));
+                } else if self.is_swept_by_another(piece) {
+                    // If that report is false, the read-back finds the record and deletes it.
+                    return Ok(Cleared::Gone(names));
+                }
+                let erasures = stores.iter().map(|it| space.reach.erase(*it, *name, Traffic::Move));
                 futures::future::join_all(erasures).await.into_iter().collect::<Result<()>>()?;
-                return Ok(Cleared::Gone(homes.iter().map(|it| (*it, (*name).into())).collect()));
+                return Ok(Cleared::Absent(names));
             }
         };
         // A bundle has come since it was listed, so its names are a batch's.
@@ -375,18 +497,27 @@ impl Round {
         }
         let (old, ground) = (self.old_pieces(&row, blob), Ground::Moved(&self.job));
         let gone = || Ok(Cleared::Gone(objects(&old)));
+        let absent = || Ok(Cleared::Absent(objects(&old)));
         let mut from = self.job.from.clone();
         space.with(|state| from.retain(|epoch| state.may_hold(&row, *epoch)));
         if !row.is_wanted(blob.index) || from.is_empty() {
             if self.is_finished(piece) {
                 return Ok(Cleared::Gone(Deleted::new()));
             }
-            return space.dispose(old.clone(), ground).await.and_then(|()| gone());
+            space.dispose(old.clone(), ground).await?;
+            // The gate may leave a name alone, unless the records alone make it unneeded.
+            let is_unneeded =
+                !row.is_kept(blob.index) || from.is_empty() && row.vaulted().is_none();
+            return if is_unneeded { absent() } else { gone() };
+        }
+        let is_asked = !is_copied && self.may_be_moved(piece);
+        if is_asked && self.has_left(piece, &row, blob, &old).await? {
+            return absent();
         }
         let may_be_copied = !is_copied && (self.pass == Pass::Last || self.ahead.take(blob));
         if may_be_copied {
             self.rebuilt.lock().insert(piece);
-            if self.retire(&old).await? {
+            if self.retire(&old, ground).await? {
                 return gone();
             }
         }
@@ -394,27 +525,37 @@ impl Round {
         if self.is_finished(piece) || !space.keeps(Safeguard::MoverDeletes) {
             Ok(Cleared::Gone(Deleted::new()))
         } else if !is_copied && row.complete.is_none() {
-            Ok(Cleared::Missing)
+            // Every writer has a reservation. The look is then the denial that comes S later.
+            let is_unused = self.leaves_to_look && !self.is_used(&row, blob).await?;
+            if is_unused { absent() } else { Ok(Cleared::Missing) }
         } else if !is_copied && old.is_empty() {
             let stays = space.stays_common(&row, blob, &self.job.from).await?;
             if stays { gone() } else { Ok(Cleared::Missing) }
-        } else if self.retire(&old).await? {
-            gone()
+        } else if !is_copied && !is_asked && self.has_left(piece, &row, blob, &old).await? {
+            absent()
         } else {
-            Ok(if is_copied { Cleared::Unseen(blob) } else { Cleared::Missing })
+            // In a crew, another may have just put it.
+            let is_young = is_copied || self.job.helpers.len() > 1;
+            match self
+                .retire(&old, if is_young { Ground::Copied(&self.job) } else { ground })
+                .await?
+            {
+                true => absent(),
+                false => Ok(if is_copied { Cleared::Unseen(blob) } else { Cleared::Missing }),
+            }
         }
     }
 
     /// Deletes a blob's old pieces, and says whether it has a new copy that allows that.
-    async fn retire(&self, old: &[Piece]) -> Result<bool> {
+    async fn retire(&self, old: &[Piece], ground: Ground<'_>) -> Result<bool> {
         self.space.confirm_own_epoch().await?;
-        self.space.retire(old.to_vec(), Ground::Moved(&self.job)).await
+        self.space.retire(old.to_vec(), ground).await
     }
 
     /// Wherever a blob may lie in the job's epochs.
     fn all_pieces(&self, row: &UploadRow, blob: BlobId) -> Vec<Piece> {
         let (space, mut pieces) = (&self.space, Vec::new());
-        for &epoch in &self.job.from {
+        for &epoch in &self.epochs {
             if space.with(|state| state.may_have_tried(row, epoch)) {
                 let mut layout = Layout::new(&space.stratum(epoch), blob);
                 if !space.keeps(Safeguard::DeleteSpares) {
@@ -437,11 +578,11 @@ impl Round {
 
     /// Looks again for the blobs that were not found. The names of those that are lost are read back
     /// with the rest, so one that shows after all is moved.
-    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Deleted> {
+    async fn settle(self: &Arc<Self>, piece: u16, missing: Vec<Task>) -> Result<Tried> {
         if missing.is_empty() {
-            return Ok(Deleted::new());
+            return Ok(Tried::default());
         }
-        let (space, deleted) = (&self.space, &Mutex::new(Deleted::new()));
+        let (space, settled) = (&self.space, &Mutex::new(Tried::default()));
         let is_finished = |it: &Task| matches!(it, Task::Blob(row, _) if row.complete.is_some());
         let (mut missing, reserved): (Vec<_>, Vec<_>) = missing.into_iter().partition(is_finished);
         missing.extend(self.used(reserved).await?);
@@ -449,7 +590,9 @@ impl Round {
             // An earlier run may have left the only copy on this disk.
             space.release_ripe_deposits().await?;
             let tried = self.try_all(piece, tasks).await?;
-            deleted.lock().extend(tried.deleted);
+            let mut settled = settled.lock();
+            settled.deleted.extend(tried.deleted);
+            settled.has_unlisted |= tried.has_unlisted;
             Ok(tried.missing)
         };
         let (mut lost, mut pieces) = (Vec::new(), Vec::new());
@@ -462,9 +605,9 @@ impl Round {
             pieces.extend(self.old_pieces(&row, blob));
         }
         space.conclude_lost(lost).await?;
-        deleted.lock().extend(objects(&pieces));
+        settled.lock().deleted.extend(objects(&pieces));
         space.dispose(pieces, Ground::Moved(&self.job)).await?;
-        Ok(std::mem::take(&mut *deleted.lock()))
+        Ok(std::mem::take(&mut *settled.lock()))
     }
 
     /// The reserved names under which a store serves anything, after S.
@@ -477,14 +620,20 @@ impl Round {
             let Task::Blob(row, blob) = &task else { return Ok(None) };
             let _slot = self.slots.acquire().await;
             let _room = self.leeway.admit(&space.reach, COPIES, 0).await;
-            for _ in 1..LOOKS {
-                if space.shows_any(&self.all_pieces(row, *blob)).await? {
-                    return Ok(Some(task));
-                }
-            }
-            Ok(None)
+            Ok(self.is_used(row, *blob).await?.then_some(task))
         });
         Ok(try_concurrently(OBJECTS_AT_ONCE, looks).boxed().await?.into_iter().flatten().collect())
+    }
+
+    /// Whether a store serves anything under a reserved name that one look has not found, at any further one.
+    async fn is_used(&self, row: &UploadRow, blob: BlobId) -> Result<bool> {
+        let pieces = self.all_pieces(row, blob);
+        for _ in 1..LOOKS {
+            if self.space.shows_any(&pieces).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Copies a blob to the newest epoch. Returns false if it was not found.
@@ -497,10 +646,8 @@ impl Round {
         from: &[EpochId],
     ) -> Result<bool> {
         let space = &self.space;
-        let (size, kind) = (row.blob_size(blob.index).unwrap_or(0), Size::of(row.id));
-        let stores = space.top().stratum.stores_for(kind).len();
-        let scheme = Scheme::of(stores, blob.upload.shift);
-        let up = size * scheme.kept.min(stores) as u64 / scheme.needed as u64;
+        let size = row.blob_size(blob.index).unwrap_or(0);
+        let up = self.bytes_to_put(blob, size);
         let down = if self.recipes.knows(blob) { 0 } else { size };
         // The limit is waited for first, so that a slow move holds no memory that saves could use.
         space.spend_on_move(up + down).await;
@@ -532,7 +679,7 @@ impl Round {
             }
         };
         let (moved, insurance) = (plain.len() as u64, space.insure_put(blob, &plain).await?);
-        self.put_above(from, blob, plain).await?;
+        self.put_above(from, row, blob, plain).await?;
         // The helper from whom this piece was taken may still be putting it.
         if is_own {
             insurance.into_iter().for_each(Deposit::settle);
@@ -544,15 +691,14 @@ impl Round {
         space.note_found(blob).map(|()| true)
     }
 
-    /// Whether another helper has copied a blob, and has yet to delete it.
-    async fn has_every_new_piece(&self, row: &UploadRow, blob: BlobId) -> Result<bool> {
-        let layout = Arc::new(Layout::new(&self.space.top().stratum, blob));
-        let found = self.space.holdings(&layout, row, blob).await?;
-        Ok(found.plain.is_some() && found.bad.is_empty() && found.unchecked == 0)
-    }
-
     /// Puts a blob under the newest epoch, and again under the next if that comes meanwhile.
-    async fn put_above(&self, from: &[EpochId], blob: BlobId, mut plain: Bytes) -> Result<()> {
+    async fn put_above(
+        &self,
+        from: &[EpochId],
+        row: &UploadRow,
+        blob: BlobId,
+        mut plain: Bytes,
+    ) -> Result<()> {
         let space = &self.space;
         loop {
             let lease = space.hold_epoch_to_copy(from.last().copied()).await?;
@@ -561,6 +707,7 @@ impl Round {
             if !target.receives_moves || !from.iter().all(|epoch| above.contains(epoch)) {
                 return Err(KEYS_CHANGED);
             }
+            space.tell_of_unbundled(row, target.id).await?;
             let permit = space.permit(&lease, blob, Warrant::Move(self.job.from.clone()))?;
             let sealed = space.seal_blob(permit, plain).await;
             match space.spread_blob(sealed.clone(), Traffic::Move).await {
@@ -576,8 +723,8 @@ impl Round {
     /// Reads a piece's deletions back, and meanwhile settles the blobs that were not found.
     async fn confirm(self: &Arc<Self>, piece: u16, tried: Result<Tried>) -> Result<()> {
         let (space, job) = (&self.space, &self.job);
-        let read_back = |deleted: Deleted| async move {
-            if !deleted.is_empty() {
+        let read_back = |Tried { deleted, has_unlisted, .. }| async move {
+            if !deleted.is_empty() || has_unlisted {
                 space.wait_out_staleness(job).await;
                 let release = async {
                     match self.pass {
@@ -585,16 +732,19 @@ impl Round {
                         Pass::Ahead | Pass::Last => Ok(()),
                     }
                 };
-                let gone = space.confirm_moved(deleted, &self.leeway, job);
-                let (released, gone) = tokio::join!(biased; release, gone);
-                released.and(gone)?;
+                let (blobs, records) = deleted.into_iter().partition(|it| it.1.blob().is_some());
+                let blobs = space.confirm_moved(blobs, &self.leeway, job);
+                let records = space.confirm_moved(records, &self.record_leeway, job);
+                let (released, blobs, records) = tokio::join!(biased; release, blobs, records);
+                released.and(blobs).and(records)?;
             }
             Ok::<_, Error>(())
         };
         let confirmed = async {
-            let Tried { deleted, missing } = tried?;
+            let mut tried = tried?;
+            let missing = std::mem::take(&mut tried.missing);
             let rest = async { read_back(self.settle(piece, missing).boxed().await?).await };
-            let (first, rest) = tokio::join!(biased; read_back(deleted), rest);
+            let (first, rest) = tokio::join!(biased; read_back(tried), rest);
             first.and(rest)
         };
         let result = confirmed.await;

@@ -39,9 +39,10 @@ impl State {
         }
         let top = &self.standing.top;
         let drain = (self.standing.open.len() > 1).then_some((top.issuer, Legacy::Drain(top.id())));
-        let plan = self.active_job().and_then(|(_, progress)| progress.plan.as_ref());
-        let job = plan.filter(|(_, job)| job.moves).map(|(by, job)| (*by, Legacy::Job(job.below)));
-        drain.into_iter().chain(job).collect()
+        let plans = self.open_jobs().into_iter().filter_map(|(_, progress)| progress.plan.as_ref());
+        let jobs =
+            plans.filter(|(_, job)| job.moves).map(|(by, job)| (*by, Legacy::Job(job.below)));
+        drain.into_iter().chain(jobs).collect()
     }
 
     /// Whether this admin could close below the newest epoch on its issuer's word, which is that every
@@ -88,7 +89,7 @@ impl Space {
             if is_news { began } else { last + pause }
         });
         if self.now() < due {
-            return Some(due - self.now());
+            return Some(due.saturating_sub(self.now()));
         }
         // A sign that fails costs no more than work that is done twice.
         let has_failed = self.publish(vec![Fact::AtWork(chore)]).await.is_err();

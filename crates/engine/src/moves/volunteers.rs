@@ -24,6 +24,8 @@ const BYTES_WORTH_WAITING: u64 = 2 << 30;
 const AWAKE_FOR: Duration = Duration::from_secs(60);
 /// A move of more than this for each helper is worth a whole drain, in which more may offer.
 const BLOBS_WORTH_A_DRAIN: u64 = 200;
+/// So many more are drawn where no idle device is, since the draw may fall short.
+const SPARE_OFFERS: usize = 6;
 /// Every idle device has heard of a new epoch by then.
 const WAKING_TIME: Duration = Duration::from_secs(25);
 
@@ -54,16 +56,24 @@ impl State {
     }
 
     /// Tells whether a device offers to move what lies below an epoch. [`HELPERS_MAX`] or so are drawn from
-    /// those that hear of it at once, and as many from all, for a move that is worth waiting for them.
+    /// those that hear of it at once, and as many from all, if those are few or the move is worth waiting for.
     fn draw_crew(&self, env: &Env, epoch: EpochId, now: Duration) -> impl Fn(DeviceId) -> bool {
         let is_recent = move |heard: &&Duration| now < **heard + AWAKE_FOR;
         let awake = self.chains.heard.values().filter(is_recent).count();
         let all = self.roster.devices.len().saturating_sub(self.standing.revoked.len());
+        // Every device reads each offer, and an idle one's mostly comes too late.
+        let are_awake_enough = awake >= 2 * HELPERS_MAX
+            && self.totals.bytes <= HELPERS_MAX as u64 / 2 * BYTES_WORTH_WAITING;
         move |device| {
             let role = self.role(device);
             let is_awake =
                 role == Role::Admin || self.chains.heard.get(&device).filter(is_recent).is_some();
-            let odds = HELPERS_MAX as f64 / if is_awake { awake.min(all) } else { all } as f64;
+            let odds = match (is_awake, are_awake_enough) {
+                (true, true) => (HELPERS_MAX + SPARE_OFFERS) as f64 / awake.min(all) as f64,
+                (true, false) => HELPERS_MAX as f64 / awake.min(all) as f64,
+                (false, true) => 0.0,
+                (false, false) => HELPERS_MAX as f64 / all as f64,
+            };
             self.totals.blobs >= env.shared_blobs_min
                 && !self.jobs.is_solitary
                 && self.epochs.strata.get(&epoch).is_none_or(|it| it.receives_moves)
@@ -101,7 +111,7 @@ impl Space {
                 && !state.has_offered(self.me, epoch);
             is_wanted.then(|| state.crew_name(epoch))
         });
-        if let Some(epoch) = wanted.filter(|_| self.is_resident() && self.is_caught_up()) {
+        if let Some(epoch) = wanted.filter(|_| self.takes_optional_work() && self.is_caught_up()) {
             self.attend();
             self.publish(vec![Fact::Volunteer(epoch)]).await?;
         }
@@ -115,9 +125,18 @@ impl Space {
             return Ok(Next::Idle);
         }
         // Their word comes seconds sooner this way than through a relay.
-        let logs = admins.into_iter().map(|admin| (self.top().id(), admin));
+        let mut logs = BTreeSet::from_iter(admins.iter().map(|admin| (self.top().id(), *admin)));
+        // An epoch's issuer may have closed those below it before it heard of the newest.
+        self.with(|state| {
+            let closers = state
+                .open_records()
+                .filter(|it| it.stratum.parents.iter().any(|it| state.standing.open.contains(it)));
+            logs.extend(
+                closers.filter(|it| admins.contains(&it.issuer)).map(|it| (it.id(), it.issuer)),
+            );
+        });
         let pause = self.clock().sleep(self.reach.patience());
-        tokio::join!(biased; self.scan(logs.collect(), Need::Quorum), pause).0?;
+        tokio::join!(biased; self.scan(logs, Need::Quorum), pause).0?;
         Ok(Next::Again)
     }
 
@@ -131,17 +150,23 @@ impl Space {
     }
 
     /// The admins that may be about to start a job that this device has offered to help with: the
-    /// one that is finishing the job before it, or else the one that closes the newest epoch.
+    /// one that is finishing the job before it, and those that close the later epochs.
     fn awaited_starters(&self) -> Option<Vec<DeviceId>> {
         let (offer, starters) = self.with(|state| {
             let mut offers = state.jobs.volunteers.iter().filter(|(_, all)| all.contains(&self.me));
             let (offer, _) = offers.next_back()?;
-            let plan = state.active_job().and_then(|(_, progress)| progress.plan.as_ref());
+            let plan = state.open_jobs().pop().and_then(|(_, progress)| progress.plan.as_ref());
             let is_to_come = plan.is_none_or(|(_, job)| job.below.depth < offer.depth)
                 && offer.depth <= state.standing.top.id().depth
                 && state.live_epochs().any(|epoch| epoch.depth < offer.depth);
-            let admins =
-                plan.map(|(admin, _)| *admin).into_iter().chain([state.standing.top.issuer]);
+            let is_unplanned = |epoch: EpochId| plan.is_some_and(|(_, job)| job.below < epoch);
+            let issuers =
+                state.open_records().filter(|it| is_unplanned(it.id())).map(|it| it.issuer);
+            let admins = plan
+                .map(|(admin, _)| *admin)
+                .into_iter()
+                .chain(issuers)
+                .chain([state.standing.top.issuer]);
             let others = Vec::from_iter(admins.filter(|admin| *admin != self.me));
             is_to_come.then_some((*offer, others))
         })?;
@@ -176,15 +201,19 @@ impl Space {
     pub(crate) fn muster_left(&self, epoch: EpochId) -> Option<Duration> {
         let worth = self.with(|state| {
             let crew = 1 + state.volunteers(epoch).map_or(0, |it| it.len() as u64);
+            let mut awaited = state.awaited_volunteers(&self.reach.env, epoch, self.now());
             let worth = match state.totals.bytes > crew * BYTES_WORTH_WAITING {
                 true => Some(WAKING_TIME),
-                false => (state.totals.blobs > crew * BLOBS_WORTH_A_DRAIN
-                    && crew < HELPERS_MAX as u64 / 2)
-                    .then(|| state.drain_time()),
+                false => {
+                    // Few idle devices wake within the rest of a drain.
+                    let heard = |id: &DeviceId| state.chains.heard.get(id).copied();
+                    awaited.retain(|id| heard(id).is_some_and(|at| self.now() < at + AWAKE_FOR));
+                    (state.totals.blobs > crew * BLOBS_WORTH_A_DRAIN
+                        && crew < HELPERS_MAX as u64 / 2)
+                        .then(|| state.drain_time())
+                }
             };
-            worth.filter(|_| {
-                state.awaited_volunteers(&self.reach.env, epoch, self.now()).len() as u64 > crew / 4
-            })
+            worth.filter(|_| awaited.len() as u64 > crew / 4)
         });
         self.wait_left(worth?, Wait::Drain, epoch)
     }

@@ -34,6 +34,14 @@ impl Space {
         }
     }
 
+    /// Attends if the space is small, since one change to a file that this device keeps is often
+    /// followed by more. In a larger one that would keep every device polling quickly all day.
+    pub fn expect_more_changes(&self) {
+        if self.with(State::headcount) <= SMALL_SPACE_DEVICES {
+            self.attend();
+        }
+    }
+
     /// Attends, and gives a device that was in the background a moment to poll.
     #[boxed]
     pub async fn rouse(&self) {

@@ -7,10 +7,16 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     time::Duration,
 };
 
-use cranny_format::{keys::Identity, manifest::LogEntry, news::Digest};
+use cranny_format::{
+    abridged::AbridgedEntry,
+    keys::Identity,
+    manifest::LogEntry,
+    news::{ABRIDGED_MAX, Digest},
+};
 
 use super::{
     News,
@@ -22,11 +28,16 @@ use super::{
 use crate::{
     Result,
     logs::Log,
+    reach::Need,
     state::{State, chains::Verified},
+    tasks::concurrently,
 };
 
 /// The most bytes of entries that are kept from one poll to the next.
 const HELD_BYTES_MAX: usize = 8 << 20;
+/// So many entries are read by themselves, if the one after them is held.
+const GAP_MAX: u64 = 16;
+const GAPS_AT_ONCE: usize = 32;
 /// How many logs a device with no strain reads at first. The number doubles while answers are prompt.
 const FIRST_LOGS: f64 = 32.0;
 /// Nor do all the devices of a space together begin with more than this. Whatever one lacks, the others
@@ -40,6 +51,8 @@ pub(super) struct Backlog {
     held: BTreeMap<(Log, u64), Vec<LogEntry>>,
     /// The reported length of each log that this device has not read as far, and since when.
     wanted: BTreeMap<Log, (u64, Duration)>,
+    /// The latest closings that cannot be restored until the one before has been accepted.
+    abridged: Vec<AbridgedEntry>,
     pub recall: Recall,
 }
 
@@ -58,6 +71,11 @@ impl Backlog {
         self.wanted.values().filter(|(_, since)| *since < moment).count()
     }
 
+    /// How many places have an entry at hand.
+    pub fn count_held(&self) -> usize {
+        self.held.len()
+    }
+
     /// Takes in what is new in a digest.
     pub fn add(&mut self, state: &State, digest: Digest, now: Duration) {
         self.recall.note(&digest);
@@ -72,11 +90,22 @@ impl Backlog {
         for (epoch, logs) in digest.logs {
             logs.into_iter().for_each(|(device, length)| _ = want((epoch, device), length));
         }
-        for entry in digest.entries {
-            let Ok(manifest) = entry.manifest.unverified() else { continue };
-            let log = (manifest.epoch, manifest.author);
-            if want(log, manifest.position.saturating_add(1)) {
-                let copies = self.held.entry((log, manifest.position)).or_default();
+        let mut closings = Vec::new();
+        self.abridged.extend(digest.closings);
+        self.abridged.retain(|it| {
+            let place = it.rest().manifest.claimed_place();
+            let is_new = place.is_some_and(|(epoch, author, position)| {
+                !state.standing.closed.contains(&epoch)
+                    && position >= state.chains.cursor(epoch, author)
+            });
+            is_new && state.restore(it).map(|entry| closings.push(entry)).is_none()
+        });
+        self.abridged.drain(..self.abridged.len().saturating_sub(ABRIDGED_MAX));
+        for entry in digest.entries.into_iter().chain(closings) {
+            let Some((epoch, author, position)) = entry.manifest.claimed_place() else { continue };
+            let log = (epoch, author);
+            if want(log, position.saturating_add(1)) {
+                let copies = self.held.entry((log, position)).or_default();
                 if !copies.contains(&entry) {
                     copies.push(entry);
                 }
@@ -97,10 +126,17 @@ impl Backlog {
     }
 
     /// The positions from a log's cursor on that are held without a gap.
-    fn run(&self, state: &State, log: Log) -> std::ops::Range<u64> {
+    fn run(&self, state: &State, log: Log) -> Range<u64> {
         let cursor = state.chains.cursor(log.0, log.1);
         let is_held = |position: &u64| self.held.contains_key(&(log, *position));
         cursor..cursor + (cursor..).take_while(is_held).count() as u64
+    }
+
+    /// The positions that keep a log's first held entry waiting, if it has one and they are few.
+    fn gap(&self, state: &State, log: Log) -> Option<Range<u64>> {
+        let cursor = state.chains.cursor(log.0, log.1);
+        let ((_, held), _) = self.held.range((log, cursor)..=(log, cursor + GAP_MAX)).next()?;
+        Some(cursor..*held)
     }
 
     /// The held entries whose turn has come, with their authors.
@@ -132,6 +168,9 @@ impl News<'_> {
         // An entry by a device whose enrolment is held too takes a second round.
         while result.is_ok() && !self.with(|state| backlog.due(state)).is_empty() {
             result = self.accept_due(backlog).await;
+            if !backlog.abridged.is_empty() {
+                self.hold(backlog, [Digest::default()], self.now());
+            }
         }
         self.with(|state| backlog.prune(state));
         result
@@ -148,6 +187,21 @@ impl News<'_> {
         self.space.accept_relayed(entries).await?;
         due.iter().for_each(|(place, _)| _ = backlog.held.remove(place));
         Ok(())
+    }
+
+    /// Reads the few entries that keep later ones of these logs waiting. A scan would fetch those again.
+    /// One copy is as good as a relay's, and what fails here is left to that scan.
+    #[boxed]
+    async fn fill_gaps(&self, backlog: &mut Backlog, logs: &BTreeMap<Log, u64>) -> Result<()> {
+        let places = self.with(|state| {
+            let gaps = logs.keys().filter_map(|log| Some((*log, backlog.gap(state, *log)?)));
+            Vec::from_iter(gaps.flat_map(|(log, gap)| gap.map(move |position| (log, position))))
+        });
+        let reads = places.into_iter().map(|(log, at)| self.space.read_entry(log, at, Need::One));
+        let found = concurrently(GAPS_AT_ONCE, Vec::from_iter(reads)).await.into_iter().flatten();
+        let entries = found.flatten().map(|it| it.entry).collect();
+        self.hold(backlog, [Digest { entries, ..Digest::default() }], self.now());
+        self.accept_held(backlog).await
     }
 
     /// Reads the logs that were reported before `reported` and are still behind, longest wanted
@@ -181,7 +235,12 @@ impl News<'_> {
             let logs = logs.into_iter().take(count).map(|(_, log)| (log, backlog.wanted[&log].0));
             let logs = BTreeMap::from_iter(logs);
             let began = self.now();
-            self.space.scan_reported(&logs).await?;
+            let mut behind = logs.clone();
+            if self.with(State::is_crowd) {
+                self.fill_gaps(backlog, &logs).await?;
+                behind.retain(|log, _| backlog.wanted.contains_key(log));
+            }
+            self.space.scan_reported(&behind).await?;
             self.accept_held(backlog).await?;
             backlog.wanted.retain(|log, (_, since)| !(logs.contains_key(log) && is_vain(*since)));
             let lease = self.reach.lease_length();

@@ -3,6 +3,8 @@
 
 use std::time::Duration;
 
+use cranny_format::epoch::EpochId;
+
 use super::{
     Listener, News,
     attention::Attention,
@@ -13,6 +15,14 @@ use crate::{
     reach::Need,
     state::{State, standing::SMALL_SPACE_DEVICES},
 };
+
+/// How this device is to read every log.
+#[derive(Clone, Copy)]
+pub(super) struct Sweep {
+    /// The latest epoch whose ancestors' logs are left out.
+    drained: Option<EpochId>,
+    is_thrifty: bool,
+}
 
 impl News<'_> {
     /// Reads the logs of recent writers, and now and then every log. Outside a small space it
@@ -70,15 +80,26 @@ impl News<'_> {
         }
     }
 
-    /// Reads every log that may still grow, and returns whether that ends the watch. Where reads are
-    /// cheap it takes in the drained ones too, which a device on a slow link may have added to.
+    /// Reads every log that may still grow, and returns whether that ends the watch.
     #[boxed]
     pub(super) async fn sweep_alone(&self, listener: &mut Listener) -> Result<bool> {
         let began = self.now();
-        let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES && !listener.is_thrifty();
-        let drained = listener.drained.filter(|_| !is_cheap);
+        self.read_every_log(self.plan_sweep(listener)).await?;
+        self.swept(listener, began)
+    }
+
+    /// Where reads are cheap a sweep takes in the drained logs too, which a device on a slow link may
+    /// have added to.
+    pub(super) fn plan_sweep(&self, listener: &Listener) -> Sweep {
+        let is_thrifty = listener.is_thrifty();
+        let is_cheap = self.with(State::headcount) <= SMALL_SPACE_DEVICES && !is_thrifty;
+        Sweep { drained: listener.drained.filter(|_| !is_cheap), is_thrifty }
+    }
+
+    #[boxed]
+    pub(super) async fn read_every_log(&self, Sweep { drained, is_thrifty }: Sweep) -> Result<()> {
         // Only a copy of this device could add to its log, and each of its own writes looks for one.
-        let skips_own = listener.is_thrifty() && self.space.is_caught_up();
+        let skips_own = is_thrifty && self.space.is_caught_up();
         let wanted = |state: &State| {
             let mut logs = state.logs_to_sweep(drained);
             logs.retain(|(_, device)| !skips_own || *device != self.space.me);
@@ -86,7 +107,7 @@ impl News<'_> {
         };
         let first = self.with(wanted);
         let scan = self.space.scan(first.clone(), Need::Quorum);
-        if listener.is_thrifty() {
+        if is_thrifty {
             // A look that came first could lapse before anything was found, and be needed again.
             scan.await?;
             self.leases.hold_epoch_for(Duration::ZERO).await?;
@@ -94,7 +115,6 @@ impl News<'_> {
             let (lease, scanned) = tokio::join!(biased; self.leases.hold_epoch(), scan);
             lease.and(scanned)?;
         }
-        self.space.scan_all(|state| &wanted(state) - &first, Need::Quorum).await?;
-        self.swept(listener, began)
+        self.space.scan_all(|state| &wanted(state) - &first, Need::Quorum).await
     }
 }

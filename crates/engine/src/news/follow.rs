@@ -17,7 +17,7 @@ use super::{
     crowd::QUICK_LANE,
     lane::{Lane, Posting, Venues},
     missed::FEW_LOGS,
-    pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE, Route},
+    pace::{self, BACKLOG_MAX, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE},
     stream::{BULLETINS_AT_ONCE, EAGER, Effort, SPARING, Series, Stream},
     takeover::{Strain, Vacancy},
 };
@@ -40,7 +40,18 @@ impl News<'_> {
         if is_bystander {
             (listener.is_resting, listener.stream) = (true, None);
         }
-        let read = self.read_lanes(&venues, listener).await;
+        self.collect_sweep(listener)?;
+        // A poll that is on time may yet show that no sweep is needed.
+        let sweeps_at = self.is_guarded().then(|| {
+            let due = self.trusts_relays_until(listener).max(self.may_sweep_from(listener));
+            due.max(began + self.reach.lease_length())
+        });
+        let sweep = self.plan_sweep(listener);
+        let read = tokio::select! {
+            biased;
+            read = self.read_lanes(&venues, listener) => read,
+            never = self.begin_sweep_at(sweeps_at, sweep) => never,
+        };
         let now = self.now();
         let took = now - listener.due.take().unwrap_or(began).min(began);
         listener.strain.note(took.saturating_sub(self.reach.lease_length() / 2));
@@ -63,7 +74,10 @@ impl News<'_> {
         let bells = if all_alive { Bells::new() } else { self.listen(listener).await? };
         // A joiner that the relays have left short must still look for grants, and take over.
         let (mut covered, is_guarded) = (Ok(()), self.is_guarded());
-        if listener.backlog.is_newer_than(began) {
+        // A crowd's reader goes back as far as it has not covered, so much that is lacking must not pass for new.
+        let is_far_behind = self.with(State::has_quick_lane)
+            && listener.backlog.count_older_than(Duration::MAX) > self.few_logs();
+        if listener.backlog.is_newer_than(began) && !is_far_behind {
             let proven = |lane: &Lane| match lane.is_settled(&bells) {
                 true => Some(began.saturating_sub(self.staleness())),
                 false => lane.covers,
@@ -94,25 +108,26 @@ impl News<'_> {
         let pause = if self.is_at_ease(listener.strain) { DIGEST_PAUSE } else { BOARD_PAUSE };
         let flowing = listener.stream.as_ref().filter(|stream| flows && stream.stalls == 0);
         let mut due = flowing.map_or(began + pause, |stream| stream.due);
+        let mut sweeps_at = Duration::MAX;
+        let mut must_sweep = false;
         if is_guarded {
-            // With no relay at work, this device may soon be waiting on its own claim to a lane.
-            let age_max = match listener.lanes.iter().any(|lane| lane.is_publishing(now)) {
-                true => pace::guarded_age_max(self.reach.mean_latency()),
-                false => pace::RECOVERED_AGE_MAX,
-            };
-            let kept = listener.lanes.iter().filter_map(|lane| lane.keeps_up_until);
-            match kept.chain(self.space.reader.covered().map(|covered| covered + age_max)).max() {
-                Some(until) if now < until => due = due.min(until),
-                _ => self.sweep_for_want_of_relays(listener).await?,
+            match self.trusts_relays_until(listener) {
+                until if now < until => (due, sweeps_at) = (due.min(until), until),
+                _ => must_sweep = true,
             }
         }
         let is_behind =
             self.space.reader.covered().is_some_and(|at| at + pace::RECOVERED_AGE_MAX < now);
         let is_cheap = self.with(State::headcount) <= pace::SWEEPING_DEVICES_MAX;
-        if (had_failed || took > CHECK_PAUSE) && is_behind && is_cheap && !self.is_hard_pressed() {
-            self.sweep_for_want_of_relays(listener).await?;
+        must_sweep |=
+            (had_failed || took > CHECK_PAUSE) && is_behind && is_cheap && !self.is_hard_pressed();
+        self.collect_sweep(listener)?;
+        if must_sweep && self.may_sweep_from(listener) <= self.now() {
+            self.begin_sweep(self.plan_sweep(listener));
         }
         let is_any_alive = listener.lanes.iter().any(|lane| lane.is_alive(now));
+        let is_served = is_any_alive || listener.lanes.iter().any(|lane| lane.is_settled(&bells));
+        self.space.reader.is_unaided.change(|it| *it = !is_served && !has_heard);
         for (index, lane) in (0..).zip(&mut listener.lanes) {
             if lane.is_alive(now) || lane.is_settled(&bells) {
                 lane.vacancy = None;
@@ -129,7 +144,10 @@ impl News<'_> {
             // Its relay may only have moved on ahead of the other.
             if turn <= now && self.leases.recheck_epoch().await?.epoch.id() == venues.current.id {
                 lane.vacancy = None;
-                self.relay(listener, index, pause.mul_f64(listener.strain.slowdown())).await?;
+                // It reads nothing while it looks for a better claim.
+                let pause = pause.mul_f64(listener.strain.slowdown());
+                self.relay(listener, index, pause.min(sweeps_at.saturating_sub(self.now())))
+                    .await?;
                 return Ok(Duration::ZERO);
             }
             due = due.min(turn);
@@ -175,13 +193,6 @@ impl News<'_> {
         Some(until - self.clock().jitter(DIGEST_PAUSE))
     }
 
-    /// Whether a takeover could come too late for this device, so that it sweeps when relays are behind.
-    fn is_guarded(&self) -> bool {
-        let is_far = !pace::tail(self.reach.mean_latency()).is_zero() && !self.is_hard_pressed();
-        self.route() == Route::Guarded
-            || is_far && self.with(State::headcount) <= pace::SWEEPING_DEVICES_MAX
-    }
-
     /// Whether the relays may be publishing under keys that this device has yet to look for.
     fn may_have_moved_on(&self, listener: &Listener, now: Duration) -> bool {
         // A long lease makes this device slow to replace a relay, and must not make it slow to look.
@@ -199,17 +210,6 @@ impl News<'_> {
         let is_due = self.leases.looked_at().is_none_or(|at| at + BOARD_PAUSE <= now);
         is_urgent && self.is_at_ease(listener.strain)
             || is_due && (is_urgent || is_silent || !is_clean && !flows)
-    }
-
-    /// Reads every log, unless this device has just done so. Under overload it does so more rarely.
-    async fn sweep_for_want_of_relays(&self, listener: &mut Listener) -> Result<()> {
-        let pause =
-            pace::affordable_sweep_pause(self.with(State::headcount)).max(pace::SWEEP_PAUSE);
-        let pause = pause.mul_f64(listener.strain.slowdown());
-        if listener.swept_at.is_none_or(|at| at + pause <= self.now()) {
-            self.sweep_alone(listener).await?;
-        }
-        Ok(())
     }
 
     /// The epochs in which to look for relays now.
@@ -243,8 +243,8 @@ impl News<'_> {
             return Ok(());
         }
         // Mostly a later bulletin brings what is missing, so a first miss costs no request.
-        let is_last_poll =
-            listener.is_resting && listener.backlog.count_older_than(Duration::MAX) <= FEW_LOGS;
+        let is_last_poll = listener.is_resting
+            && listener.backlog.count_older_than(Duration::MAX) <= self.few_logs();
         let reported = if self.space.is_caught_up() && !is_last_poll {
             began.saturating_sub(DIGEST_PAUSE)
         } else {
@@ -305,7 +305,7 @@ impl News<'_> {
     }
 
     /// Reads a stream's bulletins, and notes what they say of its lane.
-    async fn read_bulletins(
+    pub(super) async fn read_bulletins(
         &self,
         venues: &Venues,
         (stream, lane): (&mut Stream, &mut Lane),
@@ -340,8 +340,18 @@ impl News<'_> {
         {
             self.read_both_boards(venues, lanes, backlog).await?;
         }
-        if *is_resting {
-            self.read_since_rest(venues, lanes, backlog, self.effort(*strain)).await;
+        if self.with(State::has_quick_lane) {
+            self.read_since_rest(venues, lanes, backlog, (self.effort(*strain), *is_resting)).await;
+            let new = self.choose_stream(lanes, stream.as_ref()).filter(|_| !*is_resting);
+            if let Some(new) = new {
+                let (lane, now) = (&mut lanes[usize::from(new.series.lane)], self.now());
+                let latest = self.read_bulletins(venues, (stream.insert(new), lane), *strain).await;
+                self.hold(backlog, latest, now);
+            }
+            stream.take_if(|it| !lanes[usize::from(it.series.lane)].is_alive(self.now()));
+            return self.accept_held(backlog).await;
+        } else if *is_resting {
+            self.read_since_rest(venues, lanes, backlog, (self.effort(*strain), *is_resting)).await;
         } else if let Some(new) = self.choose_stream(lanes, stream.as_ref()) {
             let (lane, now) = (&mut lanes[usize::from(new.series.lane)], self.now());
             let missed = lane.missed(1, MISSED_AT_FIRST);
@@ -390,14 +400,19 @@ impl News<'_> {
         let (index, lane) = live.max_by_key(|(index, lane)| {
             self.merit(*index, lane).saturating_add(head_start(*index))
         })?;
-        let series = Series { lane: index, term: lane.term? };
+        self.stream_of(index, lane, old)
+    }
+
+    /// A stream of a lane's bulletins, unless `old` is one that will do.
+    pub(super) fn stream_of(&self, index: u8, lane: &Lane, old: Option<&Stream>) -> Option<Stream> {
+        let (series, now) = (Series { lane: index, term: lane.term? }, self.now());
         // A bulletin that its own board has left far behind is lost.
         let is_kept = |it: &Stream| {
             it.series == series
                 && lane.latest < it.next + BULLETINS_AT_ONCE
                 && (it.stalls < 2 || lane.latest <= it.next + 1)
         };
-        let new = Stream::new(series, lane.epoch, lane.latest, now, rng.random());
+        let new = Stream::new(series, lane.epoch, lane.latest, now, self.space.rng().random());
         (!old.is_some_and(is_kept)).then_some(new)
     }
 

@@ -9,13 +9,14 @@ use std::{
 
 use cranny_format::{DeviceId, epoch::EpochId, news::LANES};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 
 use super::{
     News,
     backlog::Backlog,
-    crowd::QUICK_LANE,
-    pace::{self, BOARD_PAUSE, HOT_FOR},
+    pace::{BOARD_PAUSE, DIGEST_PAUSE, HOT_FOR},
     relay::Sweeps,
+    second_relay::FirstRelay,
 };
 use crate::{Result, logs::Log, placement::Placement, reach::Need, state::State, tasks::Signal};
 
@@ -50,10 +51,13 @@ impl News<'_> {
             }
             let drained = state.drained_epochs(drained);
             let logs = state.logs_of(lately.keys().copied()).into_iter();
-            // A device that has written under the newest keys does not go back.
+            // A device that has written under the newest keys does not go back. But what it wrote there
+            // waits for the end of its earlier log.
             let top = state.standing.top.id();
-            let is_left =
-                |(epoch, device): &Log| *epoch != top && state.chains.cursor(top, *device) > 0;
+            let waiting = BTreeSet::from_iter(state.chains.waiting.iter().map(|it| it.0));
+            let is_left = |(epoch, device): &Log| {
+                *epoch != top && state.chains.cursor(top, *device) > 0 && !waiting.contains(device)
+            };
             let logs = logs.filter(|log| !drained.contains(&log.0) && !is_left(log));
             let mut logs = Vec::from_iter(logs.map(|log| (log, lately[&log.1])));
             logs.sort_by_key(|((epoch, _), at)| Reverse((*epoch, *at)));
@@ -67,16 +71,22 @@ impl News<'_> {
         lane: u8,
         sweeps: &Signal<Sweeps>,
         next_put: &Signal<Duration>,
+        first: &Mutex<FirstRelay>,
     ) -> ! {
         let turns = stream::unfold((0, Duration::ZERO), |(turn, served)| async move {
             let put = next_put.wait_for(|put| *put > served).await;
             // Time for an entry to be found, confirmed and accepted.
-            let lead = (2 * self.reach.patience()).min(BOARD_PAUSE);
+            let parts = if self.with(State::has_quick_lane) { 3 } else { 2 };
+            let lead = (parts * self.reach.patience()).min(BOARD_PAUSE);
             self.clock().sleep_until(put.saturating_sub(lead)).await;
             Some((turn, (turn + 1, put)))
         });
         // What fails here is left to the sweep.
-        let gather = |turn| async move { drop(self.gather(lane, turn, sweeps.get()).await) };
+        let gather = |turn| async move {
+            if !first.lock().is_at_work(self.now()) {
+                drop(self.gather(lane, turn, sweeps.get()).await);
+            }
+        };
         turns.for_each_concurrent(READINGS_AT_ONCE, gather).await;
         unreachable!("the turns never end")
     }
@@ -85,24 +95,38 @@ impl News<'_> {
         if sweeps.began.is_none() || self.is_hard_pressed() {
             return Ok(());
         }
-        let other = (lane + 1) % LANES;
-        let follows = other == QUICK_LANE && self.with(State::has_quick_lane);
-        if follows && self.gather_from_lane(other).await? {
-            return Ok(());
-        }
         let (now, mut hot) = (self.now(), self.hot_logs(&sweeps.named, HOT_FOR[1], sweeps.drained));
         hot.truncate(HOT_LOGS_MAX);
         let busy = hot.iter().take(BUSY_LOGS_MAX).take_while(|(_, at)| *at + BUSY_FOR > now);
         let (busy, warm) = hot.split_at(busy.count());
         let logs = |some: &[(Log, Duration)]| BTreeSet::from_iter(some.iter().map(|(log, _)| *log));
+        let likely = self.likely_lengths(logs(busy));
         let (rung, busy, warm, other) = tokio::join!(
             biased;
             self.gather_from_bell(&hot, sweeps.drained),
-            self.space.scan(logs(busy), Need::Quorum),
+            self.space.scan_reported(&likely),
             self.space.scan(logs(warm), Need::Peek(turn)),
-            async { if follows { Ok(()) } else { self.gather_from_lane(other).await.map(drop) } },
+            self.gather_from_lane((lane + 1) % LANES),
         );
         rung.and(busy).and(warm).and(other)
+    }
+
+    /// How long these logs are by now, if they have grown as they did lately. To ask for that many entries
+    /// at once saves the round trips for which a busy writer's would miss the next bulletin.
+    fn likely_lengths(&self, logs: BTreeSet<Log>) -> BTreeMap<Log, u64> {
+        let (now, mut counts) = (self.now(), BTreeMap::<DeviceId, f64>::new());
+        if self.with(State::has_quick_lane) {
+            let share = DIGEST_PAUSE.div_duration_f64(BUSY_FOR);
+            self.kept.with(|tidings| {
+                let latest = tidings.recent.iter().rev().take_while(|it| it.at + BUSY_FOR > now);
+                latest.for_each(|it| *counts.entry(it.log.1).or_default() += share);
+            });
+        }
+        let growth = |device| counts.get(&device).map_or(0, |it| it.round() as u64);
+        self.with(|state| {
+            let length = |(epoch, device)| state.chains.cursor(epoch, device) + growth(device);
+            logs.into_iter().map(|log| (log, length(log))).collect()
+        })
     }
 
     /// Reads the logs that the bell names, unless they are `hot` already.
@@ -127,16 +151,12 @@ impl News<'_> {
         self.space.scan(logs, Need::Quorum).await
     }
 
-    /// Takes what another lane's relay has found, and says whether that is at work. Otherwise each reader
-    /// of this lane would go to the logs, once it had seen that relay's board.
+    /// Takes what another lane's relay has found. Otherwise each reader of this lane would go to the logs,
+    /// once it had seen that relay's board.
     #[boxed]
-    async fn gather_from_lane(&self, lane: u8) -> Result<bool> {
+    async fn gather_from_lane(&self, lane: u8) -> Result<()> {
         let boards = self.read_boards(&self.space.top().stratum, lane, Need::One).await?;
-        let Some(board) = boards.into_iter().max_by_key(|it| it.time) else { return Ok(false) };
-        let patience = pace::relay_patience(self.staleness(), BOARD_PAUSE).as_secs();
-        let is_at_work = board.lag.is_some()
-            && board.finished.is_none()
-            && self.space.wall().abs_diff(board.time) <= patience;
+        let Some(board) = boards.into_iter().max_by_key(|it| it.time) else { return Ok(()) };
         let (listed, mut backlog) = (board.digest.logs.clone(), Backlog::default());
         self.hold(&mut backlog, [board.digest], self.now());
         self.accept_held(&mut backlog).await?;
@@ -149,6 +169,6 @@ impl News<'_> {
             };
             listed.filter(is_longer).take(HOT_LOGS_MAX).collect()
         });
-        self.space.scan_reported(&longer).await.map(|()| is_at_work)
+        self.space.scan_reported(&longer).await
     }
 }

@@ -2,8 +2,10 @@
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cranny_format::{
     DeviceId, Hash,
+    envelope::Place,
     epoch::{EpochId, Stratum},
     news::{Bells, Board, Digest},
 };
@@ -11,14 +13,16 @@ use futures::future::try_join_all;
 
 use super::{
     News,
+    crowd::QUICK_LANE,
     pace::{self, BOARD_PAUSE, CHECK_PAUSE, DIGEST_PAUSE},
     stream::{BULLETINS_AT_ONCE, Delivery, Effort, Issue, Series},
     takeover::Vacancy,
 };
 use crate::{
     Error, Result, Traffic,
-    placement::{Placement, Site},
+    placement::{MIRRORED_LANE, Placement, Site},
     reach::Need,
+    state::State,
     tasks::concurrently,
 };
 
@@ -51,7 +55,7 @@ pub(super) struct Lane {
     first: u32,
     /// The latest board's digest number.
     pub latest: u32,
-    /// Whether that board held any entries.
+    /// Whether that board held the entries since the latest round-up.
     pub has_entries: bool,
     /// The first of the term's bulletins that this device has neither read nor done without.
     next: u32,
@@ -163,6 +167,18 @@ impl Lane {
         self.first.max(end.saturating_sub(count))..end
     }
 
+    /// The first bulletin that is later than the board, and unread.
+    pub fn ahead(&self) -> u32 {
+        self.next.max(self.latest + 1)
+    }
+
+    /// Notes a bulletin that has been read, if it is that one.
+    pub fn read_ahead(&mut self, number: u32) {
+        if number == self.ahead() {
+            self.next = number + 1;
+        }
+    }
+
     /// Does without whichever bulletins up to `number` are still unread.
     pub fn skip_to(&mut self, number: u32) {
         self.next = self.next.max(number.min(self.latest) + 1);
@@ -216,14 +232,23 @@ impl News<'_> {
             };
             Ok::<_, Error>(boards.into_iter().map(|board| (stratum.id, board)))
         });
-        let boards = try_join_all(reads).await?.into_iter().flatten();
+        let mirrored = match need {
+            Need::One => self.read_mirrored_board(&venues.current, index).await,
+            _ => None,
+        };
+        let boards = match mirrored {
+            Some(board) => vec![(venues.current.id, board)],
+            None => try_join_all(reads).await?.into_iter().flatten().collect(),
+        };
         let asked_before = lane.asked_at.replace(sent);
         let is_news = |(_, board): &(EpochId, Board)| {
             let mut seen = lane.earlier.iter().copied().chain(lane.latest());
             seen.all(|(term, latest)| term != board.digest.term || board.digest.number > latest)
         };
         let rank = |(epoch, board): &(EpochId, Board)| (*epoch, board.time, board.digest.number);
-        let Some((epoch, board)) = boards.filter(is_news).max_by_key(rank) else { return Ok(None) };
+        let Some((epoch, board)) = boards.into_iter().filter(is_news).max_by_key(rank) else {
+            return Ok(None);
+        };
         (lane.epoch, lane.is_shared) = (epoch, board.is_shared());
         let Board { relay, first, lag, time, rang_ago, finished, digest, .. } = board;
         lane.earlier.extend(lane.latest().filter(|(term, _)| *term != digest.term));
@@ -235,7 +260,8 @@ impl News<'_> {
         if lane.term.replace(digest.term) != Some(digest.term) {
             (lane.first, lane.next, lane.streamed, lane.listed) = (first, first, None, None);
         }
-        lane.has_entries = !digest.entries.is_empty();
+        let is_second = index != QUICK_LANE && self.with(State::has_quick_lane);
+        lane.has_entries = !digest.entries.is_empty() && !is_second;
         (lane.relay, lane.latest) = (Some(relay), digest.number);
         // What a relay covered in another epoch says nothing of this one's bell.
         lane.finished = finished.map(|bells| {
@@ -328,6 +354,20 @@ impl News<'_> {
         deliveries.into_iter().flatten().map(|delivery| delivery.bulletin.digest)
     }
 
+    /// A lane's board from a mirror, if that is as recent as a home's must be. So no mirror can make a relay
+    /// look dead.
+    #[boxed]
+    async fn read_mirrored_board(&self, stratum: &Stratum, lane: u8) -> Option<Board> {
+        let mirror = self.choose_mirror(stratum, MIRRORED_LANE)?;
+        let place = Placement::of(stratum).board(lane).place;
+        let get = self.reach.get_in_turn(mirror, place.name, Traffic::Control);
+        let board = open_board(&place, self.ask_mirror(mirror, get).await??)?;
+        let age_max = (self.staleness() + BOARD_PAUSE).as_secs();
+        self.sift_boards(vec![board])
+            .pop()
+            .filter(|it| self.space.wall().abs_diff(it.time) <= age_max)
+    }
+
     /// The boards that the stores show for a lane, less those of revoked relays.
     #[boxed]
     pub(super) async fn read_boards(
@@ -337,10 +377,20 @@ impl News<'_> {
         need: Need,
     ) -> Result<Vec<Board>> {
         let Site { place, stores } = Placement::of(stratum).board(lane);
-        let open = |bytes| place.open::<Board>(bytes).ok().filter(Board::is_valid);
-        let mut boards =
-            self.reach.find(stores, place.name, need, Traffic::Control, open).await?.values;
-        self.with(|state| boards.retain(|board| !state.standing.revoked.contains(&board.relay)));
-        Ok(boards)
+        let open = |bytes| open_board(&place, bytes);
+        let found = self.reach.find(stores, place.name, need, Traffic::Control, open).await?;
+        Ok(self.sift_boards(found.values))
     }
+
+    fn sift_boards(&self, mut boards: Vec<Board>) -> Vec<Board> {
+        self.with(|state| {
+            boards.retain(|board| !state.standing.revoked.contains(&board.relay));
+            boards.iter_mut().for_each(|board| state.lengthen_ids(&mut board.digest));
+        });
+        boards
+    }
+}
+
+fn open_board(place: &Place, bytes: Bytes) -> Option<Board> {
+    place.open::<Board>(bytes).ok().filter(Board::is_valid)
 }

@@ -16,16 +16,21 @@ mod crowd;
 mod direct;
 mod follow;
 mod groups;
+mod guard;
 mod hot;
 mod lane;
 mod listen;
+mod mirrors;
 mod missed;
 mod pace;
 mod relay;
 mod round_up;
+mod second_relay;
 mod shared_sweep;
+mod short_ids;
 mod stream;
 mod takeover;
+mod volumes;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -35,6 +40,7 @@ use std::{
 
 use cranny_format::{
     DeviceId,
+    abridged::AbridgedEntry,
     epoch::EpochId,
     manifest::LogEntry,
     news::{Bells, LANES},
@@ -46,6 +52,7 @@ use self::{
     attention::Attention,
     backlog::Backlog,
     calm::Calm,
+    guard::Guard,
     lane::Lane,
     pace::{BOARD_PAUSE, Route},
     shared_sweep::Pool,
@@ -76,6 +83,7 @@ pub(crate) struct News<'a> {
 pub(crate) struct NewsState {
     tidings: Mutex<Tidings>,
     listener: tokio::sync::Mutex<Listener>,
+    guard: Mutex<Guard>,
     /// Whether the latest poll was made in the background.
     is_dozing: Signal<bool>,
 }
@@ -83,6 +91,11 @@ pub(crate) struct NewsState {
 impl NewsState {
     pub fn is_relaying(&self) -> bool {
         self.with(|tidings| tidings.relaying)
+    }
+
+    /// Whether this device's latest poll was made in a crowd's background, and no user has come since.
+    pub fn is_bystander(&self, now: Duration) -> bool {
+        self.with(|it| it.is_bystander && !it.relaying && it.present_until <= now)
     }
 
     /// Whether a rate limit has this device share its sweeps with the others.
@@ -106,6 +119,7 @@ struct Tidings {
     loud: VecDeque<Duration>,
     /// Until when this device's user counts as present.
     present_until: Duration,
+    is_bystander: bool,
     relaying: bool,
     shares_sweeps: bool,
 }
@@ -124,8 +138,9 @@ struct Recent {
     at: Duration,
     log: Log,
     position: u64,
-    /// `None` if it is too large for a digest.
+    /// `None` if it is too large for a digest, or is abridged.
     entry: Option<LogEntry>,
+    abridged: Option<Box<AbridgedEntry>>,
 }
 
 /// The news duty's own state.
@@ -190,11 +205,6 @@ impl State {
         let below = below.filter(|_| is_only_line);
         below.map(|epoch| self.epochs.ancestors(epoch.id())).unwrap_or_default()
     }
-
-    /// How many devices are not revoked.
-    fn headcount(&self) -> usize {
-        self.roster.devices.len().saturating_sub(self.standing.revoked.len())
-    }
 }
 
 impl Space {
@@ -229,17 +239,25 @@ impl News<'_> {
     #[boxed]
     pub(crate) async fn poll(&self) -> Result<()> {
         let listener = &mut *self.kept.listener.lock().await;
-        self.poll_as(listener).await.inspect_err(|_| self.reach.note_trouble())
+        self.poll_as(listener).await.inspect_err(|error| {
+            self.reach.note_trouble();
+            self.space.reader.is_unaided.change(|it| *it |= !error.is_waiting());
+        })
     }
 
     async fn poll_as(&self, listener: &mut Listener) -> Result<()> {
         if listener.epoch.is_none() {
             self.leases.recheck_epoch().await?;
-            self.space.look_for_closings().await?;
+            // In a crowd the relays have the admins' entries, which may be megabytes of enrolments.
+            if !self.with(State::has_quick_lane) {
+                self.space.look_for_closings().await?;
+            }
             listener.sampled_at = self.now();
             self.space.attend();
         }
         listener.attention = self.attention();
+        let is_bystander = self.is_bystander(listener);
+        self.kept.with(|tidings| tidings.is_bystander = is_bystander);
         self.reach.set_far(self.is_far());
         if listener.is_resting {
             // The relays may have moved on to new keys.
@@ -471,20 +489,29 @@ impl News<'_> {
         let (now, relayed) = (self.now(), self.uses_relays() || self.kept.is_relaying());
         let is_shared = !relayed && (self.kept.shares_sweeps() || self.reach.are_homes_short());
         let kept_for = if is_shared { pace::SHARED_RECENT_FOR } else { pace::RECENT_FOR };
+        // Each of its devices would take two copies of an entry from the homes.
+        let is_crowd = self.with(State::has_quick_lane);
+        let abridges = is_crowd && self.kept.is_relaying();
+        let entries = Vec::from_iter(entries.into_iter().map(|it| {
+            let is_due = abridges && it.manifest.closing.is_some();
+            (it, is_due.then(|| self.with(|state| state.abridge(it))).flatten())
+        }));
         self.kept.with(|tidings| {
-            for Verified { entry, manifest } in entries {
+            for (Verified { entry, manifest }, abridged) in entries {
                 if is_loud(manifest) {
                     tidings.loud.push_back(now);
                     tidings.loud.drain(..tidings.loud.len().saturating_sub(pace::BUSY.0));
                 }
                 if relayed || is_shared {
                     let most = match manifest.closing {
+                        _ if is_crowd => pace::DIGEST_BYTES_MAX,
                         Some(_) => pace::CLOSING_BYTES_MAX,
                         None => pace::ENTRY_BYTES_MAX,
                     };
-                    let entry = (relay::size_of(entry) <= most).then(|| entry.clone());
+                    let entry = (abridged.is_none() && relay::size_of(entry) <= most)
+                        .then(|| entry.clone());
                     let (log, position) = ((manifest.epoch, manifest.author), manifest.position);
-                    tidings.recent.push_back(Recent { at: now, log, position, entry });
+                    tidings.recent.push_back(Recent { at: now, log, position, entry, abridged });
                     tidings.recent_count += 1;
                 }
             }

@@ -4,7 +4,10 @@ use std::{ops::Range, time::Duration};
 
 use cranny_format::news::DIGEST_SLOTS;
 
-use crate::{promise::PROMISE, state::standing::SMALL_SPACE_DEVICES};
+use crate::{
+    promise::PROMISE,
+    state::standing::{SMALL_SPACE_DEVICES, UNCROWDED_DEVICES_MAX},
+};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -47,6 +50,8 @@ pub(super) const DIGEST_BYTES_MAX: usize = 2 << 20;
 pub(super) const RECENT_FOR: Duration = PROMISE;
 /// A relay's board repeats the entries that a resting reader lacks, if they are no larger than this.
 pub(super) const BOARD_ENTRY_BYTES_MAX: usize = 8 << 10;
+/// Outside a crowd it repeats this many bytes of those since the latest round-up.
+pub(super) const BOARD_TAIL_BYTES_MAX: usize = 384 << 10;
 /// A shared sweep's board repeats more, since its readers come seldom.
 pub(super) const SHARED_RECENT_FOR: Duration = millis(60_000);
 pub(super) const RECENT_ENTRIES_MAX: usize = 4096;
@@ -105,7 +110,7 @@ const DIRECT_DELAY_MAX: Duration = millis(25_000);
 /// A sweep takes two gets for each device, so this holds it to the 20 a second of a small space.
 const SWEEP_PAUSE_PER_DEVICE: Duration = millis(100);
 /// With more devices, such sweeps would be too far apart to beat a relay.
-pub(super) const SWEEPING_DEVICES_MAX: usize = 150;
+pub(super) const SWEEPING_DEVICES_MAX: usize = UNCROWDED_DEVICES_MAX;
 
 /// The waits above allow for a link on which the read lease is this long, and a request takes this.
 const ORDINARY_LEASE: Duration = millis(2_000);

@@ -6,25 +6,32 @@ use std::{
 };
 
 use cranny_format::{
-    DeviceId, Hash,
-    epoch::EpochId,
+    DeviceId, Hash, Name,
+    epoch::{EpochId, Stratum},
     manifest::{LogEntry, Vector},
-    news::{Bells, Board, Bulletin, Digest},
+    news::{ABRIDGED_MAX, Bells, Board, Bulletin, DIGEST_SLOTS, Digest, ROUND_UP_BULLETINS},
 };
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::oneshot;
 
 use super::{
     Listener, News, NewsState,
+    crowd::QUICK_LANE,
     groups::Groups,
     pace::{self, BOARD_PAUSE, BULLETINS_KEPT, DIGEST_BYTES_MAX, DIGEST_PAUSE, RELAY_RING_PAUSE},
     round_up::Latest,
+    second_relay::FirstRelay,
+    volumes::Loose,
 };
 use crate::{
-    Error, Result, StoreErrorKind, Traffic, logs::Log, placement::Placement, reach::Need,
-    state::State, tasks::Signal,
+    Error, Result, StoreErrorKind, Traffic,
+    logs::Log,
+    placement::{MIRRORED_LANE, Placement},
+    reach::Need,
+    state::State,
+    tasks::Signal,
 };
 
 /// A relay that has not finished a sweep, or not put a board, for this long leaves the lane to another.
@@ -51,6 +58,10 @@ struct Term {
     first: u32,
     progress: Mutex<Progress>,
     latest: Mutex<Latest>,
+    /// How far its relay has saved in each epoch that it has seen as the newest.
+    own_lengths: Mutex<BTreeMap<EpochId, u64>>,
+    loose: Mutex<Loose>,
+    first_relay: Mutex<FirstRelay>,
 }
 
 /// How far a term has come.
@@ -114,6 +125,9 @@ impl News<'_> {
             first,
             progress: Mutex::new(Progress { next: first, published: 0, due: Duration::ZERO }),
             latest: Mutex::default(),
+            own_lengths: Mutex::default(),
+            loose: Mutex::default(),
+            first_relay: Mutex::default(),
         };
         if !pause.is_zero() {
             let claim =
@@ -146,7 +160,9 @@ impl News<'_> {
                 return Ok(());
             },
             never = self.keep_looking() => never,
-            never = self.keep_gathering(lane, &sweeps, &next_put) => never,
+            never = self.keep_gathering(lane, &sweeps, &next_put, &term.first_relay) => never,
+            never = self.keep_volumes(lane, &term.loose) => never,
+            never = self.keep_following(lane, &term.first_relay) => never,
         }
         self.calm_down(listener, lane).await
     }
@@ -154,8 +170,8 @@ impl News<'_> {
     /// Puts a board that brings nothing, and is a term of one digest to its readers.
     async fn claim(&self, term: &Term) -> Result<()> {
         let lease = self.leases.hold_epoch().await?;
-        let (first, (entries, logs)) = (term.first - 1, Default::default());
-        let digest = Digest { term: term.id, number: first, entries, logs, complete: false };
+        let first = term.first - 1;
+        let digest = Digest { term: term.id, number: first, ..Digest::default() };
         let (relay, time) = (self.space.me, self.space.wall());
         let board = Board { relay, first, time, lag: None, rang_ago: None, finished: None, digest };
         let place = Placement::of(&lease.epoch.stratum).board(term.lane).place;
@@ -169,7 +185,12 @@ impl News<'_> {
     async fn keep_looking(&self) -> ! {
         loop {
             self.clock().sleep(DIGEST_PAUSE / 3).await;
-            let is_due = self.leases.looked_at().is_none_or(|at| at + LOOK_PAUSE <= self.now());
+            // A crowd's saves have waited for the keys that are coming, and now wait for this device.
+            let is_urgent = self.with(|state| {
+                state.has_quick_lane() && (!state.standing.is_clean() || self.leases.is_held())
+            });
+            let pause = if is_urgent { Duration::ZERO } else { LOOK_PAUSE };
+            let is_due = self.leases.looked_at().is_none_or(|at| at + pause <= self.now());
             if is_due && !self.is_hard_pressed() {
                 // What fails here fails in the sweep too.
                 let _ = self.leases.recheck_epoch().await;
@@ -326,8 +347,9 @@ impl News<'_> {
             (self.space.rings().latest, self.kept.with(|tidings| tidings.loud_at()));
         let rang = rang.filter(|(epoch, _)| *epoch == stratum.id).map(|(_, at)| at);
         let mut progress = *term.progress.lock();
-        let listed = self.with(|state| state.saved_log_lengths());
+        let mut listed = self.with(|state| state.saved_log_lengths());
         let digest = self.next_digest(term.id, &mut progress);
+        self.leave_out_carried(&mut listed, &mut term.own_lengths.lock());
         let mut entries = self.few_recent_entries();
         // Entries of a later epoch must not go under this one's keys.
         if self.space.top().id() != stratum.id {
@@ -348,6 +370,7 @@ impl News<'_> {
         let (time, next_in) = (self.clock().wall(), finished.is_none().then_some(period));
         let slot = |number| Placement::of(stratum).bulletin(term.lane, number).place;
         term.latest.lock().push(digest.clone());
+        term.loose.lock().add(&digest.entries);
         let bulletin = Bulletin { time, next_in, lag, rang_ago, digest };
         let mut objects =
             vec![(slot(number).name, slot(number).seal(&bulletin, &mut self.space.rng()))];
@@ -360,34 +383,91 @@ impl News<'_> {
                 let round_up = Bulletin { digest, ..bulletin };
                 objects.push((place.name, place.seal(&round_up, &mut self.space.rng())));
             }
-            entries = has_board.then(|| latest.for_board(number)).flatten();
+            entries = has_board.then(|| self.entries_for_board(term, &latest, number)).flatten();
         }
+        let mut posting = None;
         if has_board {
-            let (entries, logs) = (entries.unwrap_or_default(), listed.into_iter().collect());
-            let digest = Digest { term: term.id, number, entries, logs, complete: true };
+            let logs = self.with(|state| state.list_for_board(stratum.id, listed));
+            let entries = entries.unwrap_or_default();
+            let digest = Digest {
+                term: term.id,
+                number,
+                entries,
+                logs,
+                complete: true,
+                closings: Vec::new(),
+            };
             let (relay, first, time) = (self.space.me, term.first, time.as_secs());
             let board = Board { relay, first, time, lag, rang_ago, finished, digest };
             let place = Placement::of(stratum).board(term.lane).place;
-            objects.push((place.name, place.seal(&board, &mut self.space.rng())));
+            posting = Some((place.name, place.seal(&board, &mut self.space.rng())));
         }
-        let spent = number.checked_sub(BULLETINS_KEPT).filter(|spent| *spent >= term.first);
-        let spent = spent.filter(|_| !self.reach.are_homes_short()).map(|it| slot(it).name);
+        let mirrors = self.with(|state| state.mirrors_in_use(stratum, term.lane));
+        let board_mirrors = self.with(|state| state.mirrors_in_use(stratum, MIRRORED_LANE));
+        let spent = self.spent_slots(term, stratum, number);
         let (space, (report, outcome)) = (self.space.clone(), oneshot::channel());
         self.reach.spawn(async move {
-            let puts =
-                objects.into_iter().map(|(name, bytes)| space.put_leased(&lease, name, bytes));
-            let homes = &lease.epoch.stratum.homes;
+            let mut puts = Vec::new();
+            for (name, bytes) in objects {
+                puts.push(space.put_mirrored(&lease, (name, &mirrors), bytes).boxed());
+            }
+            if let Some((name, bytes)) = posting {
+                puts.push(space.put_mirrored(&lease, (name, &board_mirrors), bytes).boxed());
+            }
+            let stores = &[&lease.epoch.stratum.homes[..], &mirrors].concat();
             let _ = tokio::join!(
                 biased;
                 async { report.send(join_all(puts).await.into_iter().collect()) },
                 async { if rings { space.ring(&lease).await } else { Ok(()) } },
-                join_all(spent.map(|name| space.reach.delete_all(homes, name, Traffic::Control))),
+                join_all(spent.into_iter().map(|name| space.reach.delete_all(stores, name, Traffic::Control))),
             );
         });
         // Not until a time-out: the next may get through at once.
         let outcome = self.clock().timeout(BOARD_PAUSE + self.reach.patience(), outcome);
         let slow = Error::Waiting("the stores answer slowly");
         Ok(async { outcome.await.and_then(Result::ok).unwrap_or(Err(slow)) })
+    }
+
+    /// Takes off a list what this device had queued under earlier keys. It carries that into its next log, and
+    /// every reader would look for it in vain.
+    fn leave_out_carried(
+        &self,
+        listed: &mut BTreeMap<EpochId, Vector>,
+        saved: &mut BTreeMap<EpochId, u64>,
+    ) {
+        let (me, top) = (self.space.me, self.space.top().id());
+        saved.retain(|epoch, _| listed.contains_key(epoch));
+        self.kept.with(|tidings| {
+            for it in tidings.recent.iter().filter(|it| it.log.1 == me) {
+                saved.entry(it.log.0).and_modify(|length| *length = (it.position + 1).max(*length));
+            }
+        });
+        for (epoch, lengths) in listed {
+            if *epoch == top {
+                saved.insert(top, lengths.get(&me).copied().unwrap_or(0));
+            } else if let Some((length, saved)) = lengths.get_mut(&me).zip(saved.get(epoch)) {
+                *length = (*saved).min(*length);
+            }
+        }
+    }
+
+    /// The slots to empty as bulletin `number` is put. Whoever asks for one early, or is answered stale, would
+    /// be sent what it held a lap before.
+    fn spent_slots(&self, term: &Term, stratum: &Stratum, number: u32) -> Vec<Name> {
+        if self.reach.are_homes_short() {
+            return Vec::new();
+        }
+        // For a crowd, what an earlier relay left is worth deleting too, and so are round-ups.
+        let clears_all =
+            self.with(State::has_quick_lane) && number >= term.first + ESTABLISHED_AFTER;
+        let (placement, mut spent) = (Placement::of(stratum), Vec::new());
+        if clears_all || number >= term.first + BULLETINS_KEPT {
+            spent.push(placement.bulletin(term.lane, number + DIGEST_SLOTS - BULLETINS_KEPT));
+        }
+        if clears_all && number.is_multiple_of(ROUND_UP_BULLETINS) {
+            spent.push(placement.round_up(term.lane, number + ROUND_UP_BULLETINS));
+        }
+        spent.into_iter().map(|it| it.place.name).collect()
     }
 
     /// Returns once the lane shows a rival with a better claim. A newcomer looks often, because many
@@ -415,11 +495,28 @@ impl News<'_> {
         }
     }
 
+    /// What goes on the board of this number, when the recent entries are too many.
+    fn entries_for_board(
+        &self,
+        term: &Term,
+        latest: &Latest,
+        number: u32,
+    ) -> Option<Vec<LogEntry>> {
+        if !self.with(State::has_quick_lane) {
+            return latest.for_board(number, pace::BOARD_TAIL_BYTES_MAX);
+        } else if term.lane == QUICK_LANE {
+            return latest.for_board(number, pace::BOARD_ENTRY_BYTES_MAX);
+        }
+        let first = term.first_relay.lock();
+        first.is_at_work(self.now()).then(|| self.unpublished_entries(&first))
+    }
+
     /// All that a resting reader may lack, if that is little enough to go on a board.
     fn few_recent_entries(&self) -> Option<Vec<LogEntry>> {
         self.kept.with(|tidings| {
             let entries = tidings.recent.iter().filter_map(|recent| recent.entry.as_ref());
-            let fits = entries.clone().map(size_of).sum::<usize>() <= pace::BOARD_ENTRY_BYTES_MAX;
+            let fits = entries.clone().map(size_of).sum::<usize>() <= pace::BOARD_ENTRY_BYTES_MAX
+                && tidings.recent.iter().all(|recent| recent.abridged.is_none());
             fits.then(|| entries.cloned().collect())
         })
     }
@@ -430,10 +527,12 @@ impl News<'_> {
         progress.next += 1;
         let (mut entries, mut logs, mut bytes) =
             (Vec::new(), BTreeMap::<EpochId, Vector>::new(), 0);
+        let mut closings = Vec::new();
         let overflowed = self.kept.with(|tidings| {
             let (recent, count) = (&tidings.recent, tidings.recent_count);
             let fresh = (count - std::mem::replace(&mut progress.published, count)) as usize;
             for recent in recent.iter().skip(recent.len().saturating_sub(fresh)) {
+                closings.extend(recent.abridged.as_deref().cloned());
                 match recent.entry.as_ref().filter(|_| bytes < DIGEST_BYTES_MAX) {
                     Some(entry) => {
                         bytes += size_of(entry);
@@ -450,7 +549,9 @@ impl News<'_> {
             fresh > recent.len()
         });
         let logs = if overflowed { self.with(State::saved_log_lengths) } else { logs };
-        Digest { term, number, entries, logs: logs.into_iter().collect(), complete: overflowed }
+        closings.truncate(ABRIDGED_MAX);
+        let logs = logs.into_iter().collect();
+        Digest { term, number, entries, logs, complete: overflowed, closings }
     }
 }
 

@@ -324,7 +324,8 @@ impl News<'_> {
             return Err(Error::Waiting("the keys changed during a write"));
         }
         let (time, put_at) = (self.space.wall(), self.now());
-        let digest = Digest { term: id, number: 0, entries, logs, complete: true };
+        let digest =
+            Digest { term: id, number: 0, entries, logs, complete: true, closings: Vec::new() };
         let lag = began.map(|began| put_at - began);
         let board =
             Board { relay: self.space.me, first: 0, time, lag, rang_ago: None, finished, digest };

@@ -17,12 +17,12 @@ use super::{
     News,
     cadence::{Arrival, Cadence},
     lane::Venues,
-    pace::{self, BOARD_PAUSE, DIGEST_PAUSE},
+    pace::{self, BOARD_PAUSE, DIGEST_BYTES_MAX, DIGEST_PAUSE},
 };
 use crate::{
     Result, Traffic,
     placement::{Placement, Site},
-    reach::Need,
+    reach::{Need, USUAL_RECORD_BYTES},
     state::State,
 };
 
@@ -40,6 +40,9 @@ pub(super) const EAGER: &[Duration] = &[
 ];
 pub(super) const SPARING: &[Duration] = &[Duration::ZERO; 2];
 
+/// So many mirrors may fail a reader before it turns to the homes.
+const MIRRORS_ASKED_MAX: u32 = 2;
+
 /// The requests that one bulletin is worth, and how long each is waited for.
 #[derive(Clone, Copy)]
 pub(super) struct Effort {
@@ -56,11 +59,12 @@ pub(super) struct Series {
     pub term: Hash,
 }
 
-/// The two objects that may bear one number of a series.
+/// The objects that may bear one number of a series.
 #[derive(Clone, Copy)]
 pub(super) enum Issue {
     Bulletin,
     RoundUp,
+    Volume,
 }
 
 /// The series that this device reads, and how far it has come.
@@ -99,6 +103,7 @@ impl Issue {
         match self {
             Self::Bulletin => Placement::of(stratum).bulletin(lane, number),
             Self::RoundUp => Placement::of(stratum).round_up(lane, number),
+            Self::Volume => Placement::of(stratum).volume(number),
         }
     }
 }
@@ -150,7 +155,9 @@ impl News<'_> {
         let lowest = if stream.has_holes() { EpochId::default() } else { stream.epoch };
         effort.tries = if stream.stalls < 2 { effort.tries } else { SPARING };
         // After a pause this device does not know which stores answer, and has much to wait for.
-        effort.is_wide |= late > 4 * stream.period && stream.stalls == 0 && !self.is_hard_pressed();
+        // A crowd that is behind must not ask for more than one that keeps up.
+        let has_room = !self.is_hard_pressed() && !self.with(State::is_crowd);
+        effort.is_wide |= late > 4 * stream.period && stream.stalls == 0 && has_room;
         let reads = (stream.holes.keys().copied().chain(stream.next..end)).map(|number| {
             self.read_bulletin(venues, lowest, (series, Issue::Bulletin, number), effort)
         });
@@ -202,7 +209,9 @@ impl News<'_> {
         (series, issue, number): (Series, Issue, u32),
         Effort { tries, patience, is_wide }: Effort,
     ) -> Option<Delivery> {
-        let look = async |stratum: &Stratum, all: &[StoreId]| {
+        // Any volume will do, since it says what it is.
+        let mark = (!matches!(issue, Issue::Volume)).then_some((series.term, number));
+        let look = async |stratum: &Stratum, all: &[StoreId], tries: &[Duration]| {
             let place = issue.site(stratum, series.lane, number).place;
             let (began, mut homes) = (self.now(), Vec::new());
             for (tries, pause) in (1..).zip(tries) {
@@ -215,7 +224,7 @@ impl News<'_> {
                 if homes.len() < 2 {
                     homes = all.to_vec();
                 }
-                let ask = |store| self.ask_for_bulletin(store, &place, (series, number));
+                let ask = |store| self.ask_for_bulletin(store, &place, mark);
                 let (asked_at, survey) = (self.now(), self.reach.survey(&homes, Need::One, ask));
                 let mut survey = self.clock().timeout(patience, survey).await.ok_or(())?;
                 if let Some((_, bulletin)) = survey.found.pop() {
@@ -225,11 +234,39 @@ impl News<'_> {
             }
             Err(())
         };
-        let looks = venues.down_to(lowest).flat_map(|stratum| {
-            let stores = issue.site(stratum, series.lane, number).stores;
-            let homes = stores.chunks(if is_wide { 1 } else { usize::MAX });
-            homes.map(|homes| Box::pin(look(stratum, homes)))
-        });
+        let look = &look;
+        let look_in = async |stratum: &Stratum| {
+            let Site { place, stores } = issue.site(stratum, series.lane, number);
+            let (began, mut misses, mut silences) = (self.now(), Vec::new(), 0);
+            while let Some(mirror) = self.choose_mirror(stratum, series.lane)
+                && let Some(pause) = tries.get(misses.len())
+                && silences < MIRRORS_ASKED_MAX
+                && (misses.len() < 2 || self.now() <= began + DIGEST_PAUSE)
+            {
+                self.clock().sleep_until(self.now() + *pause).await;
+                let (asked_at, tries) = (self.now(), misses.len() as u32 + 1);
+                let ask = self.ask_for_bulletin(mirror, &place, mark);
+                match self.ask_mirror(mirror, ask).await {
+                    Some(Some(bulletin)) => {
+                        return Ok(Delivery { bulletin, epoch: stratum.id, asked_at, tries });
+                    }
+                    Some(None) => misses.push(mirror),
+                    None => silences += 1,
+                }
+            }
+            if misses.is_empty() {
+                let homes = stores.chunks(if is_wide { 1 } else { usize::MAX });
+                let looks = homes.map(|homes| Box::pin(look(stratum, homes, tries)));
+                return select_ok(Vec::from_iter(looks)).await.map(|(delivery, _)| delivery);
+            }
+            let delivery = look(stratum, stores, &SPARING[..1]).await?;
+            // The relay may be unable to reach it.
+            if misses.len() > SPARING.len() {
+                self.reach.shun(misses[0]);
+            }
+            Ok(Delivery { tries: misses.len() as u32 + 1, ..delivery })
+        };
+        let looks = venues.down_to(lowest).map(|stratum| Box::pin(look_in(stratum)));
         select_ok(Vec::from_iter(looks)).await.ok().map(|(delivery, _)| delivery)
     }
 
@@ -238,10 +275,16 @@ impl News<'_> {
         &self,
         store: StoreId,
         place: &Place,
-        (series, number): (Series, u32),
+        mark: Option<(Hash, u32)>,
     ) -> Result<Option<Bulletin>> {
-        let bytes = self.reach.get_in_turn(store, place.name, Traffic::Control).await?;
+        // To ask twice for one that holds enrolments would send much of it twice.
+        let usual = match mark {
+            None => 3 * DIGEST_BYTES_MAX,
+            Some(_) if self.with(State::has_quick_lane) => DIGEST_BYTES_MAX,
+            Some(_) => USUAL_RECORD_BYTES,
+        };
+        let bytes = self.reach.get_up_to(store, place.name, usual, Traffic::Control).await?;
         let bulletin = bytes.and_then(|bytes| place.open::<Bulletin>(bytes).ok());
-        Ok(bulletin.filter(|it| (it.digest.term, it.digest.number) == (series.term, number)))
+        Ok(bulletin.filter(|it| mark.is_none_or(|mark| mark == (it.digest.term, it.digest.number))))
     }
 }

@@ -118,6 +118,8 @@ impl News<'_> {
         let draw = if woke_it && lane == 0 { 0.0 } else { self.space.rng().random() };
         let draw =
             if self.with(State::relays_last) && !woke_it { f64::midpoint(draw, 1.0) } else { draw };
+        // A tab may close at any moment, so it waits until all others have had their turn.
+        let draw = if self.space.runtime().is_fleeting() { 1.0 } else { draw };
         let age = covered.map_or(PROMISE, |at| now.saturating_sub(at));
         let age = if is_other_alive { Duration::ZERO } else { age };
         pace::takeover(age, self.staleness(), devices, draw)

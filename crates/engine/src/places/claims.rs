@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{DeviceId, StoreId, card::Alarm, envelope::Place, pickup::Ticket};
-use cranny_protocol::revocation::Fault;
+use cranny_revocation::verdict::Fault;
 use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::Sight;
@@ -12,7 +12,7 @@ use crate::{
     Error, Result, Space, StoreError, StoreErrorKind, Traffic, reach::Cover, state::State,
 };
 
-const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
+pub(super) const BLANK: &str = "it was found empty, as if its disk were not mounted, so deleting there proves nothing; \
     mount that and sync an admin's device, or if it was wiped, have an admin run `cranny store restored FOLDER URL`";
 
 const BLANK_AND_REMOVED: &str = "it was found empty, as if its disk were not mounted, so deleting there proves \
@@ -65,7 +65,7 @@ impl Space {
         Err(self.shows_nothing(store, if is_in_use { BLANK } else { BLANK_AND_REMOVED }))
     }
 
-    fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
+    pub(super) fn shows_nothing(&self, store: StoreId, message: &'static str) -> Error {
         let is_hearsay = self.with(|state| state.doubts.answering.contains_key(&store));
         let message = if is_hearsay { BLANK_ON_A_LOST_WORD } else { message };
         let cause = StoreError { kind: StoreErrorKind::Unreachable, message: message.into() };
@@ -138,17 +138,18 @@ impl Space {
         let index = ticket.homes.iter().position(|it| *it == home).unwrap_or_default();
         let (share, seen) = (ticket.share_name(index), &self.place_checks.shares_seen);
         let holds = |name| self.reach.holds(home, name, Traffic::Control);
-        // A full store takes no notice, and a pass may be made again.
-        let was_seen = seen.lock().contains(&share);
-        if was_seen
-            || holds(share).await?
-            || holds(ticket.notice().name).await?
-            || self.serves_keepsake(home).await?
-        {
-            if !was_seen {
-                self.mark_as_seen(home).await?;
-            }
+        if holds(share).await? {
+            self.mark_beside(home, share).await?;
             seen.lock().insert(share);
+            return Ok(home);
+        }
+        // A full store takes no notice, and a pass may be made again. But the disk may have been unmounted since
+        // the share was seen, and the notice have been put on the mount point.
+        let was_seen = seen.lock().contains(&share);
+        let keepsake = self.keepsake(home).name;
+        if !self.unproved_signs(home)?.contains(&keepsake) && self.serves_keepsake(home).await?
+            || (was_seen || holds(ticket.notice().name).await?) && self.shows_its_past(home).await?
+        {
             return Ok(home);
         }
         if !is_earlier || self.with(|state| state.expects_a_keepsake_on(home)) {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use cranny_format::{Name, StoreId, content_only::Size};
-use cranny_protocol::revocation::Fault;
+use cranny_revocation::verdict::Fault;
 use futures::future::join_all;
 use parking_lot::Mutex;
 
@@ -43,8 +43,10 @@ pub(crate) struct PlaceChecks {
     pub(super) unproven: Mutex<BTreeSet<StoreId>>,
     /// The shares by which removed stores have been known.
     pub(super) shares_seen: Mutex<BTreeSet<Name>>,
-    /// The removed stores with no sign that have served a share, and took no count.
-    pub(super) too_full_to_mark: Mutex<BTreeSet<StoreId>>,
+    /// The signs that are being put.
+    pub(super) signs_under_way: Mutex<Vec<(StoreId, Name)>>,
+    /// When the signs must show that a new or wiped store was given.
+    pub(super) first_signs_show_at: Mutex<BTreeMap<StoreId, Duration>>,
     /// The stores whose lack of a sign this run can explain.
     pub(super) unmarked: Mutex<BTreeSet<StoreId>>,
     /// The removed stores that have taken a keepsake.
@@ -133,7 +135,7 @@ impl Space {
     }
 
     /// A thief can erase the markers, and must not hold up the move of an admin that has no count yet.
-    async fn is_right_drive(&self, store: StoreId) -> Result<bool> {
+    pub(super) async fn is_right_drive(&self, store: StoreId) -> Result<bool> {
         let is_new_admin = self.with(|it| it.is_acting_admin() && !it.restores.has_count_on(store));
         Ok(self.serves_a_sign(store).await? || is_new_admin && self.shows_a_blob(store).await?)
     }

@@ -12,7 +12,7 @@ use cranny_format::{
     manifest::Fact,
     remark::{Keep, Kind, Remark},
 };
-use cranny_protocol::revocation::Fault;
+use cranny_revocation::verdict::Fault;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -55,7 +55,7 @@ impl Space {
         let restores = self.with(|state| state.restores.total);
         if tables::get(&*self.db, &key(store))? == Some(restores)
             || !self.is_beyond_doubt(store).await?
-            || !self.serves_keepsake(store).await? && !self.put_keepsake(store).await?
+            || !self.secure_keepsake(store).await?
         {
             return Ok(());
         }
@@ -107,17 +107,33 @@ impl Space {
     /// Sees to the keepsake of a removed store that is known to be the right place, and says whether it has one.
     #[boxed]
     pub(crate) async fn leave_keepsake(&self, store: StoreId) -> Result<bool> {
-        let has_one = self.with(State::takes_remarks)
-            && (self.put_keepsake(store).await? || self.serves_keepsake(store).await?);
+        let has_one = self.with(State::takes_remarks) && self.secure_keepsake(store).await?;
         self.place_checks.keepsakes.lock().extend(has_one.then_some(store));
         Ok(has_one)
     }
 
+    /// Puts the keepsake unless it is there, and says whether the store has one.
+    async fn secure_keepsake(&self, store: StoreId) -> Result<bool> {
+        let is_proved = !self.unproved_signs(store)?.contains(&self.keepsake(store).name);
+        // The user's word for a wiped store is newer than what a cache may show.
+        let is_trusted = self.is_trusted(store);
+        Ok(is_proved && !is_trusted && self.serves_keepsake(store).await?
+            || self.put_keepsake(store).await?
+            || is_trusted && self.serves_keepsake(store).await?)
+    }
+
+    #[boxed]
     pub(super) async fn put_keepsake(&self, store: StoreId) -> Result<bool> {
         let place = self.keepsake(store);
         let sealed = place.seal(&(), &mut self.rng());
-        match self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await
-        {
+        let cover = Cover::READ_LEASE;
+        let put = self.reach.put(&cover, store, place.name, sealed, Traffic::Control);
+        let put = match self.with(|it| it.is_signless(store)) && !self.is_trusted(store) {
+            true => self.put_sign_beside(store, place.name, put, self.serves_its_past(store)).await,
+            false => self.put_sign(store, place.name, put).await,
+        };
+        match put {
+            Err(error) if error.is_blank_place() => Err(error),
             // A store may take no more puts, and must be emptied all the same.
             Err(error) if !error.is_fatal() => Ok(false),
             put => put.map(|()| true),
@@ -157,7 +173,7 @@ impl Space {
                 && get(place.name).await? == Some(bytes))
     }
 
-    fn keepsake(&self, store: StoreId) -> Place {
+    pub(super) fn keepsake(&self, store: StoreId) -> Place {
         Alarm::of(&self.top().settings.content_key).keepsake(store)
     }
 }

@@ -9,7 +9,7 @@ use cranny_format::{Name, StoreId, pickup::Ticket};
 
 use crate::{
     Result, Space, Traffic,
-    reach::Cover,
+    reach::{Cover, Verb},
     state::{State, Update},
     tables::{self, Key, Table},
 };
@@ -49,10 +49,23 @@ impl Space {
     }
 
     /// Whether a removed store has a sign or a grant, or a share by which it is given one.
+    #[boxed]
     pub(super) async fn shows_its_past(&self, store: StoreId) -> Result<bool> {
-        if self.place_checks.too_full_to_mark.lock().contains(&store)
-            || self.serves_a_sign(store).await?
-        {
+        if self.serves_a_sign_or_grant(store).await? {
+            return Ok(true);
+        }
+        let Some(share) = self.served_share(store).await? else { return Ok(false) };
+        self.mark_beside(store, share).await.map(|()| true)
+    }
+
+    /// The same look, which leaves nothing in the place.
+    #[boxed]
+    pub(super) async fn serves_its_past(&self, store: StoreId) -> Result<bool> {
+        Ok(self.serves_a_sign_or_grant(store).await? || self.served_share(store).await?.is_some())
+    }
+
+    async fn serves_a_sign_or_grant(&self, store: StoreId) -> Result<bool> {
+        if self.serves_a_sign(store).await? {
             return Ok(true);
         }
         for grant in self.first_grants() {
@@ -60,6 +73,10 @@ impl Space {
                 return Ok(true);
             }
         }
+        Ok(false)
+    }
+
+    async fn served_share(&self, store: StoreId) -> Result<Option<Name>> {
         let mut shares = Vec::from_iter(self.left_share(store)?);
         for device in self.with(|state| Vec::from_iter(state.active())) {
             let Some(ticket) = self.unretired_tickets(device)?.pop() else { continue };
@@ -68,10 +85,10 @@ impl Space {
         }
         for share in shares.into_iter().take(SHARES_MAX) {
             if self.reach.holds(store, share, Traffic::Control).await? {
-                return self.mark_as_seen(store).await.map(|()| true);
+                return Ok(Some(share));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// The names of each admin's first grants to this device, and of its own to the kit.
@@ -86,21 +103,28 @@ impl Space {
         names
     }
 
-    /// Puts this device's count on a store with no sign that has just served a share, and waits until that shows.
-    pub(super) async fn mark_as_seen(&self, store: StoreId) -> Result<()> {
+    /// Puts this device's count on a store with no sign that has just served an object, and waits until that shows.
+    #[boxed]
+    pub(super) async fn mark_beside(&self, store: StoreId, served: Name) -> Result<()> {
         let place = self.keys.store_count();
         if !self.with(|it| it.is_signless(store))
-            || self.serves_intact::<u64>(store, &place).await?
+            || !self.unproved_signs(store)?.contains(&place.name)
+                && self.serves_intact::<u64>(store, &place).await?
         {
             return Ok(());
         }
         let sealed = place.seal(&0_u64, &mut self.rng());
-        match self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await
-        {
-            // It may take no more puts, and its shares must go all the same.
-            Err(error) if !error.is_fatal() => {
-                self.place_checks.too_full_to_mark.lock().insert(store);
-            }
+        let cover = Cover::READ_LEASE;
+        let put = || self.reach.put(&cover, store, place.name, sealed.clone(), Traffic::Control);
+        let put = self.reach.persist((store, Verb::Put, Traffic::Control), put);
+        let is_right = async {
+            Ok(self.reach.holds(store, served, Traffic::Control).await?
+                || self.serves_its_past(store).await?)
+        };
+        match self.put_sign_beside(store, place.name, put, is_right).await {
+            Err(error) if error.is_blank_place() => return Err(error),
+            // It may take no more puts, and its shares must go all the same. Only what is left then speaks for it.
+            Err(error) if !error.is_fatal() => return Ok(()),
             put => put?,
         }
         self.pause_between_looks(&[store]).await;
@@ -133,7 +157,7 @@ impl Space {
     /// Fails unless a store serves a share of this device's, or is known by a sign.
     async fn require_share(&self, store: StoreId, share: Name) -> Result<()> {
         match self.reach.holds(store, share, Traffic::Control).await? {
-            true => self.mark_as_seen(store).await,
+            true => self.mark_beside(store, share).await,
             false => self.require_own_contents(store).await,
         }
     }
@@ -142,11 +166,13 @@ impl Space {
     #[boxed]
     pub(crate) async fn require_own_home(&self, ticket: &Ticket, home: StoreId) -> Result<()> {
         let index = ticket.homes.iter().position(|it| *it == home).unwrap_or_default();
-        if self.with(|it| it.is_signless(home))
-            && (self.reach.holds(home, ticket.share_name(index), Traffic::Control).await?
-                || self.reach.serves_farewell(ticket, home).await?)
-        {
-            self.mark_as_seen(home).await?;
+        if self.with(|it| it.is_signless(home)) {
+            let share = ticket.share_name(index);
+            if self.reach.holds(home, share, Traffic::Control).await? {
+                self.mark_beside(home, share).await?;
+            } else if self.reach.serves_farewell(ticket, home).await? {
+                self.mark_beside(home, ticket.departure().name).await?;
+            }
         }
         self.require_own_contents(home).await
     }

@@ -3,7 +3,7 @@
 //! A store is known by its *signs*: an epoch's marker, this admin's count, or a [keepsake](keepsakes).
 //! Any writer or reader puts other objects wherever its URL leads. A sign is put only after
 //! [a look](Space::look_at_place), so a place that had none is [suspected](crate::state::places) before a
-//! refill makes it look like the store.
+//! refill makes it look like the store. [Another look](signs) follows the put.
 
 mod claims;
 mod earlier_words;
@@ -11,8 +11,11 @@ mod guard;
 mod keepsakes;
 mod last_shares;
 mod sameness;
+mod signs;
 mod stand_ins;
 mod vacate;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use cranny_format::{
@@ -25,7 +28,7 @@ use cranny_format::{
     manifest::Fact,
     pickup::write_quorum,
 };
-use cranny_protocol::revocation::Fault;
+use cranny_revocation::verdict::Fault;
 use futures::future::join_all;
 use rand::RngExt;
 use serde::de::DeserializeOwned;
@@ -174,6 +177,10 @@ impl Space {
                 untold => self.publish(untold).await?,
             }
         }
+        // It may be the only sign, and a second put could then not be proved.
+        if !is_vouched && self.serves_intact::<()>(store, &stratum.key.marker()).await? {
+            return self.end_trust(store);
+        }
         // After a pause the epoch may be empty, and its marker would look like a restored store's.
         let lease = self.leases.hold_epoch().await?;
         // Nobody deletes it from a store that has been retired meanwhile.
@@ -185,6 +192,7 @@ impl Space {
         let marker = place.seal(&(), &mut self.rng());
         let cover = self.leases.cover(&lease);
         let marked = self.reach.put(&cover, store, place.name, marker, Traffic::Move);
+        let marked = self.put_sign(store, place.name, marked);
         match self.with(|state| state.places.vouched.contains(&store)) && is_vouched {
             // It is new or wiped, and may be full by an admin's first look.
             true => tokio::try_join!(biased; marked, self.put_keepsake(store)).map(drop)?,
@@ -302,6 +310,7 @@ impl Space {
     pub(crate) fn accept_place(&self, store: StoreId) -> Result<()> {
         let (over, stand_ins) = self
             .with(|state| (state.suspicions_of(store, Fault::Blank), state.stand_ins_of(store)));
+        self.edit_unproved_signs(store, BTreeSet::clear)?;
         self.edit_places(|places| {
             places.settle(&over);
             places.accept(&stand_ins);
@@ -367,19 +376,29 @@ impl Space {
         Ok(Glimpse { sight: if has_sign { shown } else { Sight::Blank }, ..Glimpse::SPACE })
     }
 
-    async fn serves_a_sign(&self, store: StoreId) -> Result<bool> {
+    async fn serves_a_sign_but(&self, store: StoreId, unproved: &BTreeSet<Name>) -> Result<bool> {
         let shows_a_marker = async |are_live| {
             for epoch in self.with(|state| state.epochs_on(store, are_live)) {
-                if self.serves_intact::<()>(store, &self.stratum(epoch).key.marker()).await? {
+                let marker = self.stratum(epoch).key.marker();
+                if !unproved.contains(&marker.name)
+                    && self.serves_intact::<()>(store, &marker).await?
+                {
                     return Ok(true);
                 }
             }
             Ok::<_, Error>(false)
         };
+        let shows_a_count = async |count: Place| {
+            Ok::<_, Error>(
+                !unproved.contains(&count.name) && self.serves_intact::<u64>(store, &count).await?,
+            )
+        };
         // A keepsake is put before the markers go, so it is asked for after them.
         Ok(shows_a_marker(true).await?
-            || self.serves_keepsake(store).await?
-            || self.serves_intact::<u64>(store, &self.keys.store_count()).await?
+            || !unproved.contains(&self.keepsake(store).name)
+                && self.serves_keepsake(store).await?
+            || shows_a_count(self.keys.store_count()).await?
+            || !unproved.is_empty() && shows_a_count(self.keys.second_store_count()).await?
             || shows_a_marker(false).await?)
     }
 

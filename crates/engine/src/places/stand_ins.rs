@@ -26,11 +26,9 @@ impl Space {
             }
             let place = self.keys.trial(tag);
             let sealed = place.seal(&(), &mut self.rng());
-            match self
-                .reach
-                .put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control)
-                .await
-            {
+            let cover = Cover::READ_LEASE;
+            let put = self.reach.put(&cover, store, place.name, sealed, Traffic::Control);
+            match self.put_sign(store, place.name, put).await {
                 Err(error) if !error.is_fatal() => return Ok(()),
                 put => put?,
             }

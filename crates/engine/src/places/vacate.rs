@@ -12,7 +12,6 @@ use crate::{
     reach::{Need, Needed},
     state::{
         State,
-        doubts::all_pieces,
         store_notes::{Note, Word},
     },
     tables::{self, Table},
@@ -222,17 +221,8 @@ impl Space {
             .await?;
 
         // The move rests on its helpers' word, and any of them may be revoked later.
-        let (stores, pieces) = (BTreeSet::from([store]), all_pieces());
-        for epoch in self.with(|state| state.standing.emptied.clone()) {
-            let stratum = self.stratum(epoch);
-            if stratum.homes.contains(&store) {
-                self.measure_logs(&stratum).await?;
-            }
-            if stratum.stores.contains(&store) {
-                self.sweep_leftovers(&stratum, (&stores, &pieces), &[]).await?;
-            }
-        }
-        self.sweep_batches(&self.with(|state| state.standing.emptied.clone()), &[store]).await?;
+        let emptied = self.with(|state| state.standing.emptied.clone());
+        self.look_at_every_name(&emptied, &[store], &[]).await?;
         self.require_own_contents(store).await?;
         self.note_of_store(Note(store, Word::Vacated))?;
         self.save_notes().await

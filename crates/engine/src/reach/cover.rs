@@ -148,7 +148,7 @@ impl Reach {
             let (reach, cover, bytes) = (self.clone(), cover.clone(), bytes.clone());
             async move { reach.put_once(&cover, store, name, bytes, traffic).await }
         };
-        let (outcome, overtaken) = self.race_copies(store, copy).await;
+        let (outcome, overtaken) = self.vital().race_copies(store, copy).await;
         // They may still land, so they hold the cover's token until they have ended.
         if !overtaken.is_empty() {
             self.spawn(overtaken.count().map(drop));
@@ -167,6 +167,7 @@ impl Reach {
         let runtime = self.env.runtime.clone();
         let lease = Lease::new(cover.until.min(self.leased_until()), move || runtime.now());
         let client = self.client(store)?;
+        self.ration.lock().note_request(self.now());
         tokio::select! {
             biased;
             result = client.put_under(&lease, name, bytes, traffic) => {

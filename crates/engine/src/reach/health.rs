@@ -6,7 +6,7 @@ use std::time::Duration;
 const SHUN_FOR: Duration = Duration::from_secs(15);
 
 /// A second request sent sooner saves nothing that a user would notice.
-const PATIENCE_MIN: Duration = Duration::from_millis(250);
+pub(super) const PATIENCE_MIN: Duration = Duration::from_millis(250);
 /// A request is slow once it has taken this many times the mean. About one in ten does.
 const PATIENCE_PER_MEAN: u32 = 2;
 

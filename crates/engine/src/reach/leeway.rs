@@ -39,12 +39,19 @@ struct Share {
     requests: f64,
     /// What a small request counts for.
     weight: f64,
+    /// The most that it comes to count for while requests queue.
+    weight_max: f64,
     judged_at: Duration,
 }
 
 impl Share {
     fn new(requests: f64, weight: f64, now: Duration) -> Self {
-        Self { requests: requests.clamp(REQUESTS[0], REQUESTS[1]), weight, judged_at: now }
+        Self {
+            requests: requests.clamp(REQUESTS[0], REQUESTS[1]),
+            weight,
+            weight_max: 1.0,
+            judged_at: now,
+        }
     }
 
     /// Allows for the latest renewal, at most once for each. A lease is renewed when half gone.
@@ -56,8 +63,12 @@ impl Share {
                 _ => 2.0,
             };
             // Once requests queue, it is their number that counts.
-            let weight = if factor < 1.0 { (4.0 * self.weight).min(1.0) } else { self.weight };
-            *self = Self::new(self.requests * factor, weight, now);
+            let weight =
+                if factor < 1.0 { (4.0 * self.weight).min(self.weight_max) } else { self.weight };
+            *self = Self {
+                weight_max: self.weight_max,
+                ..Self::new(self.requests * factor, weight, now)
+            };
         }
     }
 }
@@ -75,6 +86,22 @@ impl Leeway {
 
             spread: usual - quickest,
         }
+    }
+
+    /// The same for a helper whose crew is a small part of the devices, and so of the queues at the stores.
+    /// Its bytes give way as ever, since those may fill its own link. Its small requests count for no more.
+    pub fn in_a_crowd(mut self) -> Self {
+        let share = self.share.get_mut();
+        share.weight_max = share.weight;
+        self
+    }
+
+    /// How many small requests may be on their way now, for a caller that counts them itself.
+    pub fn small_requests(&mut self, reach: &Reach) -> usize {
+        let (share, queued) =
+            (self.share.get_mut(), reach.time_queued().saturating_sub(self.spread));
+        share.judge(reach.now(), queued, reach.lease_length());
+        (share.requests / share.weight) as usize
     }
 
     /// Waits for room for work that has this many requests and bytes on their way at a time.
@@ -110,5 +137,12 @@ mod tests {
         assert_eq!([3, 4, 5].map(|at| judge(at, LEASE))[2], REQUESTS[0]);
         assert_eq!([6, 7].map(|at| judge(at, Duration::ZERO))[1], 4.0 * REQUESTS[0]);
         assert_eq!(share.weight, 1.0);
+    }
+
+    #[test]
+    fn a_crowds_queues_narrow_a_share_and_leave_its_weight() {
+        let mut share = Share { weight_max: 0.1, ..Share::new(128.0, 0.1, Duration::ZERO) };
+        (1..10).for_each(|at| share.judge(LEASE / 2 * at, LEASE, LEASE));
+        assert_eq!((share.requests, share.weight), (REQUESTS[0], 0.1));
     }
 }

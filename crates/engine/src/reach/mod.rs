@@ -6,6 +6,7 @@ mod health;
 pub(crate) mod leeway;
 mod object;
 mod quorum;
+mod ration;
 mod read_lease;
 mod repeat;
 mod survey;
@@ -54,7 +55,7 @@ use crate::{
 
 /// Hundreds of control objects are read at once, and a hostile store can make each as large as the
 /// format allows. So those above this size are read only [`LARGE_READS_AT_ONCE`] at a time.
-const USUAL_RECORD_BYTES: usize = 512 << 10;
+pub(crate) const USUAL_RECORD_BYTES: usize = 512 << 10;
 const LARGE_READS_AT_ONCE: usize = 4;
 /// More looks at large blobs on one store could wait for each other on a slow link, until all timed out.
 const LARGE_LOOKS_AT_ONCE: usize = 4;
@@ -63,7 +64,11 @@ const OVERSIZED: Bytes = Bytes::from_static(b"\x01oversized");
 
 /// The stores of one space as one device sees them. Clones share everything.
 #[derive(Clone)]
-pub(crate) struct Reach(Arc<Shared>);
+pub(crate) struct Reach {
+    shared: Arc<Shared>,
+    /// See [`Self::vital`].
+    is_vital: bool,
+}
 
 pub(crate) struct Shared {
     pub env: Env,
@@ -79,6 +84,7 @@ pub(crate) struct Shared {
     lease: Mutex<read_lease::ReadLease>,
     renewal: SingleFlight,
     latency: Mutex<Latency>,
+    ration: Mutex<ration::Ration>,
     troubled_at: Mutex<Option<Duration>>,
     is_far: AtomicBool,
     large_reads: Semaphore,
@@ -120,14 +126,14 @@ impl Deref for Reach {
     type Target = Shared;
 
     fn deref(&self) -> &Shared {
-        &self.0
+        &self.shared
     }
 }
 
 impl Reach {
     /// Without an anchor there is no read lease: that is for a device that has no pickup yet.
     pub fn new(env: Env, stores: &[StoreSpec], anchor: Option<Anchor>) -> Self {
-        let reach = Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             lease: Mutex::new(read_lease::ReadLease::new(anchor, &*env.runtime)),
             env,
             device: OnceLock::new(),
@@ -139,6 +145,7 @@ impl Reach {
             staleness_seen: Mutex::default(),
             renewal: SingleFlight::default(),
             latency: Mutex::default(),
+            ration: Mutex::default(),
             troubled_at: Mutex::default(),
             is_far: AtomicBool::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
@@ -149,9 +156,16 @@ impl Reach {
             returned: Mutex::default(),
             pairs: Mutex::default(),
             subscribers: Mutex::default(),
-        }));
+        });
+        let reach = Self { shared, is_vital: false };
         reach.describe(stores);
         reach
+    }
+
+    /// The same, for the few small requests that every save waits for, such as a look for grants. They are
+    /// repeated whatever the [ration], and on a long link they ask every home at once.
+    pub fn vital(&self) -> Self {
+        Self { is_vital: true, ..self.clone() }
     }
 
     pub fn runtime(&self) -> &(dyn Runtime + 'static) {
@@ -340,8 +354,20 @@ impl Reach {
         name: Name,
         traffic: Traffic,
     ) -> Result<Option<Bytes>> {
+        self.get_up_to(store, name, USUAL_RECORD_BYTES, traffic).await
+    }
+
+    /// The same for one of a few objects that are read together, and may well be of this `usual` size.
+    #[boxed]
+    pub async fn get_up_to(
+        &self,
+        store: StoreId,
+        name: Name,
+        usual: usize,
+        traffic: Traffic,
+    ) -> Result<Option<Bytes>> {
         self.give_way(store, traffic).await;
-        self.get_record(store, name, traffic, &Room::default()).await
+        self.get_record(store, (name, usual), traffic, &Room::default()).await
     }
 
     /// Whether a store serves anything at all under a name.
@@ -374,11 +400,11 @@ impl Reach {
     async fn get_record<'a>(
         &'a self,
         store: StoreId,
-        name: Name,
+        (name, usual): (Name, usize),
         traffic: Traffic,
         room: &Room<'a>,
     ) -> Result<Option<Bytes>> {
-        match self.under_lease(self.send_get(store, name, USUAL_RECORD_BYTES, traffic)).await? {
+        match self.under_lease(self.send_get(store, name, usual, traffic)).await? {
             Err(TooLarge) => {
                 let turn = async || self.large_reads.acquire().await.expect("it is never closed");
                 room.is_wanted.store(true, Relaxed);
@@ -416,6 +442,7 @@ impl Reach {
     ) -> Result<Result<Option<Bytes>, TooLarge>> {
         let get = || async move {
             let sent = self.now();
+            self.ration.lock().note_request(sent);
             let result = self.client(store)?.get(name, limit, traffic).await;
             if result.is_ok() {
                 self.with_health(store, |health| health.note_answer(sent, self.now()));
@@ -454,6 +481,7 @@ impl Reach {
         }
         self.hold_lease().await?;
         let (client, sent) = (self.client(store)?, Sent(self, store));
+        self.ration.lock().note_request(self.now());
         let outcome = client.delete(name, traffic).await;
         if !outcome.as_ref().is_err_and(|it| it.kind == StoreErrorKind::Unreachable) {
             std::mem::forget(sent);

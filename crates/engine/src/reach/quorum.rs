@@ -17,7 +17,7 @@ use cranny_format::{
 use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 
-use super::{Cover, Need, Reach, Room, survey::Survey};
+use super::{Cover, Need, Reach, Room, USUAL_RECORD_BYTES, survey::Survey};
 use crate::{Error, Result, Traffic, tasks::concurrently};
 
 /// The pauses before each further try of a put. Together they come close to a request's time-out.
@@ -87,7 +87,7 @@ impl Reach {
         self.hold_lease().await?;
         let need = if need == Need::Wary && self.hears_every_home() { Need::All } else { need };
         let room = Room::default();
-        let ask = |store| self.get_record(store, name, traffic, &room);
+        let ask = |store| self.get_record(store, (name, USUAL_RECORD_BYTES), traffic, &room);
         let Survey { found, lacking, error } =
             self.survey_sparing(homes, need, ask, || room.is_wanted.load(Relaxed)).await;
         error.map_or(Ok(()), Err)?;

@@ -353,6 +353,7 @@ impl Reach {
         let opens = shares.len() >= read_quorum(ticket.homes.len());
         let is_short = ticket.homes.iter().any(|home| self.is_short(*home));
         let length = ticket.lease.min(self.lease_length());
+        let unseen = self.runtime().unseen_suspend_max();
         let newly_lost = {
             let mut lease = self.lease.lock();
             let current = lease.anchor.as_ref().is_some_and(|now| now.ticket == *ticket);
@@ -362,7 +363,7 @@ impl Reach {
                 lease.discounted.extend(&survey.lacking);
             }
             if opens {
-                lease.until = lease.until.max(sent + length);
+                lease.until = lease.until.max(sent + length.saturating_sub(unseen));
                 let trip = self.now() - sent;
                 // A rate limit is no slow link. It earns the long lease, which delays this device's
                 // cut-off, only if it leaves nothing of the usual one.

@@ -2,11 +2,15 @@
 
 use std::time::Duration;
 
+use cranny_env::Arrival;
 use cranny_format::StoreId;
 use futures::{StreamExt, stream::FuturesUnordered};
 
-use super::{Named, Reach, health::Verb};
-use crate::{Error, Overwrite, Result, StoreErrorKind, Traffic};
+use super::{
+    Named, Reach,
+    health::{PATIENCE_MIN, Verb},
+};
+use crate::{Error, Overwrite, Result, StoreErrorKind, Traffic, Urgency};
 
 /// The most tries of one request. If one in twenty fails, one in 64 million fails them all.
 const TRIES_MAX: usize = 6;
@@ -16,8 +20,34 @@ const CLEAN_UP_TIME: Duration = Duration::from_millis(250);
 const COPIES_MAX: usize = 3;
 /// An answer that takes this much longer than two of the quickest round trips has met a queue.
 const QUEUE_TIME_MIN: Duration = Duration::from_millis(250);
+/// A request is a straggler after this many of the latest renewals' quickest round trip.
+const TRIPS_PER_STRAGGLER: u32 = 3;
+/// How long the rest of an answer that has begun to come is waited for.
+pub(super) const REPEAT_PAUSE_MIN: Duration = Duration::from_secs(1);
 
 impl Reach {
+    /// How long a request that holds up a phase is given. A batch's slowest answers come last, so the
+    /// [usual patience](Self::patience) is longest just when its stragglers are left.
+    pub(super) fn straggler_time(&self) -> Duration {
+        match self.best_round_trip() {
+            Duration::ZERO => self.patience(),
+            trip => self.patience().min(TRIPS_PER_STRAGGLER * trip).max(PATIENCE_MIN),
+        }
+    }
+
+    /// Whether the calling task may send a slow request again. If it `does`, that is counted.
+    pub(super) fn may_repeat(&self, does: impl FnOnce() -> bool) -> bool {
+        if self.is_vital || Urgency::current() <= Urgency::CutOff {
+            return does();
+        }
+        let has_room = self.ration.lock().has_room(self.now());
+        let repeats = has_room && does();
+        if repeats {
+            self.ration.lock().note_repeat();
+        }
+        repeats
+    }
+
     /// Makes a request to a store, and again each time that it seems to have failed by chance. A store that
     /// is out gets a few more at first, and then none until it serves one.
     ///
@@ -59,7 +89,10 @@ impl Reach {
             });
             if !repeats {
                 return outcome;
-            } else if matches!(verb, Verb::Put) && self.overwrite(store) != Overwrite::Whole {
+            }
+            // Giving up would have the caller repeat far more, so this only takes room from other repeats.
+            self.ration.lock().note_repeat();
+            if matches!(verb, Verb::Put) && self.overwrite(store) != Overwrite::Whole {
                 self.runtime().sleep(CLEAN_UP_TIME).await;
             }
         }
@@ -103,11 +136,14 @@ impl Reach {
         store: StoreId,
         request: impl Fn() -> F,
     ) -> (Result<T>, FuturesUnordered<F>) {
+        let (arrival, mut advanced) = (Arrival::default(), None);
         let (first, mut flight) = (self.now(), FuturesUnordered::from_iter([request()]));
         let (mut latest, refusals) = (first, self.refusals(store));
         loop {
             let outcome = match flight.len() < COPIES_MAX {
-                true => self.runtime().timeout(self.patience(), flight.next()).await,
+                true => {
+                    self.runtime().timeout(self.straggler_time(), arrival.over(flight.next())).await
+                }
                 false => Some(flight.next().await),
             };
             if let Some(outcome) = outcome.flatten() {
@@ -115,11 +151,14 @@ impl Reach {
                 return (outcome.inspect(note), flight);
             }
             // Where requests queue, none overtakes another, and more would only lengthen the queue.
-            let (now, patience) = (self.now(), self.patience());
-            if self.with_health(store, |health| health.has_left_behind(latest, now, patience))
+            let (now, patience) = (self.now(), self.straggler_time());
+            advanced = arrival.has_advanced().then_some(now).or(advanced);
+            if advanced.is_none_or(|at| now >= at + patience.max(REPEAT_PAUSE_MIN))
+                && self.with_health(store, |health| health.has_left_behind(latest, now, patience))
                 && !self.is_short(store)
                 // One that was turned away is not lost, and a copy would take its next turn.
                 && self.refusals(store) == refusals
+                && self.may_repeat(|| true)
             {
                 latest = self.now();
                 flight.push(request());

@@ -14,11 +14,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 
-use super::{Reach, health::Health};
+use super::{Reach, health::Health, repeat::REPEAT_PAUSE_MIN};
 use crate::{Error, Result, Urgency};
 
-/// The least time between two requests for the same thing to one store.
-const REPEAT_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// A link is long if its quickest renewal and its mean request take this much. The mean alone may be a queue's.
+const LONG_LINK: [Duration; 2] = [Duration::from_millis(25), Duration::from_millis(150)];
 
 /// How many answers a read needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -188,7 +188,13 @@ impl Reach {
         let mut survey = Survey { found: Vec::new(), lacking: Vec::new(), error: None };
         // The few reads that every save waits for take the quickest answers, from all the stores.
         let is_urgent = Urgency::current() == Urgency::CutOff && !self.are_homes_short();
-        let is_wide = need == Need::Wary || need == Need::Quorum && is_urgent || self.is_far();
+        let is_wide = need == Need::Wary
+            || need == Need::Quorum && is_urgent
+            || self.is_far()
+            || self.is_vital && self.is_link_long();
+        // With no other store to turn to, the slowest of many such reads holds a whole phase.
+        let holds_a_phase = need == Need::All || is_urgent;
+        let patience = || if holds_a_phase { self.straggler_time() } else { self.patience() };
         let mut hedges = usize::from(is_wide);
         let (mut flight, mut counted) = (FuturesUnordered::new(), 0);
         let may_have_it = |call: &Call| call.stage == Stage::Awaited && call.was_up;
@@ -202,7 +208,7 @@ impl Reach {
                 && let Some(place) = next_call(&calls)
             {
                 flight.push(send(&mut calls[place], place));
-                hedge_at = self.now() + self.patience().min(most);
+                hedge_at = self.now() + patience().min(most);
             }
             if awaited(&calls) == 0 {
                 survey.error.take_if(|_| calls.iter().all(|call| call.stage == Stage::Answered));
@@ -210,26 +216,25 @@ impl Reach {
             }
             let next = self.runtime().timeout(hedge_at.saturating_sub(self.now()), flight.next());
             let Some(next) = next.await else {
-                let (now, patience) = (self.now(), self.patience());
+                let (now, patience) = (self.now(), patience());
                 hedge_at = now + patience.min(most);
                 // While the lease is lapsed, it is not the stores that hold the answers back.
                 if !is_renewal && now >= self.leased_until() {
                     continue;
                 }
                 hedges += 1;
-                // With no other store to turn to, the slowest of many such reads holds a whole phase.
-                let pause = if need == Need::All || is_urgent {
-                    patience
-                } else {
-                    REPEAT_PAUSE_MIN.max(patience)
-                };
+                let pause = if holds_a_phase { patience } else { REPEAT_PAUSE_MIN.max(patience) };
                 if next_call(&calls).is_none() && !is_large() {
                     for (place, call) in calls.iter_mut().enumerate() {
                         let store = call.store;
                         let takes = |it: &mut Health| call.takes_repeat(it, now, pause, is_renewal);
                         // One that was turned away is not lost, and a copy would take its next turn.
                         let was_refused = self.refusals(store) != refusals[place];
-                        if !self.is_short(store) && !was_refused && self.with_health(store, takes) {
+                        let takes = || self.with_health(store, takes);
+                        if !self.is_short(store)
+                            && !was_refused
+                            && if is_renewal { takes() } else { self.may_repeat(takes) }
+                        {
                             flight.push(send(call, place));
                         }
                     }
@@ -270,6 +275,13 @@ impl Reach {
             });
         }
         Survey { error: None, ..survey }
+    }
+
+    /// Whether a round trip takes so long that the requests which hold everything up are worth a few more.
+    pub fn is_link_long(&self) -> bool {
+        (LONG_LINK[0]..Duration::MAX).contains(&self.quickest_round_trip())
+            && self.mean_latency() >= LONG_LINK[1]
+            && self.are_homes_at_ease()
     }
 
     /// The stores in the order to ask them: in turn, with those that failed lately last.

@@ -13,9 +13,9 @@ use cranny_format::{StoreId, envelope::Place, limits::SMALL_RECORD_BYTES_MAX};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
-use super::Restores;
+use super::{Restores, early_grants::Reading};
 use crate::{
-    Error, Result, Space, Traffic,
+    Error, Result, Space, Traffic, Urgency,
     reach::Cover,
     tables::{self, Table},
 };
@@ -36,12 +36,22 @@ enum Slot {
 
 /// Lets one caller at a time read or raise each store's count.
 #[derive(Default)]
-pub(crate) struct CountTurns(Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Unanswered>>>>);
+pub(crate) struct CountTurns {
+    stores: Mutex<BTreeMap<StoreId, Arc<tokio::sync::Mutex<Unanswered>>>>,
+    /// The latest reading of the grants that rests on the counts. It is locked while one is under way.
+    pub(super) early_grants: tokio::sync::Mutex<Option<Reading>>,
+}
 
 impl CountTurns {
     fn take(&self, store: StoreId) -> impl Future<Output = OwnedMutexGuard<Unanswered>> + use<> {
-        self.0.lock().entry(store).or_default().clone().lock_owned()
+        self.stores.lock().entry(store).or_default().clone().lock_owned()
     }
+}
+
+/// Does the work of a turn, for which the end of a move may be waiting. After a store's refusals, each of
+/// upkeep's requests waits for seconds.
+fn briskly<F: Future>(work: F) -> impl Future<Output = F::Output> {
+    Urgency::current().min(Urgency::Move).over(work)
 }
 
 impl Restores {
@@ -61,7 +71,7 @@ impl Space {
         let is_watched = self.top().stratum.stores.contains(&store)
             || self.with(|state| state.keeps_a_vault_on(store));
         if is_watched && self.expected_count(store, Slot::First)?.1.is_some() {
-            self.compare_count((store, Slot::First), &mut unanswered).await?;
+            briskly(self.compare_count((store, Slot::First), &mut unanswered)).await?;
         }
         Ok(())
     }
@@ -75,7 +85,7 @@ impl Space {
         self.review_place(store).await?;
         let mut unanswered = self.count_turns.take(store).await;
         let Some(guard) = guard else {
-            return self.compare_and_raise(store, &mut unanswered).await;
+            return briskly(self.compare_and_raise(store, &mut unanswered)).await;
         };
         // A running copy of this device may put a lower count there, but hardly an earlier time.
         let time = self.wall();
@@ -174,7 +184,9 @@ impl Space {
             unanswered.pop_first();
         }
         unanswered.insert(count);
-        self.reach.put(&Cover::READ_LEASE, store, place.name, sealed, Traffic::Control).await?;
+        let cover = Cover::READ_LEASE;
+        let put = self.reach.put(&cover, store, place.name, sealed, Traffic::Control);
+        self.put_sign(store, place.name, put).await?;
         unanswered.remove(&count);
         self.expect_count((store, slot), Some(count))
     }

@@ -14,6 +14,7 @@
 //! rest](scrub).
 
 mod counts;
+mod early_grants;
 mod old_names;
 pub(crate) mod scrub;
 mod sweep;
@@ -27,7 +28,7 @@ use cranny_format::{
     epoch::{EpochId, StoreState, Stratum},
     pickup::read_quorum,
 };
-use cranny_protocol::revocation::{Fault, RestoredStore};
+use cranny_revocation::verdict::{Fault, RestoredStore};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -195,7 +196,7 @@ impl Space {
             return Err(Error::Waiting("some copies wait for a store that is out, or for a move"));
         }
         match self.with(State::awaits_vault_sweep) {
-            true => Err(Error::Waiting("a lender has yet to sweep the older files off that store")),
+            true => Err(Error::Waiting("a keeper has yet to sweep the older files off that store")),
             false => Ok(()),
         }
     }
@@ -337,7 +338,7 @@ impl Space {
             // The user may have spoken before the backup must show.
             self.pause_between_looks(&[store]).await;
         }
-        self.withdraw_cuts_undone_by(store).await?;
+        self.search_for_shares(store, search).await?;
         self.advance_sweep(store, owed, |it| Some(Sweep { has_seen_shares: true, ..it }))?;
         // A link that cannot be swept yet is marked, and its own duty keeps trying.
         let links = self.sweep_links(store).await;

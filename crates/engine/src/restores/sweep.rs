@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use cranny_format::{
     DeviceId, StoreId,
     epoch::{EpochId, Stratum},
-    manifest::{Job, Vector},
+    manifest::Vector,
     pickup::read_quorum,
 };
+use cranny_revocation::evidence::Findings;
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
@@ -20,25 +21,49 @@ use crate::{
 };
 
 const REQUESTS_AT_ONCE: usize = 64;
+const STORES_AT_ONCE: usize = 256;
 /// How many earlier revocations are looked at together on one store. `done` waits for all of them.
 const PAST_AT_ONCE: usize = 128;
+
+/// So many emptied epochs are asked after at every `sync`.
+const LATEST_EPOCHS: usize = 8;
 
 /// How hard to look for deleted objects that a store has brought back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Search {
     /// Only at markers and commits.
-    Markers,
+    Markers = 1,
     /// At every name that a move has deleted.
     Thorough,
     /// At those that were archived or bundled too, on a store that is known to have gone back.
     Complete,
+    /// Only at the markers and commits of the [latest epochs](LATEST_EPOCHS). Devices store these by position.
+    Latest = 0,
+}
+
+impl State {
+    /// The emptied epochs that [`Search::Latest`] leaves out.
+    pub fn long_emptied(&self) -> BTreeSet<EpochId> {
+        self.standing.emptied.iter().rev().skip(LATEST_EPOCHS).copied().collect()
+    }
 }
 
 impl Space {
     /// Has the cut-offs repeated whose pickup shares a store serves again.
     #[boxed]
     pub(crate) async fn withdraw_cuts_undone_by(&self, store: StoreId) -> Result<()> {
-        let devices = self.with(|state| Vec::from_iter(state.local.cuts.keys().copied()));
+        self.search_for_shares(store, Search::Markers).await
+    }
+
+    /// The same, as far as a search goes.
+    #[boxed]
+    pub(super) async fn search_for_shares(&self, store: StoreId, search: Search) -> Result<()> {
+        let devices = self.with(|state| {
+            let (mut devices, old) =
+                (Vec::from_iter(state.local.cuts.keys().copied()), state.long_emptied());
+            devices.retain(|id| search > Search::Latest || !state.is_last_epoch_among(*id, &old));
+            devices
+        });
         let looks = devices.into_iter().map(|device| self.withdraw_cut_if_undone(device, store));
         try_concurrently(PAST_AT_ONCE, looks).await.map(drop)
     }
@@ -90,13 +115,16 @@ impl Space {
         search: Search,
         leaving: &[EpochId],
     ) -> Result<()> {
-        let emptied = self.with(|state| Vec::from_iter(state.standing.emptied.clone()));
+        let emptied = self.with(|state| match search {
+            Search::Latest => &state.standing.emptied - &state.long_emptied(),
+            _ => state.standing.emptied.clone(),
+        });
         let mut has_swept = false;
         let looks = emptied.into_iter().rev().map(|epoch| async move {
             let stratum = self.stratum(epoch);
             Ok(self.has_come_back(&stratum, store, search).await?.then_some(stratum))
         });
-        let at_once = if search == Search::Markers { PAST_AT_ONCE } else { 1 };
+        let at_once = if search <= Search::Markers { PAST_AT_ONCE } else { 1 };
         // The oldest goes first, since a sleeper takes an earlier epoch's marker for a sign of its own.
         for stratum in try_concurrently(at_once, looks)
             .await?
@@ -142,19 +170,22 @@ impl Space {
     }
 
     /// Sweeps each store that shows an earlier job's markers, as after a restore at any time. A job's leavers
-    /// have those keys too.
+    /// have those keys too. Only the `needed` stores must answer.
     #[boxed]
-    pub(crate) async fn sweep_after_earlier_jobs(&self, job: &Job) -> Result<()> {
+    pub(crate) async fn sweep_after_earlier_jobs(
+        &self,
+        needed: &[StoreId],
+        leaving: &[EpochId],
+    ) -> Result<()> {
         let all = self.with(|state| Vec::from_iter(state.standing.stores.keys().copied()));
         let looks = all.into_iter().map(|store| async move {
             // One that was removed and emptied before this job may be switched off.
-            match self.reach.existing(&self.stores_of(job.from.clone())).contains(&store) {
-                true => self.sweep_if_gone_back(store, &job.from).await,
-                false => self.sweep_if_it_answers(store, &job.from).await,
+            match self.reach.existing(needed).contains(&store) {
+                true => self.sweep_if_gone_back(store, leaving).await,
+                false => self.sweep_if_it_answers(store, leaving).await,
             }
         });
-        try_concurrently(REQUESTS_AT_ONCE, looks).await?;
-        self.look_at_lately_emptied(job).await
+        try_concurrently(STORES_AT_ONCE, looks).await.map(drop)
     }
 
     /// Deletes every name of an epoch from one store, and reads that back. `leaving` are the epochs

@@ -14,7 +14,8 @@ use crate::{
     tasks::try_concurrently,
 };
 
-const GRANTS_AT_ONCE: usize = 256;
+/// Each is read on one home after another.
+const GRANTS_AT_ONCE: usize = 512;
 
 fn key() -> Key {
     Table::Precautions.key("way in")
@@ -51,7 +52,7 @@ impl Space {
     /// Puts back this admin's grants that lead out of a job's epochs. The caller has deleted the markers
     /// and waited out staleness, so they show any later restore.
     #[boxed]
-    pub(crate) async fn secure_grants(&self, job: &Job) -> Result<()> {
+    pub(super) async fn secure_grants(&self, job: &Job) -> Result<()> {
         let mends = self.grants_out_of(&job.from)?.into_iter().map(|site| async move {
             if !self.can_be_missed(&site).await? {
                 return Ok(());

@@ -85,7 +85,7 @@ impl Space {
     /// A copy of a disk finds the count that the other has put, and must not take the seat to say so.
     #[boxed]
     pub(crate) async fn tell_of_restores(&self) -> Result<()> {
-        self.review_earlier_words()?;
+        self.date_new_words()?;
         // A suspicion must not be settled before the restore that replaces it is known.
         let untold = |state: &State| {
             [state.untold_restores(), state.untold_of_places(), self.untold_keepsakes(state)]

@@ -128,7 +128,7 @@ impl State {
         }
         let before = lineage.taken_along(&own);
         accumulate(&mut own, &request);
-        for id in lineage.taken_along(&self.within_reach(&lineage, &own)) {
+        for id in lineage.taken_along(&self.within_reach(lineage, &own)) {
             let spares = |named: &Revocations| named.get(&id).is_some_and(|it| !it.is_empty());
             if spares(&own) || spares(&self.standing.revocations) {
                 request.insert(id, BTreeSet::new());
@@ -142,7 +142,7 @@ impl State {
     fn put_out_by(&self, lost: DeviceId, intent: &Intent) -> BTreeSet<DeviceId> {
         let (lineage, request) =
             (self.roster.lineage(), [(lost, self.spared(lost, intent))].into());
-        lineage.put_out(&self.within_reach(&lineage, &request))
+        lineage.put_out(&self.within_reach(lineage, &request))
     }
 
     /// What a request comes to, given this device's role.

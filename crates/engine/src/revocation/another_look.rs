@@ -9,7 +9,7 @@ use std::{
 };
 
 use cranny_format::{DeviceId, epoch::EpochId};
-use cranny_revocation::look::Empty;
+use cranny_revocation::{evidence::Findings, look::Empty};
 
 use crate::{
     Blocker, Result, Space, Stage,
@@ -21,7 +21,7 @@ use crate::{
 /// How often a running admin asks whether a wait has ended with no news, as when an invite expires.
 const WAIT_PAUSE: Duration = Duration::from_secs(5);
 /// A look is old if its job's other steps go on for this long after it.
-const LOOK_LASTS: Duration = Duration::from_secs(30);
+pub(super) const LOOK_LASTS: Duration = Duration::from_secs(30);
 
 /// For each device whose `done` has waited since a look, the epochs of that look.
 type Waits = BTreeMap<DeviceId, BTreeSet<EpochId>>;
@@ -50,16 +50,15 @@ impl Space {
         Ok(!self.with(|state| self.waits_that_are_over(state))?.is_empty())
     }
 
-    /// Notes a look that `ended` at some moment. Each `done` that rests on it holds now, or needs another,
+    /// Notes a look. Each `done` that rests on it holds now, or needs another,
     /// since it has waited for something else or still does.
     pub(super) fn note_full_look(
         &self,
         state: &mut State,
         update: &mut Update,
         empty: &Empty,
-        ended: Duration,
     ) -> Result<()> {
-        let (looked, is_old) = (empty.epochs(), self.now() > ended + LOOK_LASTS);
+        let (looked, is_old) = (empty.epochs(), self.now() > empty.asked().end + LOOK_LASTS);
         let before: Waits = update.tx.get(&key())?.unwrap_or_default();
         let (mut waits, own) = (before.clone(), state.revoked_by_own_wish());
         for device in own.into_iter().filter(|id| state.is_last_epoch_among(*id, looked)) {
@@ -88,9 +87,13 @@ impl Space {
         let over = self.with(|state| self.waits_that_are_over(state))?;
         if !over.is_empty() && self.is_caught_up() {
             self.reach.rare("`done` looked again after a wait");
-            let epochs = over.into_values().flatten().collect();
-            let empty = self.look_on_answering_stores(&epochs, &self.leaving_epochs()).await?;
-            self.update(|state, update| self.note_full_look(state, update, &empty, self.now()))?;
+            let (epochs, leaving) =
+                (over.into_values().flatten().collect(), &self.leaving_epochs());
+            let empty = self.look_on_answering_stores(&epochs, leaving).await?;
+            // A backup from before those epochs has none of their names, and the lost devices have its keys too.
+            self.sweep_after_earlier_jobs(&[], leaving).await?;
+            let empty = empty.into_repeat(self.now());
+            self.update(|state, update| self.note_full_look(state, update, &empty))?;
         }
         let is_idle = self.with(|state| self.waits_since_look(state))?.is_empty();
         Ok(if is_idle { Next::Idle } else { Next::After(WAIT_PAUSE) })

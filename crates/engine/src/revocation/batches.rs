@@ -5,16 +5,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use cranny_format::{Hash, StoreId, content_only::Size, encode, epoch::EpochId};
-use futures::{FutureExt, StreamExt};
+use cranny_revocation::look;
+use futures::FutureExt;
 
 use crate::{
     Result, Safeguard, Space, Traffic,
     blobs::Ground,
     content::offload,
-    reach::{Object, leeway::Leeway},
+    reach::Object,
     state::{
         State,
         bundles::{self, Round, Span, Summary},
@@ -24,12 +26,18 @@ use crate::{
     tasks::try_concurrently,
 };
 
-const REQUESTS_AT_ONCE: usize = 256;
-const STORES_AT_ONCE: usize = 128;
 const BATCHES_AT_ONCE: usize = 4;
 
 /// Names by the store that they may lie on.
 pub(crate) type Names = BTreeMap<StoreId, Vec<Object>>;
+
+/// For how long a listing is kept for the stores that have yet to ask.
+const LISTING_TIME: Duration = Duration::from_secs(60);
+
+/// What is left of the latest listings of members, each with its time. Each store has its own late look, and
+/// listing a member takes a hash for every store.
+#[derive(Default)]
+pub(super) struct Listings(tokio::sync::Mutex<BTreeMap<Hash, (Duration, Names)>>);
 
 /// Whose names a batch is.
 #[derive(Clone, Copy)]
@@ -38,14 +46,6 @@ pub(crate) enum Subject {
     Logs(EpochId),
     /// The members of the bundles that were made in an epoch.
     Members(EpochId),
-}
-
-/// What a look at a batch follows.
-#[derive(Clone, Copy, PartialEq)]
-enum Look {
-    First,
-    /// This device has deleted what the first found.
-    ReadBack,
 }
 
 /// Some names that are looked for together.
@@ -66,15 +66,17 @@ impl Space {
         let mut batches = Vec::new();
         for epoch in &self.with(State::archived_epochs) & wanted {
             let digest = Hash::of(&encode(&self.db.get(&Table::ClosedLogs.key(epoch).0)?));
-            let (subject, stores) = (Subject::Logs(epoch), self.stratum(epoch).homes.clone());
+            let (subject, stratum) = (Subject::Logs(epoch), self.stratum(epoch));
+            let mirrors = self.with(|state| state.mirrors_to_clear(&stratum));
+            let stores = [stratum.homes.clone(), mirrors].concat();
             batches.push(Batch { subject, digest, epochs: [epoch].into(), stores });
         }
         let rounds = tables::values::<Round>(&self.db, Table::Round.key(()));
         for round in rounds.take_while(|_| !wanted.is_empty()).collect::<Result<Vec<_>>>()? {
             let subject = Subject::Members(round.epoch);
             let Summary { hash: digest, spans } = self.summary_of(round).await?;
-            let epochs = spans.iter().flat_map(|span| self.closed_epochs_of(span));
-            let epochs = &BTreeSet::from_iter(epochs) & wanted;
+            let epochs = spans.iter().flat_map(|span| self.closed_epochs_of(span, wanted));
+            let epochs = BTreeSet::from_iter(epochs);
             let stores = self.stores_for(Size::Small, epochs.clone());
             batches.extend((!epochs.is_empty()).then_some(Batch {
                 subject,
@@ -101,11 +103,9 @@ impl Space {
     }
 
     /// A look at an open epoch would prove nothing, since anyone may put there again.
-    fn closed_epochs_of(&self, span: &Span) -> Vec<EpochId> {
+    fn closed_epochs_of(&self, span: &Span, among: &BTreeSet<EpochId>) -> Vec<EpochId> {
         self.with(|state| {
-            let mut epochs = state.former_epochs(span);
-            epochs.retain(|epoch| !state.standing.open.contains(epoch));
-            epochs
+            state.former_epochs(span, among.difference(&state.standing.open).copied())
         })
     }
 
@@ -121,28 +121,55 @@ impl Space {
                 let bell = stratum.key.bell().name;
                 names.retain(|name| *name != bell);
                 let names = Vec::from_iter(names.into_iter().map(Object::from));
-                Ok((Vec::new(), stratum.homes.iter().map(|it| (*it, names.clone())).collect()))
+                let mut all = Names::from_iter(stratum.homes.iter().map(|it| (*it, names.clone())));
+                for (mirror, name) in space.with(|state| state.mirrored_names(&stratum)) {
+                    all.entry(mirror).or_default().push(name.into());
+                }
+                Ok((Vec::new(), all))
             }
             Subject::Members(round) => {
                 let rows = bundles::members_of(&space.db, round)?;
                 let rows = Vec::from_iter(rows.into_iter().map(Arc::new));
-                let names = space.names_of_members(&rows, |it| epochs.contains(it));
+                let names = space.names_of_members(&rows, &epochs);
                 Ok((rows, names))
             }
         };
         offload(&self.runtime(), list).await
     }
 
-    fn names_of_members(
-        &self,
-        members: &[Arc<UploadRow>],
-        is_wanted: impl Fn(&EpochId) -> bool,
-    ) -> Names {
+    /// A batch's names on some of its stores.
+    #[boxed]
+    pub(super) async fn batch_names_on(&self, batch: &Batch, stores: &[StoreId]) -> Result<Names> {
+        let (Subject::Members(_), &[store], [_, _, ..]) =
+            (batch.subject, stores, &batch.stores[..])
+        else {
+            let (_, mut names) = self.names_of(batch).await?;
+            names.retain(|store, _| stores.contains(store));
+            return Ok(names);
+        };
+        let mut listings = self.revoker.listings.0.lock().await;
+        listings.retain(|_, (at, left)| self.now() < *at + LISTING_TIME && !left.is_empty());
+        // The names follow from these alone.
+        let key = self.with(|state @ State { epochs, standing, .. }| {
+            let lines =
+                (epochs.strata.len(), &standing.open, &standing.shunned, &standing.contested);
+            Hash::of(&encode(&(batch.digest, &batch.epochs, lines, state.unbundled_moves())))
+        });
+        if listings.get(&key).is_none_or(|(_, left)| !left.contains_key(&store)) {
+            let (_, mut names) = self.names_of(batch).await?;
+            batch.stores.iter().for_each(|it| _ = names.entry(*it).or_default());
+            listings.insert(key, (self.now(), names));
+        }
+        let own = listings.get_mut(&key).and_then(|(_, left)| left.remove_entry(&store));
+        Ok(Names::from_iter(own.filter(|(_, names)| !names.is_empty())))
+    }
+
+    fn names_of_members(&self, members: &[Arc<UploadRow>], wanted: &BTreeSet<EpochId>) -> Names {
         let (mut names, mut epochs) = (Names::new(), BTreeMap::new());
         for (row, slot) in members.iter().filter_map(|row| Some((row, row.slot?))) {
             let span = epochs.entry(Span::of(row, slot.epoch));
-            let closed = span.or_insert_with_key(|span| self.closed_epochs_of(span));
-            for epoch in closed.iter().filter(|it| is_wanted(it)) {
+            let closed = span.or_insert_with_key(|span| self.closed_epochs_of(span, wanted));
+            for epoch in closed.iter() {
                 for blob in row.blobs() {
                     let (name, stores) = self.blob_sites(&self.stratum(*epoch), blob);
                     stores
@@ -157,7 +184,8 @@ impl Space {
     /// Deletes the names of members that have just been bundled. A look at their batch reads that back.
     #[boxed]
     pub(crate) async fn delete_members(&self, members: Vec<Arc<UploadRow>>) -> Result<()> {
-        self.delete_names(self.names_of_members(&members, |_| true), members).await
+        let epochs = self.with(|state| state.epochs.strata.keys().copied().collect());
+        self.delete_names(self.names_of_members(&members, &epochs), members).await
     }
 
     async fn delete_names(&self, names: Names, members: Vec<Arc<UploadRow>>) -> Result<()> {
@@ -179,34 +207,18 @@ impl Space {
     /// Deletes whatever `stores` serve of a batch, and reads that back.
     #[boxed]
     pub(crate) async fn sweep_batch(&self, batch: &Batch, stores: &[StoreId]) -> Result<()> {
-        let swept = self.look_at_batch(batch, stores, Look::First).await?;
-        self.look_at_batch(batch, &swept, Look::ReadBack).await.map(drop)
+        look::sweep_batch(&self.looker(&[]), batch, stores).await
     }
 
-    /// Asks `stores` for every name of a batch. Deletes what they serve, and returns those that served any.
+    /// Deletes some copies of a batch's names, and waits until that must show.
     #[boxed]
-    async fn look_at_batch(
+    pub(super) async fn delete_of_batch(
         &self,
         batch: &Batch,
-        stores: &[StoreId],
-        look: Look,
-    ) -> Result<Vec<StoreId>> {
-        let mut stores = self.reach.existing(stores);
-        stores.retain(|store| batch.stores.contains(store));
-        if stores.is_empty() {
-            return Ok(stores);
-        }
-        let (members, mut names) = self.names_of(batch).await?;
-        names.retain(|store, _| stores.contains(store));
-        let (served, mut shown) = (self.served_of(names).await?, Names::new());
-        served.iter().for_each(|(store, name)| shown.entry(*store).or_default().push(*name));
-        let stores = Vec::from_iter(shown.keys().copied());
-        if stores.is_empty() {
-            return Ok(stores);
-        } else if look == Look::ReadBack {
-            self.secure_members(members).await?;
-            return self.read_back(served, Traffic::Move).await.map(|_| stores);
-        }
+        copies: Vec<(StoreId, Object)>,
+    ) -> Result<()> {
+        let ((members, _), mut shown) = (self.names_of(batch).await?, Names::new());
+        copies.into_iter().for_each(|(store, name)| shown.entry(store).or_default().push(name));
         self.reach.rare("a store served what was archived or bundled");
         // Stores that went back to a backup may have lost the archive that stands in for these logs.
         if matches!(batch.subject, Subject::Logs(_)) && self.with(State::is_acting_admin) {
@@ -216,7 +228,7 @@ impl Space {
         self.delete_names(shown, members).await?;
         let staleness = self.with(|state| state.staleness_of(batch.epochs.iter().copied()));
         self.clock().sleep_until(self.now() + staleness.max(self.staleness())).await;
-        self.release_deposits().await.map(|()| stores)
+        self.release_deposits().await
     }
 
     /// [`Self::sweep_batch`] for all that they have in these epochs.
@@ -244,16 +256,7 @@ impl Space {
         Ok(batches)
     }
 
-    /// The names that their stores serve.
-    #[boxed]
-    pub(crate) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
-        let holds = |space: Space, store, name| async move {
-            space.reach.holds(store, name, Traffic::Move).await
-        };
-        self.for_each_name(names, holds).await
-    }
-
-    /// The same for only the logs of one epoch, or only its members.
+    /// [`Self::sweep_batch`] for only the logs of one epoch, or only its members.
     #[boxed]
     pub(crate) async fn sweep_batches_of(
         &self,
@@ -267,32 +270,5 @@ impl Space {
             }
         }
         Ok(())
-    }
-
-    /// Makes a request for each name on each store, at a move's pace, and returns those that say yes.
-    async fn for_each_name<F: Future<Output = Result<bool>> + Send + 'static>(
-        &self,
-        names: Names,
-        request: fn(Space, StoreId, Object) -> F,
-    ) -> Result<Vec<(StoreId, Object)>> {
-        let leeway = Arc::new(Leeway::new(1, &self.reach));
-        let stores = names.into_iter().map(|(store, names)| {
-            let (space, leeway) = (self.clone(), leeway.clone());
-            self.reach.apart(async move {
-                let (space, leeway, mut hits) = (&space, &leeway, Vec::new());
-                let one = |name| async move {
-                    let _room = leeway.admit(&space.reach, 1, 0).await;
-                    let answer = request(space.clone(), store, name).await;
-                    answer.map(|is_hit| is_hit.then_some((store, name)))
-                };
-                let answers = futures::stream::iter(names).map(one);
-                let mut answers = answers.buffer_unordered(REQUESTS_AT_ONCE).boxed();
-                while let Some(hit) = answers.next().await {
-                    hits.extend(hit?);
-                }
-                Ok(hits)
-            })
-        });
-        Ok(try_concurrently(STORES_AT_ONCE, stores).boxed().await?.concat())
     }
 }

@@ -164,8 +164,8 @@ impl Revoker for Cutter {
     }
 
     async fn look_at_places(&self, stores: &BTreeSet<StoreId>) -> Result<()> {
-        let in_use = stores.iter().filter(|it| self.space.top().stratum.stores.contains(it));
-        let looks = Vec::from_iter(in_use.map(|store| self.space.look_at_place(*store)));
+        let live = stores.iter().filter(|it| self.space.with(|state| state.is_live_store(**it)));
+        let looks = Vec::from_iter(live.map(|store| self.space.look_at_place(*store)));
         try_concurrently(STORES_AT_ONCE, looks).await.map(drop)
     }
 

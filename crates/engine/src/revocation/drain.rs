@@ -257,6 +257,11 @@ impl Space {
         tokio::try_join!(biased; commit, grants, decisions, signs)?;
         self.note_drain_begun(epoch.id());
         trace::step(self.me, "drain began");
+        if self.with(State::is_large) {
+            // The last look would wait for this, and makes up for a failure.
+            let (space, epoch) = (self.clone(), epoch.id());
+            self.reach.spawn(async move { drop(space.reserve_spare(epoch).await) });
+        }
         Ok(true)
     }
 

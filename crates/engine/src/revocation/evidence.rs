@@ -1,11 +1,10 @@
-//! Gathering what [`cranny_protocol::revocation`] judges a revocation by. Nothing is decided here.
+//! Gathering what [`cranny_revocation::verdict`] judges a revocation by. Nothing is decided here.
 
-use cranny_format::{
-    DeviceId,
-    enrolment::Role,
-    epoch::{EpochId, StoreState},
+use cranny_format::{DeviceId, enrolment::Role};
+use cranny_revocation::{
+    evidence::Findings,
+    verdict::{Evidence, Part, Target},
 };
-use cranny_protocol::revocation::{Evidence, Keys, Part, Target};
 
 use crate::{Awaited, Blocker, Revocation, Space, state::State, upkeep::Duty};
 
@@ -24,22 +23,6 @@ impl State {
     /// Whether every epoch whose key `device` could obtain is empty.
     pub fn is_locked_out(&self, device: DeviceId) -> bool {
         self.keys_of(device).are_useless()
-    }
-
-    fn keys_of(&self, device: DeviceId) -> Keys {
-        let holds = |id: EpochId| !self.epochs.strata[&id].excluded.contains(&device);
-        let is_destroyed = |store| {
-            self.standing.stores.get(store).is_some_and(|it| it.state == StoreState::Destroyed)
-        };
-        let mut resurfaced = self.local.resurfaced.iter();
-        Keys {
-            is_revoked: self.standing.revoked.contains(&device),
-            is_forked: self.authority.is_forked || self.has_rival_recovery(),
-            holds_newest: !self.standing.top.stratum.excluded.contains(&device),
-            holds_open: !self.is_gone(device),
-            holds_live: self.live_epochs().chain(self.void_epochs()).any(holds),
-            holds_resurfaced: resurfaced.any(|(id, store)| holds(*id) && !is_destroyed(store)),
-        }
     }
 
     /// What is known of the revocation of `lost`, with which `devices` go.

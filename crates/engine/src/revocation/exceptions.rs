@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use cranny_format::{DeviceId, Format, StoreId, epoch::EpochId};
-use cranny_protocol::revocation::Exception;
+use cranny_revocation::verdict::Exception;
 
 use crate::{
     Result, Space,

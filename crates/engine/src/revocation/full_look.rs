@@ -2,25 +2,24 @@
 //!
 //! Earlier releases ended a move after a sample. So the look is told in a remark of its own.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
-use async_trait::async_trait;
 use cranny_format::{
-    DeviceId, StoreId,
-    enrolment::Role,
+    StoreId,
     epoch::{EpochId, Stratum},
     manifest::Fact,
-    remark::{Keep, Kind, Remark},
 };
-use cranny_revocation::look::{self, Empty, Scope, Swept};
+use cranny_revocation::{
+    evidence::Findings,
+    look::{self, Empty, Scope, Swept},
+};
 use futures::FutureExt;
-use serde::{Deserialize, Serialize};
 
-use super::batches::{Batch, Names};
+use super::records::SeenEmpty;
 use crate::{
-    Error, Result, Safeguard, Space, Traffic,
+    Error, Result, Safeguard, Space,
     logs::Draft,
-    reach::Object,
+    reach::Needed,
     state::{State, Update},
     tasks::concurrently,
 };
@@ -29,85 +28,21 @@ const STORES_AT_ONCE: usize = 64;
 /// Room for the manifests that tell of a look.
 const WORD_BYTES: usize = 32 << 10;
 
-/// An admin's word that no store served any name of these epochs, or of those that they follow.
-#[derive(Serialize, Deserialize)]
-struct SeenEmpty(BTreeSet<EpochId>);
-
-impl Remark for SeenEmpty {
-    const KIND: Kind = Kind::new(210, Role::Admin, Keep::Latest);
-    type Subject = ();
-
-    fn subject(&self) {}
-}
-
 impl State {
-    /// Whether a device held an epoch that is called empty, and that has had no full look.
-    pub fn awaits_a_full_look(&self, device: DeviceId) -> bool {
-        self.sampled_epochs().iter().any(|it| !self.epochs.strata[it].excluded.contains(&device))
-    }
-
-    /// Whether this admin asked to revoke a device, and the last epoch that it held is empty only by the
-    /// word of another, which may be stolen too.
-    pub(super) fn awaits_own_look(&self, device: DeviceId) -> bool {
-        self.local.intents.contains_key(&device)
-            && self.is_last_epoch_among(device, &self.unseen_here())
-    }
-
-    /// The epochs that this admin is to look at for that.
-    fn emptied_by_others(&self) -> BTreeSet<EpochId> {
-        let unseen = self.unseen_here();
-        let is_due = self.local.intents.keys().any(|id| self.is_last_epoch_among(*id, &unseen));
-        if is_due { unseen } else { BTreeSet::new() }
-    }
-
-    /// Whether there are any, and all are closed. Otherwise their logs may hold unread writes.
+    /// Whether some `done` lacks this admin's own look, and all that others have emptied is closed. Otherwise its logs
+    /// may hold unread writes.
     pub fn can_look_after_other_admins(&self) -> bool {
-        let epochs = self.emptied_by_others();
-        !epochs.is_empty() && epochs.is_subset(&self.standing.closed)
+        !self.awaiting_own_look().is_empty() && self.unseen_here().is_subset(&self.standing.closed)
     }
 
-    pub(super) fn is_last_epoch_among(&self, device: DeviceId, epochs: &BTreeSet<EpochId>) -> bool {
-        let last = || self.authority.roster().epochs_held_by(device).max();
-        !epochs.is_empty() && last().is_some_and(|it| epochs.contains(&it))
-    }
-
-    /// The epochs whose full look only other admins have told of, if this one has revoked any device.
-    fn unseen_here(&self) -> BTreeSet<EpochId> {
-        if self.local.intents.is_empty() || !self.is_acting_admin() {
-            return BTreeSet::new();
-        }
-        let mut unseen = self.seen_empty(|by| by != self.me);
-        unseen.retain(|it| self.standing.emptied.contains(it));
-        unseen.retain(|it| self.epochs.strata.contains_key(it));
-        if unseen.is_empty() { unseen } else { &unseen - &self.seen_empty(|by| by == self.me) }
-    }
-
-    /// The epochs of which some admins have told a full look.
-    fn seen_empty(&self, counts: impl Fn(DeviceId) -> bool) -> BTreeSet<EpochId> {
-        let words = self.remarks.all::<SeenEmpty>().filter(|it| counts(it.author));
-        let newest = BTreeSet::from_iter(words.flat_map(|it| it.value.0));
-        &self.epochs.ancestors_of_any(newest.iter().copied()) | &newest
-    }
-
-    /// When the latest was made, by its admin's wall clock.
+    /// When the latest full look was told of, by its admin's wall clock.
     pub(super) fn latest_full_look(&self) -> Option<u64> {
         self.remarks.all::<SeenEmpty>().map(|it| it.time).max()
     }
 
-    /// The emptied epochs of which no admin has told a full look. In format 1, none can.
-    fn sampled_epochs(&self) -> BTreeSet<EpochId> {
-        let mut rest = &self.standing.emptied - &self.seen_empty(|_| true);
-        rest.retain(|it| self.takes_wrapped_remarks() && self.epochs.strata.contains_key(it));
-        rest
-    }
-
     /// Tells of a full look, unless that would speak for another epoch that has had none.
     pub(super) fn tell_of_full_look(&self, empty: &Empty) -> Option<Fact> {
-        let epochs = empty.epochs();
-        let all = &self.standing.emptied | epochs;
-        let newest = &all - &self.epochs.ancestors_of_any(all.iter().copied());
-        (self.takes_wrapped_remarks() && self.sampled_epochs().is_subset(epochs))
-            .then(|| Fact::remark(&SeenEmpty(newest)))
+        self.word_for(empty).map(|newest| Fact::remark(&SeenEmpty(newest)))
     }
 }
 
@@ -115,20 +50,21 @@ impl Space {
     /// Has an admin make the full look that an earlier release's move has left out, and tell of it.
     #[boxed]
     pub(crate) async fn look_at_sampled_epochs(&self) -> Result<()> {
-        let epochs = self.with(State::sampled_epochs);
         // A sweep must not count on a copy that a move is about to delete.
         let is_ready = |it: &State| it.is_acting_admin() && !it.owes_move();
-        if epochs.is_empty() || !self.with(is_ready) || !self.is_caught_up() {
+        if self.with(State::sampled_epochs).is_empty()
+            || !self.with(is_ready)
+            || !self.is_caught_up()
+        {
             return Ok(());
         }
-        self.look_and_tell(epochs, &[]).await
+        self.look_and_tell(&[]).await
     }
 
     /// Has an admin that asked for a revocation repeat the full look of the one that finished it.
     #[boxed]
     pub(super) async fn look_after_other_admins(&self) -> Result<()> {
-        let epochs = self.with(State::emptied_by_others);
-        if epochs.is_empty() || !self.is_caught_up() {
+        if self.with(State::awaiting_own_look).is_empty() || !self.is_caught_up() {
             return Ok(());
         }
         if !self.with(State::can_look_after_other_admins) {
@@ -139,29 +75,53 @@ impl Space {
             }
             return Ok(());
         }
-        self.look_and_tell(&epochs | &self.with(State::sampled_epochs), &self.leaving_epochs())
-            .await
+        self.look_and_tell(&self.leaving_epochs()).await
     }
 
     /// The epochs that an unfinished job is emptying.
     pub(super) fn leaving_epochs(&self) -> Vec<EpochId> {
-        let job = self.job_at_hand().filter(|(job, _)| job.moves);
+        let job = self.jobs_at_hand().pop().filter(|(job, _)| job.moves);
         job.map(|(job, _)| job.from).unwrap_or_default()
     }
 
+    /// Looks at the epochs that no admin has looked at, and for this one's revocations at those that only others
+    /// have. Of the latter, all but each device's last are [recent](super::recent) or have had their last look here.
     #[boxed]
-    async fn look_and_tell(&self, epochs: BTreeSet<EpochId>, leaving: &[EpochId]) -> Result<()> {
+    async fn look_and_tell(&self, leaving: &[EpochId]) -> Result<()> {
+        let (devices, unseen, epochs) = self.with(|state| {
+            let (mut devices, unseen) = (state.revoked_by_own_wish(), state.unseen_here());
+            let is_due = !state.awaiting_own_look().is_empty();
+            devices.retain(|id| is_due && state.is_last_epoch_among(*id, &unseen));
+            let last = devices.iter().map(|id| state.authority.roster().epochs_held_by(*id).max());
+            let epochs = &BTreeSet::from_iter(last.flatten()) | &state.sampled_epochs();
+            (devices, unseen, epochs)
+        });
+        if !devices.is_empty() && !self.with(|state| unseen.is_subset(&state.standing.closed)) {
+            return Ok(());
+        }
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
         self.reach.try_put_of(&self.top().stratum.homes, WORD_BYTES).boxed().await?;
-        let empty = self.look_on_answering_stores(&epochs, leaving).await?;
-        let ended = self.now();
-        let is_all = self.with(State::emptied_by_others).is_subset(&epochs);
-        let word = self.with(|state| state.tell_of_full_look(&empty)).filter(|_| is_all);
-        let Some(word) = word else { return Ok(()) };
-        let note = |state: &mut State, update: &mut Update| {
-            self.note_full_look(state, update, &empty, ended)
+        let all = if devices.is_empty() { epochs.clone() } else { &epochs | &unseen };
+        let ((stores, _needed), spared) =
+            (self.answering_stores(&all).await, Vec::from_iter(epochs.iter().copied()));
+        let recent = self.look_at_recent_epochs(&devices, &stores, (&spared, leaving));
+        let (empty, ()) =
+            tokio::try_join!(biased; self.look_at_every_name(&epochs, &stores, leaving), recent)?;
+        let word = |state: &State| {
+            let is_all = state.awaiting_own_look().is_subset(&devices);
+            state.tell_of_full_look(&empty).filter(|_| is_all)
         };
-        self.publish_with(|_| Ok(Draft::from(vec![word])), note).await
+        if self.with(word).is_none() {
+            return Ok(());
+        }
+        // It replaces this admin's last, which may be made meanwhile.
+        let draft = |state: &State| {
+            let word = word(state).ok_or(Error::Waiting("more was emptied during a look"))?;
+            Ok(Draft::from(vec![word]))
+        };
+        let note =
+            |state: &mut State, update: &mut Update| self.note_full_look(state, update, &empty);
+        self.publish_with(draft, note).await
     }
 
     /// [`Self::look_at_every_name`] on each store in use, and on each removed one that answers.
@@ -171,14 +131,24 @@ impl Space {
         epochs: &BTreeSet<EpochId>,
         leaving: &[EpochId],
     ) -> Result<Empty> {
+        let (stores, _needed) = self.answering_stores(epochs).await;
+        self.look_at_every_name(epochs, &stores, leaving).await
+    }
+
+    /// Those stores. The removed ones count for as long as the second part is kept.
+    async fn answering_stores(
+        &self,
+        epochs: &BTreeSet<EpochId>,
+    ) -> (Vec<StoreId>, Vec<Needed<'_>>) {
         let (mut stores, top) = (self.stores_of(epochs.iter().copied()), self.top());
         // One that was removed and emptied may be switched off.
         let removed = Vec::from_iter(stores.extract_if(.., |it| !top.stratum.stores.contains(it)));
         let asks =
             removed.into_iter().map(async |it| Some((it, self.need_if_it_answers(it).await?)));
-        let answering = concurrently(STORES_AT_ONCE, asks).await;
-        stores.extend(answering.iter().flatten().map(|(store, _)| *store));
-        self.look_at_every_name(epochs, &stores, leaving).await
+        let answers = concurrently(STORES_AT_ONCE, asks).await;
+        let (answering, needed): (Vec<_>, _) = answers.into_iter().flatten().unzip();
+        stores.extend(answering);
+        (stores, needed)
     }
 
     /// Asks `stores` for every name that these epochs may have had, and sweeps whatever shows. `leaving`
@@ -190,89 +160,26 @@ impl Space {
         stores: &[StoreId],
         leaving: &[EpochId],
     ) -> Result<Empty> {
+        self.look_in(Scope { epochs, stores, leaving, shown_at: Duration::ZERO }).await
+    }
+
+    /// The same for any scope.
+    #[boxed]
+    pub(super) async fn look_in(&self, scope: Scope<'_>) -> Result<Empty> {
         // It would make up for the lack of either of the others.
         let is_kept = [Safeguard::FullLook, Safeguard::DeleteSpares, Safeguard::Hold]
             .iter()
             .all(|it| self.keeps(*it));
-        let stores = &if is_kept { self.reach.existing(stores) } else { Vec::new() };
-        let looker = Looker { space: self.clone(), leaving: leaving.to_vec() };
-        look::look_and_sweep(&looker, Scope { epochs, stores, leaving }).await
+        let stores = &if is_kept { self.reach.existing(scope.stores) } else { Vec::new() };
+        let looker = self.looker(scope.leaving);
+        let empty = look::look_and_sweep(&looker, Scope { stores, ..scope }).await?;
+        self.revoker.recent.record(&empty);
+        Ok(empty)
     }
 
     /// Reads back a sweep of an epoch off a store.
     #[boxed]
     pub(crate) async fn confirm_sweep(&self, stratum: &Stratum, store: StoreId) -> Result<Swept> {
-        look::confirm_sweep(&Looker { space: self.clone(), leaving: Vec::new() }, stratum.id, store)
-            .await
-    }
-}
-
-/// The stores, as a [`look`] sees them.
-struct Looker {
-    space: Space,
-    leaving: Vec<EpochId>,
-}
-
-#[async_trait]
-impl look::Stores for Looker {
-    type Name = Object;
-    type Batch = Batch;
-    type Error = Error;
-
-    fn names(&self, epoch: EpochId) -> Result<Names> {
-        self.space.names_by_store(&self.space.stratum(epoch), |_| true)
-    }
-
-    fn marker(&self, epoch: EpochId) -> (Object, Vec<StoreId>) {
-        let stratum = self.space.stratum(epoch);
-        (stratum.key.marker().name.into(), stratum.stores.clone())
-    }
-
-    async fn batches(&self, epochs: &BTreeSet<EpochId>) -> Result<Vec<Batch>> {
-        self.space.batches_to_sweep(epochs).await
-    }
-
-    async fn names_in(&self, batch: &Batch, stores: &[StoreId]) -> Result<Names> {
-        let mut stores = self.space.reach.existing(stores);
-        stores.retain(|store| batch.stores.contains(store));
-        if stores.is_empty() {
-            return Ok(Names::new());
-        }
-        let (_, mut names) = self.space.names_of(batch).await?;
-        names.retain(|store, _| stores.contains(store));
-        Ok(names)
-    }
-
-    async fn measure_logs(&self, epoch: EpochId, stores: &[StoreId]) -> Result<Vec<StoreId>> {
-        let stratum = self.space.stratum(epoch);
-        let mut homes = stratum.homes.clone();
-        homes.retain(|home| stores.contains(home));
-        Ok(if self.space.measure_logs_on(&stratum, &homes).await? { homes } else { Vec::new() })
-    }
-
-    fn unfinished_sweeps(&self) -> Vec<(EpochId, StoreId)> {
-        self.space.with(|state| state.local.resurfaced.iter().copied().collect())
-    }
-
-    async fn served(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
-        self.space.served_of(names).await
-    }
-
-    async fn read_back(&self, copies: Vec<(StoreId, Object)>) -> Result<()> {
-        self.space.read_back(copies, Traffic::Move).await.map(drop)
-    }
-}
-
-#[async_trait]
-impl look::Sweeper for Looker {
-    async fn sweep_epoch(&self, epoch: EpochId, store: StoreId) -> Result<()> {
-        if !self.space.keeps(Safeguard::SweeperDeletes) {
-            return Ok(());
-        }
-        self.space.sweep_again(&self.space.stratum(epoch), store, &self.leaving).await
-    }
-
-    async fn sweep_batch(&self, batch: &Batch, stores: &[StoreId]) -> Result<()> {
-        self.space.sweep_batch(batch, stores).await
+        look::confirm_sweep(&self.looker(&[]), stratum.id, store).await
     }
 }

@@ -5,95 +5,63 @@
 //!
 //! An admin looks only at those pieces of an emptied epoch that a lost device had a say in.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
-    DeviceId, Name, StoreId,
+    Name, StoreId,
     enrolment::Role,
     epoch::{EpochId, StoreSpec, StoreState, Stratum},
-    manifest::{Job, Vector},
+    manifest::Job,
 };
+use cranny_revocation::{
+    evidence::Findings,
+    look::{self, Empty, Pieces, PiecesEmpty},
+};
+use futures::FutureExt;
 
 use crate::{
     Result, Space, Traffic,
     state::{
-        State,
-        doubts::{Evidence, all_pieces},
-        facts::raise,
+        State, Update,
+        doubts::{Doubts, Evidence, all_pieces},
     },
-    tables::{self, Table},
     tasks::{Next, concurrently, try_concurrently},
     waits::Wait,
 };
 
-const LOOKS_AT_ONCE: usize = 256;
 const STORES_AT_ONCE: usize = 16;
 const EPOCHS_AT_ONCE: usize = 4;
+/// One helper's pieces of one epoch are few names.
+const SHARES_AT_ONCE: usize = 16;
 const LOOK_BACK_PAUSE: Duration = Duration::from_secs(60);
-/// Logs are archived long before they are this long, and a thief must not keep an admin walking.
-const UNLISTED_ENTRIES_MAX: u64 = 10_000;
 
 impl State {
-    /// Whether an epoch that `device` held is empty only by the word of a device that is lost too.
-    ///
-    /// An admin looks at a lost helper's pieces at once. A lost admin could have said anything, and its
-    /// own revocation looks for that.
-    pub(super) fn rests_on_a_lost_word(&self, device: DeviceId) -> bool {
-        let excludes = |id: &EpochId| {
-            self.epochs.strata.get(id).is_some_and(|it| it.excluded.contains(&device))
-        };
-        let last = self.jobs.cleared(true).find(excludes).map_or(u32::MAX, |below| below.depth);
-        // Whoever finished a move, its closing rests on the issuer's word that the grants were out.
-        let records = self.authority.own.chain.chain().records();
-        let mut rotations = records.filter_map(|it| Some((it.signer, it.change.rotation()?)));
-        self.jobs.says.iter().any(|(admin, depth)| *depth <= last && self.is_at_large(*admin))
-            || rotations.any(|(issuer, rotation)| {
-                rotation.epoch.depth <= last
-                    && self.is_at_large(issuer)
-                    && self.jobs.cleared(true).any(|below| below == rotation.epoch)
-            })
-            || self.pieces_in_doubt().iter().any(|(epoch, ..)| !excludes(epoch))
-    }
-
-    /// An emptied epoch that this admin can look at now, as fully as it would after another's loss.
-    fn unseen_epoch(&self) -> Option<EpochId> {
-        let is_due = self.is_acting_admin()
-            && self.is_large()
-            && self.acting_admins().count() > 1
-            && self.is_at_rest();
+    /// The emptied epochs that this admin can look at in advance, as fully as it would after another's loss.
+    fn unseen_epochs(&self) -> Vec<EpochId> {
         let is_unseen = |epoch: &EpochId| {
             let in_use = |store| self.standing.top.stratum.stores.contains(store);
             !matches!(self.doubts.evidence.get(epoch), Some(Evidence::Seen))
                 && self.standing.closed.contains(epoch)
                 && self.epochs.strata.get(epoch).is_some_and(|it| it.stores.iter().all(in_use))
         };
-        self.standing.emptied.iter().copied().take_while(|_| is_due).find(is_unseen)
+        let emptied = self.standing.emptied.iter().copied();
+        let is_due = self.is_acting_admin() && self.is_large();
+        Vec::from_iter(emptied.take_while(|_| is_due).filter(is_unseen))
     }
 
-    /// Whether a device is revoked, and still holds the key of an epoch that is not empty.
-    fn is_at_large(&self, device: DeviceId) -> bool {
-        self.standing.revoked.contains(&device)
-            && self.live_epochs().any(|id| !self.epochs.strata[&id].excluded.contains(&device))
-    }
-
-    /// Each lost helper's pieces of each emptied epoch, as far as this admin has not looked at them.
-    fn pieces_in_doubt(&self) -> Vec<(EpochId, DeviceId, BTreeSet<u16>)> {
-        let mut doubted = Vec::new();
-        for (epoch, evidence) in self.doubts.evidence.iter().filter(|_| self.is_acting_admin()) {
-            let Evidence::Reports(vouchers) = evidence else { continue };
-            for (helper, pieces) in vouchers.iter().filter(|(_, pieces)| !pieces.is_empty()) {
-                if self.is_at_large(*helper)
-                    && self.standing.emptied.contains(epoch)
-                    && !self.jobs.checked.contains(&(*epoch, *helper))
-                {
-                    doubted.push((*epoch, *helper, pieces.clone()));
-                }
-            }
+    /// Takes a look for this admin's own evidence of the epochs whose logs it had `drained` itself before that.
+    pub(super) fn note_seen(
+        &mut self,
+        update: &mut Update,
+        empty: &Empty,
+        drained: &BTreeSet<EpochId>,
+    ) {
+        let mut seen = empty.epochs() & drained;
+        let is_whole = |it: &Stratum| it.stores.iter().all(|id| empty.stores().contains(id));
+        seen.retain(|id| self.epochs.strata.get(id).is_some_and(|it| is_whole(it)));
+        for epoch in seen {
+            self.doubts.edit(update, |doubts| doubts.note_seen(epoch, &all_pieces()));
         }
-        doubted
     }
 }
 
@@ -102,63 +70,58 @@ impl Space {
     /// once they are cut off.
     #[boxed]
     pub(super) async fn check_lost_helpers(&self) -> Result<()> {
-        let doubted = self.with(State::pieces_in_doubt);
+        let doubted = self.with(|state| {
+            Vec::from_iter(
+                state.pieces_in_doubt().map(|(epoch, helper, it)| (epoch, helper, it.clone())),
+            )
+        });
         let stores = self.stores_of(doubted.iter().map(|(epoch, ..)| *epoch));
         let _answering = self.need_vacated_that_answer(&stores).await;
         let looks = doubted.into_iter().map(|(epoch, helper, pieces)| async move {
-            self.sweep_pieces(epoch, &pieces, &[]).await?;
+            let empty = self.sweep_pieces(epoch, &pieces, &[]).await?;
             self.update(|state, update| {
-                update.standing_changed = state.jobs.checked.insert((epoch, helper));
+                state.jobs.checked.record_pieces(&empty, helper, &pieces);
+                update.standing_changed = true;
                 Ok(())
             })
         });
-        try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+        try_concurrently(SHARES_AT_ONCE, looks).await.map(drop)
     }
 
-    /// The same for a job that is about to end, since other devices have only this admin's word.
-    #[boxed]
-    pub(super) async fn check_lost_helpers_of(
-        &self,
-        job: &Job,
-        mut vouchers: BTreeMap<DeviceId, BTreeSet<u16>>,
-    ) -> Result<()> {
-        self.with(|state| vouchers.retain(|helper, _| state.is_at_large(*helper)));
-        let pieces = BTreeSet::from_iter(vouchers.values().flatten().copied());
-        let epochs = job.from.iter().filter(|_| !pieces.is_empty());
-        let looks = epochs.map(|epoch| self.sweep_pieces(*epoch, &pieces, &job.from));
-        try_concurrently(EPOCHS_AT_ONCE, Vec::from_iter(looks)).await?;
-        let checked = job.from.iter().flat_map(|epoch| vouchers.keys().map(|id| (*epoch, *id)));
-        self.state.lock().jobs.checked.extend(checked);
-        Ok(())
+    /// Notes that a job's full look has asked for the pieces of its helpers that are lost by now.
+    pub(super) fn note_helpers_checked(&self, job: &Job, empty: &Empty) {
+        let mut helpers = Vec::from_iter(self.progress_of(job).vouchers().into_keys());
+        let mut state = self.state.lock();
+        helpers.retain(|id| state.is_at_large(*id));
+        state.jobs.checked.record_look(empty, &helpers);
     }
 
+    /// Asks for every name in some pieces of an epoch, and sweeps each store that serves one. `leaving` are
+    /// the epochs that an unfinished job is emptying.
     async fn sweep_pieces(
         &self,
         epoch: EpochId,
-        pieces: &BTreeSet<u16>,
+        pieces: &Pieces,
         leaving: &[EpochId],
-    ) -> Result<()> {
-        let stratum = self.stratum(epoch);
-        let stores = stratum.stores.iter().copied().collect();
-        self.sweep_leftovers(&stratum, (&stores, pieces), leaving).await
+    ) -> Result<PiecesEmpty> {
+        let stores = self.reach.existing(&self.stratum(epoch).stores);
+        let empty = look::look_at_pieces(&self.looker(leaving), epoch, pieces, &stores).await?;
+        if empty.was_swept() {
+            self.reach.rare("an epoch was not as empty as reported");
+        }
+        Ok(empty)
     }
 
     /// Moves and deletes whatever a job's leavers have falsely said to be gone.
     #[boxed]
     pub(super) async fn check_hearsay(&self, job: &Job) -> Result<()> {
         if self.with(|state| state.follows_an_admin(job)) {
-            let answering = &self.ask_destroyed_stores().await?;
-            let emptied = self.with(|state| state.standing.emptied.clone());
-            let archived = &self.with(State::archived_epochs);
-            let checks = emptied.iter().chain(&job.from).map(|epoch| async move {
-                let (stratum, mut stores) = (self.stratum(*epoch), answering.clone());
-                let is_unmeasured = job.from.contains(epoch) && !archived.contains(epoch);
-                if is_unmeasured && self.measure_logs(&stratum).await? {
-                    stores.extend(&stratum.homes);
-                }
-                self.sweep_leftovers(&stratum, (&stores, &all_pieces()), &job.from).await
-            });
-            try_concurrently(EPOCHS_AT_ONCE, checks).await?;
+            let answering = &Vec::from_iter(self.ask_destroyed_stores().await?);
+            if !answering.is_empty() {
+                let mut epochs = self.with(|state| state.standing.emptied.clone());
+                epochs.extend(&job.from);
+                self.look_at_every_name(&epochs, answering, &job.from).await?;
+            }
             for store in answering {
                 self.withdraw_cuts_undone_by(*store).await?;
             }
@@ -184,27 +147,30 @@ impl Space {
         if follows_an_admin && !doubted.is_empty() {
             self.ask_destroyed_stores().await?;
         }
-        let whole = doubted.iter().filter(|(_, pieces)| *pieces == all_pieces());
-        self.confirm_batches(&whole.map(|(epoch, _)| *epoch).collect()).await?;
-        let archived = &self.with(State::archived_epochs);
-        let checks = doubted.into_iter().map(|(epoch, pieces)| async move {
-            if follows_an_admin && !archived.contains(&epoch) {
-                self.measure_logs(&self.stratum(epoch)).await?;
-            }
-            self.look_at_pieces(epoch, pieces, &job.from).await
-        });
+        let (whole, parts): (Vec<_>, Vec<_>) =
+            doubted.into_iter().partition(|(_, pieces)| *pieces == all_pieces());
+        self.look_at_emptied(Vec::from_iter(whole.into_iter().map(|it| it.0)), &job.from).await?;
+        let checks = parts.into_iter().map(|(epoch, it)| self.look_at_pieces(epoch, it, &job.from));
         try_concurrently(EPOCHS_AT_ONCE, checks).await.map(drop)
+    }
+
+    /// Has an admin look at emptied epochs before any `done` waits for that.
+    #[boxed]
+    pub(crate) async fn look_back(&self) -> Result<Next> {
+        match self.look_early().await? {
+            Next::Idle => self.look_at_unseen_epoch().await,
+            next => Ok(next),
+        }
     }
 
     /// Has an admin of a large space see for itself that an epoch is empty, while no revocation is under way.
     /// It would otherwise have to look at them all once another admin is lost, with that `done` waiting.
-    #[boxed]
-    pub(crate) async fn look_back(&self) -> Result<Next> {
-        let Some(epoch) =
-            self.with(State::unseen_epoch).filter(|_| self.is_resident() && self.is_caught_up())
-        else {
+    async fn look_at_unseen_epoch(&self) -> Result<Next> {
+        let is_due = |it: &State| it.acting_admins().count() > 1 && it.is_at_rest();
+        let Some(&epoch) = self.with(State::unseen_epochs).first() else { return Ok(Next::Idle) };
+        if !self.is_resident() || !self.is_caught_up() || !self.with(is_due) {
             return Ok(Next::Idle);
-        };
+        }
         // A stolen admin may have closed it without a drain.
         if let Some(wait) =
             self.wait_left(self.with(State::drain_time), Wait::LookBack, self.top().id())
@@ -214,36 +180,77 @@ impl Space {
         if self.reach.are_homes_short() {
             return Ok(Next::After(LOOK_BACK_PAUSE));
         }
-        let stratum = self.stratum(epoch);
         let look = async {
-            if !self.with(|state| state.doubts.drained.contains(&epoch)) {
-                self.read_beyond_closing(&stratum, &stratum.homes).await?;
-                self.update(State::release_waiting)?;
-            }
-            if !self.with(State::archived_epochs).contains(&epoch) {
-                self.measure_logs(&stratum).await?;
-            }
+            self.read_logs_to_their_end(&[epoch]).await?;
             self.look_at_emptied(vec![epoch], &[]).await
         };
-        match look.await {
-            // A store that is out holds up nothing else.
-            Err(error) if error.is_transient() => self.clock().sleep(LOOK_BACK_PAUSE).await,
-            outcome => outcome?,
+        let look = async {
+            match look.await {
+                // A store that is out holds up nothing else.
+                Err(error) if error.is_transient() => self.clock().sleep(LOOK_BACK_PAUSE).await,
+                outcome => outcome?,
+            }
+            Ok(Next::Again)
+        };
+        let revoked = || self.with(|state| state.standing.revoked.len());
+        let before = revoked();
+        let another = async {
+            while revoked() == before {
+                self.clock().sleep(self.reach.patience()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            next = look => next,
+            // That needs the stores more.
+            () = another => Ok(Next::Again),
         }
-        Ok(Next::Again)
     }
 
-    /// [`Self::look_at_pieces`] for the whole of each of these epochs.
+    /// Before the early look, reads on in the logs of the epochs that a stolen admin may have closed without a
+    /// drain, as far as one would be over by now. That look then stands for the one after an admin's loss.
+    #[boxed]
+    pub(super) async fn read_logs_of_unseen_epochs(&self) -> Result<()> {
+        let (mut epochs, drain) = self.with(|it| (it.unseen_epochs(), it.drain_time()));
+        epochs.retain(|it| self.is_empty_for(*it, drain));
+        self.read_logs_to_their_end(&epochs).await
+    }
+
+    async fn read_logs_to_their_end(&self, epochs: &[EpochId]) -> Result<()> {
+        let mut unread = epochs.to_vec();
+        self.with(|state| unread.retain(|it| !state.doubts.drained.contains(it)));
+        if unread.is_empty() {
+            return Ok(());
+        }
+        let reads = unread.iter().map(|epoch| async move {
+            let stratum = self.stratum(*epoch);
+            self.read_beyond_closing(&stratum, &stratum.homes).boxed().await
+        });
+        try_concurrently(EPOCHS_AT_ONCE, Vec::from_iter(reads)).await?;
+        self.update(|state, update| {
+            state.doubts.edit(update, |doubts| doubts.drained.extend(unread));
+            state.release_waiting(update)
+        })
+    }
+
+    /// Makes the full look at emptied epochs, so that nobody's word for them is needed again.
     #[boxed]
     pub(crate) async fn look_at_emptied(
         &self,
         epochs: Vec<EpochId>,
         leaving: &[EpochId],
     ) -> Result<()> {
-        self.confirm_batches(&epochs.iter().copied().collect()).await?;
-        let looks =
-            epochs.into_iter().map(|epoch| self.look_at_pieces(epoch, all_pieces(), leaving));
-        try_concurrently(EPOCHS_AT_ONCE, looks).await.map(drop)
+        if epochs.is_empty() {
+            return Ok(());
+        }
+        let (stores, epochs) = (self.stores_of(epochs.clone()), BTreeSet::from_iter(epochs));
+        self.look_at_every_name(&epochs, &stores, leaving).await?;
+        self.update(|state, update| {
+            let note =
+                |it: &mut Doubts| epochs.iter().for_each(|id| it.note_seen(*id, &all_pieces()));
+            state.doubts.edit(update, note);
+            Ok(())
+        })
     }
 
     /// Succeeds once no store serves what was archived or bundled in these epochs.
@@ -263,9 +270,9 @@ impl Space {
         pieces: BTreeSet<u16>,
         leaving: &[EpochId],
     ) -> Result<()> {
-        self.sweep_pieces(epoch, &pieces, leaving).await?;
+        let empty = self.sweep_pieces(epoch, &pieces, leaving).await?;
         self.update(|state, update| {
-            state.doubts.edit(update, |doubts| doubts.note_seen(epoch, &pieces));
+            state.doubts.edit(update, |doubts| doubts.note_seen(empty.epoch(), empty.pieces()));
             Ok(())
         })
     }
@@ -295,91 +302,7 @@ impl Space {
     /// Records how far an epoch's logs really go, and returns whether any is longer than was known.
     #[boxed]
     pub(crate) async fn measure_logs(&self, stratum: &Stratum) -> Result<bool> {
-        self.measure_logs_on(stratum, &stratum.homes).await
-    }
-
-    /// The same on some of its homes.
-    #[boxed]
-    pub(super) async fn measure_logs_on(
-        &self,
-        stratum: &Stratum,
-        homes: &[StoreId],
-    ) -> Result<bool> {
-        let key = Table::ClosedLogs.key(stratum.id);
-        let known: &Vector = &tables::get(&*self.db, &key)?.unwrap_or_default();
-        let devices = self.with(|state| Vec::from_iter(state.roster.devices.keys().copied()));
-        let walks = devices.into_iter().map(|device| async move {
-            // A job deletes one entry more than its closing saw.
-            let first = known.get(&device).map_or(0, |length| length.saturating_add(1));
-            let end = self.log_end(stratum, homes, device, first).await?;
-            Ok((end > first).then_some((device, end)))
-        });
-        let longer: Vector =
-            try_concurrently(LOOKS_AT_ONCE, walks).await?.into_iter().flatten().collect();
-        if !longer.is_empty() {
-            self.update(|_, update| {
-                let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
-                raise(&mut lengths, &longer);
-                update.tx.put(key, &lengths);
-                Ok(())
-            })?;
-        }
-        Ok(!longer.is_empty())
-    }
-
-    /// The first position of a log, from `first` on, that none of `homes` holds.
-    async fn log_end(
-        &self,
-        stratum: &Stratum,
-        homes: &[StoreId],
-        device: DeviceId,
-        first: u64,
-    ) -> Result<u64> {
-        let (homes, mut end) = (self.reach.existing(homes), first);
-        while end - first < UNLISTED_ENTRIES_MAX && end < u64::MAX {
-            let name = stratum.key.log(device, end).name;
-            let looks = homes.iter().map(|home| self.reach.holds(*home, name, Traffic::Move));
-            if !try_concurrently(STORES_AT_ONCE, looks).await?.contains(&true) {
-                break;
-            }
-            end += 1;
-        }
-        Ok(end)
-    }
-
-    /// Asks stores for every name in some pieces of an epoch, and sweeps each that serves one. `leaving`
-    /// are the epochs that an unfinished job is emptying.
-    #[boxed]
-    pub(crate) async fn sweep_leftovers(
-        &self,
-        stratum: &Stratum,
-        (stores, pieces): (&BTreeSet<StoreId>, &BTreeSet<u16>),
-        leaving: &[EpochId],
-    ) -> Result<()> {
-        let stores = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
-        if stores.is_empty() {
-            return Ok(());
-        }
-        let mut names = self.names_by_store(stratum, |piece| pieces.contains(&piece))?;
-        // A store may hold nothing of an epoch but its marker. A job deletes those of its own.
-        if *pieces == all_pieces() && !leaving.contains(&stratum.id) {
-            for store in &stratum.stores {
-                names.entry(*store).or_default().push(stratum.key.marker().name.into());
-            }
-        }
-        names.retain(|store, _| stores.contains(store));
-        let looks = names.into_iter().map(|(store, names)| async move {
-            let reach = self.reach.clone();
-            let serves_one = async move {
-                let looks = names.into_iter().map(|name| reach.holds(store, name, Traffic::Move));
-                Ok(try_concurrently(LOOKS_AT_ONCE, looks).await?.contains(&true))
-            };
-            if self.reach.apart(serves_one).await? {
-                self.reach.rare("an epoch was not as empty as reported");
-                self.sweep_again(stratum, store, leaving).await?;
-            }
-            Ok(())
-        });
-        try_concurrently(STORES_AT_ONCE, looks).await.map(drop)
+        let homes = look::measure_logs(&self.looker(&[]), stratum.id, &stratum.homes).await?;
+        Ok(!homes.is_empty())
     }
 }

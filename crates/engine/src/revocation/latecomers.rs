@@ -1,8 +1,5 @@
-//! Puts that land after the move has deleted their names.
-//!
-//! No store can refuse one, and its writer may never run again. So the admin that finished a move keeps
-//! looking for the commits, and every admin asks for every name once more when no connection can still
-//! deliver one. A proxy can hold one for longer, so such looks go on, at ever longer intervals.
+//! Making the looks for [late puts](cranny_revocation::late) as they fall due. Before the last age, the admin that
+//! finished a move also keeps looking for the commits.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +11,8 @@ use cranny_format::{
     epoch::{EpochId, StoreState},
     manifest::Job,
 };
+use cranny_revocation::late::{Look, Watch};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
 use crate::{
     Result, Space,
@@ -29,66 +26,13 @@ use crate::{
 const FIRST_AGE: u64 = 10;
 /// A running admin puts the last look off by up to these seconds, if it then needs no second one.
 const SECOND_LOOK_SPARED: u64 = 30;
-/// Each later look for every name waits so many times as long as the last. A year then has five.
-const LATER_FACTOR: u64 = 8;
 
 /// When this run first knew each epoch to be empty, by a clock that nobody can set.
 #[derive(Default)]
 pub(super) struct EmptiedSince(Mutex<BTreeMap<EpochId, Duration>>);
 
-/// A row of [`Table::LateLook`].
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Watch {
-    epoch: EpochId,
-    store: StoreId,
-    /// A wall time at which the move had ended, in seconds.
-    since: u64,
-    /// The age at which the next look is due.
-    age: u64,
-    next: Look,
-}
-
-/// What a watch is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-enum Look {
-    /// Looks for the commits, and at the last age for every name.
-    First,
-    /// One for every name at once, since the move seems long over.
-    Overdue,
-    /// One more for every name, in case the first was early because the clock was set forward, and
-    /// all later ones.
-    Second,
-}
-
-impl Watch {
-    fn key(&self) -> Key {
-        Table::LateLook.key((self.epoch, self.store))
-    }
-
-    /// A clock that is set back must not put a look off for good.
-    fn is_due(&self, wall: u64) -> bool {
-        wall.abs_diff(self.since) >= self.age
-    }
-
-    fn wants_every_name(&self, wall: u64, last_age: u64) -> bool {
-        self.next == Look::Overdue || wall.abs_diff(self.since) >= last_age
-    }
-
-    /// What is owed after a look that began at `wall`, and at least `sure_age` after the move. No single
-    /// step of the clock spends the look at the last age.
-    fn after_look(self, wall: u64, last_age: u64, sure_age: u64) -> Self {
-        let anew = |age, next| Self { since: wall, age, next, ..self };
-        let later = anew(self.age.max(last_age).saturating_mul(LATER_FACTOR), Look::Second);
-        match self.next {
-            _ if !self.wants_every_name(wall, last_age) => {
-                Self { age: last_age.min(2 * wall.abs_diff(self.since)), ..self }
-            }
-            _ if sure_age >= last_age => later,
-            _ if wall < self.since => anew(last_age, Look::First),
-            Look::First | Look::Overdue => anew(last_age, Look::Second),
-            Look::Second => later,
-        }
-    }
+fn key_of(watch: &Watch) -> Key {
+    Table::LateLook.key((watch.epoch, watch.store))
 }
 
 impl State {
@@ -108,7 +52,7 @@ impl State {
         let strata = epochs.iter().filter_map(|epoch| self.epochs.strata.get(epoch));
         for (epoch, store) in strata.flat_map(|it| it.stores.iter().map(|store| (it.id, *store))) {
             let watch = Watch { epoch, store, since: update.wall, age, next };
-            update.tx.put(watch.key(), &watch);
+            update.tx.put(key_of(&watch), &watch);
         }
         let key = Table::Watched.key(());
         let watched: BTreeSet<EpochId> = update.tx.get(&key)?.unwrap_or_default();
@@ -166,14 +110,11 @@ impl Space {
         let (wall, mut whole, mut owed) = (self.wall(), BTreeSet::new(), Vec::new());
         for watch in watches {
             if !exists || !self.with(|it| it.standing.emptied.contains(&watch.epoch)) {
-                owed.push((watch.key(), None));
+                owed.push((key_of(&watch), None));
                 continue;
             }
             let stratum = self.stratum(watch.epoch);
-            let staleness = stratum.staleness.max(self.content_only_bound([watch.epoch]));
-            let last_age = (LAST_AGE + staleness).as_secs();
-            let since = self.revoker.emptied_since.0.lock().get(&watch.epoch).copied();
-            let sure_age = since.map_or(0, |it| (self.now() - it).as_secs());
+            let (last_age, sure_age) = self.ages_of(watch.epoch);
             if !watch.wants_every_name(wall, last_age) {
                 if self.has_come_back(&stratum, store, Search::Markers).await? {
                     self.sweep_again(&stratum, store, &[]).await?;
@@ -184,7 +125,7 @@ impl Space {
             } else {
                 whole.insert(watch.epoch);
             }
-            owed.push((watch.key(), Some(watch.after_look(wall, last_age, sure_age))));
+            owed.push((key_of(&watch), Some(watch.after_look(wall, last_age, sure_age))));
         }
         self.look_at_every_name(&whole, &[store], &[]).await?;
         if !whole.is_empty() {
@@ -201,27 +142,62 @@ impl Space {
         })
     }
 
-    /// Asks a job's stores for every name of the earlier epochs in which a put may still have been under way
-    /// at their last look. The job's leavers have those keys too.
-    #[boxed]
-    pub(crate) async fn look_at_lately_emptied(&self, job: &Job) -> Result<()> {
-        let watches = tables::values::<Watch>(&self.db, Table::LateLook.key(()));
-        let watches = watches.collect::<Result<Vec<_>>>()?;
-        let epochs = self.with(|state| {
-            let leavers = state.leavers(job);
-            let was_held = |epoch: &EpochId| {
-                state.epochs.strata.get(epoch).is_some_and(|it| !leavers.is_subset(&it.excluded))
-            };
-            let owed = watches.iter().filter(|it| it.next != Look::Second).map(|it| it.epoch);
-            BTreeSet::from_iter(
-                owed.filter(|it| state.standing.emptied.contains(it) && was_held(it)),
-            )
+    /// What this admin owes an emptied epoch on a store, once it has that on record.
+    pub(super) fn watch_of(&self, place: (EpochId, StoreId)) -> Result<Option<Watch>> {
+        tables::get(&*self.db, &Table::LateLook.key(place))
+    }
+
+    /// How many of these epochs are past the time of that look.
+    pub(super) fn count_overdue(&self, places: &[(EpochId, StoreId)]) -> Result<usize> {
+        let mut due = self.watches_due()?;
+        let places = BTreeSet::from_iter(places);
+        due.retain(|it| {
+            places.contains(&(it.epoch, it.store))
+                && it.wants_every_name(self.wall(), self.ages_of(it.epoch).0)
         });
-        if epochs.is_empty() {
-            return Ok(());
+        Ok(BTreeSet::from_iter(due.iter().map(|it| it.epoch)).len())
+    }
+
+    /// Runs a look at every name of some epochs on some stores, which then stands for those that were due.
+    pub(super) async fn as_late_look<T>(
+        &self,
+        places: &[(EpochId, StoreId)],
+        look: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (wall, mut owed) = (self.wall(), Vec::new());
+        for &(epoch, store) in places {
+            let (last_age, sure_age) = self.ages_of(epoch);
+            match self.watch_of((epoch, store))? {
+                None => {
+                    owed.push(Watch { epoch, store, since: wall, age: last_age, next: Look::First })
+                }
+                Some(watch) if watch.is_due(wall) && watch.wants_every_name(wall, last_age) => {
+                    owed.push(watch.after_look(wall, last_age, sure_age))
+                }
+                Some(_) => {}
+            }
         }
-        let stores = self.stores_of(job.from.clone());
-        self.look_at_every_name(&epochs, &stores, &job.from).await.map(drop)
+        let outcome = look.await?;
+        // A lender's last look has more to ask for, which `done` need not wait for.
+        if !owed.is_empty() && self.with(State::kept_vaults).is_empty() {
+            self.update(|_, update| {
+                owed.iter().for_each(|watch| update.tx.put(key_of(watch), watch));
+                Ok(())
+            })?;
+        }
+        Ok(outcome)
+    }
+
+    /// Whether this run has known for so long that an epoch is empty.
+    pub(super) fn is_empty_for(&self, epoch: EpochId, age: Duration) -> bool {
+        self.revoker.emptied_since.0.lock().get(&epoch).is_some_and(|at| *at + age <= self.now())
+    }
+
+    /// The age after which no put can show in an emptied epoch, and the age that it surely has, in seconds.
+    pub(super) fn ages_of(&self, epoch: EpochId) -> (u64, u64) {
+        let staleness = self.stratum(epoch).staleness.max(self.content_only_bound([epoch]));
+        let since = self.revoker.emptied_since.0.lock().get(&epoch).copied();
+        ((LAST_AGE + staleness).as_secs(), since.map_or(0, |it| (self.now() - it).as_secs()))
     }
 
     fn watches_due(&self) -> Result<Vec<Watch>> {
@@ -229,32 +205,5 @@ impl Space {
         let mut watches = watches.collect::<Result<Vec<_>>>()?;
         watches.retain(|watch| watch.is_due(self.wall()));
         Ok(watches)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const END: u64 = 100_000;
-    const LAST: u64 = 960;
-
-    /// Whether the look at the last age outlasts runs at these wall times, each too short to measure anything.
-    fn outlasts(walls: &[u64]) -> bool {
-        let (epoch, store) = Default::default();
-        let first = Watch { epoch, store, since: END, age: FIRST_AGE, next: Look::First };
-        let run = |watch: Watch, wall: &u64| match watch.is_due(*wall) {
-            true => watch.after_look(*wall, LAST, 0),
-            false => watch,
-        };
-        walls.iter().fold(first, run).age <= LAST
-    }
-
-    #[test]
-    fn a_clock_that_is_wrong_for_a_while_ends_no_watch() {
-        for wrong in [END - 3600, END + 3600] {
-            assert!(outlasts(&[wrong, wrong + 20, END + 40, END + 60]));
-            assert!(!outlasts(&[wrong, END + 40, END + 40 + LAST, END + 40 + 2 * LAST]));
-        }
     }
 }

@@ -2,10 +2,12 @@
 
 mod along;
 mod another_look;
+mod asking;
 mod batches;
 mod cut_off;
 mod cutter;
 mod drain;
+mod ending;
 mod evidence;
 mod exceptions;
 mod finish;
@@ -13,10 +15,14 @@ mod full_look;
 mod hearsay;
 mod hidden;
 mod latecomers;
+mod looker;
 mod names;
+mod orders;
 mod pleas;
 mod precedence;
 mod read_back;
+mod recent;
+mod records;
 mod request;
 mod roll_call;
 mod sleepers;
@@ -34,6 +40,7 @@ use cranny_format::{DeviceId, epoch::EpochId};
 use parking_lot::Mutex;
 
 pub(crate) use self::batches::Subject;
+pub use self::orders::OrderHold;
 use crate::Error;
 
 /// How far this run has come with each layer.
@@ -46,6 +53,11 @@ pub(crate) struct Revoker {
     /// When this admin is next to look for the devices that are marked absent.
     roll_due: Mutex<Duration>,
     emptied_since: latecomers::EmptiedSince,
+    listings: batches::Listings,
+    pace: asking::Pace,
+    recent: recent::Recent,
+    /// The latest job whose look has grown old while a helper's report was missing.
+    unreported: Mutex<Option<EpochId>>,
 }
 
 impl Revoker {

@@ -24,6 +24,11 @@ impl Space {
         let control = Vec::from_iter(control.into_iter().map(Object::from));
         let mut names =
             BTreeMap::from_iter(stratum.homes.iter().map(|home| (*home, control.clone())));
+        for (mirror, name) in self.with(|state| state.unarchived_mirrored_names(stratum)) {
+            if is_wanted(piece_of(&name)) {
+                names.entry(mirror).or_default().push(name.into());
+            }
+        }
         for blob in self.blobs_tried_in(stratum.id)? {
             if is_wanted(piece_of(&blob)) {
                 let (name, stores) = self.blob_sites(stratum, blob);

@@ -97,7 +97,7 @@ impl Space {
     }
 
     /// An admin's request reaches anyone, and a card must not borrow that.
-    fn is_within_a_cards_reach(&self, lost: DeviceId, since: u64) -> bool {
+    pub(super) fn is_within_a_cards_reach(&self, lost: DeviceId, since: u64) -> bool {
         let along = self.revoked_along(lost, Some(since));
         self.with(|state| {
             let is_owners = |id| state.roster.owner(id) == state.roster.owner(lost);

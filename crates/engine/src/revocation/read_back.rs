@@ -13,7 +13,7 @@ use cranny_format::{
     manifest::Job,
     pickup::{Ticket, read_quorum},
 };
-use cranny_protocol::revocation::Fault;
+use cranny_revocation::verdict::Fault;
 use rand::RngExt;
 
 use crate::{

@@ -9,7 +9,7 @@ use cranny_format::{
     DeviceId, Format, Hash, encode,
     epoch::{EpochId, StoreState},
 };
-use cranny_protocol::revocation::Unchecked;
+use cranny_revocation::verdict::Unchecked;
 
 use crate::{
     Result, Space,

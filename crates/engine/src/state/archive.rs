@@ -283,9 +283,10 @@ impl State {
                 self.chains.note_fork(update, device, head.sequence.min(*sequence));
             }
         }
-        self.forget_archived(update, closing)?;
+        let missed = self.forget_archived(update, closing)?;
         self.note_log_lengths(update, closing)?;
         self.judge_unarchived_again(update)?;
+        self.doubt_missed_bundles(update, &missed, closing.below)?;
         self.void_early_drops(update, closing.below)?;
         self.archive.discard_replaced(update, closing);
         self.archive.note_if_concurrent(update, hash, closing);

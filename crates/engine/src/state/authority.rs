@@ -107,6 +107,14 @@ impl Authority {
         newest_first.skip_while(|it| it.epoch != epoch).any(|it| it.lasting.contains(&mark))
     }
 
+    /// The first epoch of this chain that did.
+    pub fn first_in(&self, format: Format) -> Option<EpochId> {
+        let (chain, mark) = (self.own.chain.chain(), Epoch::mark_of(format));
+        let later = chain.records().filter_map(|record| record.change.rotation());
+        let mut oldest_first = [&chain.founding().rotation].into_iter().chain(later);
+        oldest_first.find(|it| it.lasting.contains(&mark)).map(|it| it.epoch)
+    }
+
     pub fn new(own: Branch, notes: Notes) -> Self {
         let (granted, told, misgivings, sought, heard) = Default::default();
         Self {

@@ -2,6 +2,10 @@
 //!
 //! A member's row leaves [`Table::Upload`], so that no move, check or compaction spends anything on it.
 //! The bundles of one epoch are a *round*, whose former names are looked for together.
+//!
+//! Those names end, so that `done` does not grow with a space's age. Whoever puts a small blob in a later epoch
+//! has applied a closing that holds its bundle, and [puts no member](crate::blobs). A bundle that reaches
+//! this device in any other way extends its members' names to the epoch that may have missed it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,9 +15,9 @@ use std::{
 use cranny_format::{
     Format, Hash, Signed,
     bundle::{BUNDLE_SHIFT, Bundle, MEMBERS_MAX, Slot},
-    document::{BlobId, Chunk, UploadId},
+    document::{BlobId, UploadId},
     encode,
-    epoch::EpochId,
+    epoch::{EpochId, Stratum},
     manifest::{Fact, Manifest},
 };
 use serde::{Deserialize, Serialize};
@@ -26,6 +30,9 @@ use crate::{
 
 /// An admin has one unsaved bundle at most, and a stolen one must not make a manifest too large.
 const DOUBTED_MEMBERS_MAX: usize = 8 * MEMBERS_MAX;
+
+/// Only a stolen admin bundles what no bundle can hold, and no putter waits to hear of that.
+const ENDLESS: EpochId = EpochId { depth: u32::MAX, tag: [0; 8] };
 
 /// What decides the names that a round's members had.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,6 +48,7 @@ pub(crate) struct Span {
     reserved: Option<EpochId>,
     put: BTreeSet<EpochId>,
     is_complete: bool,
+    /// The epoch of its bundle, or [`ENDLESS`].
     bundled: EpochId,
 }
 
@@ -57,6 +65,7 @@ pub(crate) struct Round {
 impl Span {
     pub fn of(row: &UploadRow, bundled: EpochId) -> Self {
         let (reserved, put) = (row.reserved.map(|(_, _, epoch)| epoch), row.epochs.clone());
+        let bundled = row.size_as_member().map_or(ENDLESS, |_| bundled);
         Self { reserved, put, is_complete: row.complete.is_some(), bundled }
     }
 }
@@ -107,11 +116,6 @@ pub(crate) fn slot(db: &dyn Db, id: UploadId) -> Result<Option<Slot>> {
     Ok(member(db, id)?.and_then(|row| row.slot))
 }
 
-/// A chunk, where it is stored by now.
-pub(crate) fn relocate(db: &dyn Db, chunk: &Chunk) -> Result<Chunk> {
-    Ok(slot(db, chunk.upload)?.map_or(*chunk, |slot| slot.relocate(*chunk)))
-}
-
 /// The blob that is stored for this one.
 pub(crate) fn holder(db: &dyn Db, blob: BlobId) -> Result<BlobId> {
     Ok(slot(db, blob.upload)?.map_or(blob, |slot| slot.blob()))
@@ -140,13 +144,21 @@ fn note_edit(update: &mut Update, epoch: EpochId) -> Result<()> {
 /// What must go with manifests that are carried into `epoch`. A job that never heard of their bundles
 /// may have moved the members there.
 pub(crate) fn doubt_bundles(carried: &[Signed<Manifest>], epoch: EpochId) -> Vec<Fact> {
-    let facts = carried.iter().filter_map(|it| it.unverified().ok()).flat_map(|it| it.facts);
-    let members = facts.flat_map(|fact| match fact {
+    let members = members_bundled_before(carried, epoch).take(DOUBTED_MEMBERS_MAX);
+    members.map(|upload| Fact::Copied { upload, epoch }).collect()
+}
+
+/// The members of these manifests' bundles, but for those that were made in `epoch`.
+fn members_bundled_before(
+    manifests: &[Signed<Manifest>],
+    epoch: EpochId,
+) -> impl Iterator<Item = UploadId> {
+    let facts = manifests.iter().filter_map(|it| it.unverified().ok()).flat_map(|it| it.facts);
+    let members = facts.flat_map(move |fact| match fact {
         Fact::Bundle(bundle) if bundle.epoch != epoch => bundle.members,
         _ => Vec::new(),
     });
-    let members = members.take(DOUBTED_MEMBERS_MAX);
-    members.map(|(upload, _)| Fact::Copied { upload, epoch }).collect()
+    members.map(|(upload, _)| upload)
 }
 
 impl State {
@@ -203,17 +215,70 @@ impl State {
             && (row.id.shift == BUNDLE_SHIFT || later.any(|it| !self.may_have_tried(row, *it)))
     }
 
-    /// The epochs in which members with this span may have had names. Those go on after the bundling,
-    /// since a device that had not heard of it may have moved them.
-    pub fn former_epochs(&self, span: &Span) -> Vec<EpochId> {
+    /// Extends the names of the members of bundles that a closing below `epoch` is without. A mover that
+    /// has applied it may put them there.
+    pub(super) fn doubt_missed_bundles(
+        &mut self,
+        update: &mut Update,
+        missed: &[Signed<Manifest>],
+        epoch: EpochId,
+    ) -> Result<()> {
+        for id in members_bundled_before(missed, epoch) {
+            self.edit_upload(update, id, |row| {
+                row.epochs.extend(row.slot.is_some_and(|it| it.epoch < epoch).then_some(epoch));
+            })?;
+        }
+        Ok(())
+    }
+
+    /// The epochs in which members with this span may have had names.
+    pub fn all_former_epochs(&self, span: &Span) -> Vec<EpochId> {
+        self.former_epochs(span, self.epochs.strata.keys().copied())
+    }
+
+    /// The same, among some epochs.
+    pub fn former_epochs(
+        &self,
+        span: &Span,
+        among: impl IntoIterator<Item = EpochId>,
+    ) -> Vec<EpochId> {
         let row = UploadRow {
             reserved: span.reserved.map(|epoch| (self.me, 1, epoch)),
             complete: span.is_complete.then(Default::default),
             epochs: span.put.clone(),
             ..UploadRow::new(UploadId { nonce: [0; 12], shift: 0 })
         };
-        let mut epochs = Vec::from_iter(self.epochs.strata.keys().copied());
-        epochs.retain(|it| self.may_have_tried(&row, *it));
-        epochs
+        let last = self.end_of_names(span);
+        let is_former = |it: &EpochId| {
+            self.may_have_tried(&row, *it)
+                && (last.is_none_or(|last| !self.is_beyond(*it, last))
+                    || self.were_moved_unbundled(&span.put, *it))
+        };
+        among.into_iter().filter(is_former).collect()
+    }
+
+    /// The first epoch whose closing every later putter of these members has waited for. It waits only for
+    /// those that receive no moves.
+    fn end_of_names(&self, span: &Span) -> Option<EpochId> {
+        let named = span.put.last().map_or(span.bundled, |put| span.bundled.max(*put));
+        let is_awaited = |it: &&Arc<Stratum>| {
+            !it.receives_moves
+                && !self.is_astray(it.id)
+                && (it.id == named || self.epochs.follows(it.id, named))
+        };
+        let mut later = self.epochs.strata.range(named..).map(|(_, it)| it);
+        later.find(is_awaited).map(|it| it.id).filter(|_| !self.is_astray(named))
+    }
+
+    /// Whether all who have put in `epoch` had applied a closing of `last`. Programs before format 4 did not wait
+    /// for that, and the sides of a fork that begins at `last` have each closed it in their own way.
+    fn is_beyond(&self, epoch: EpochId, last: EpochId) -> bool {
+        let is_or_follows = |earlier| epoch == earlier || self.epochs.follows(epoch, earlier);
+        let next = self.epochs.strata.range(last..).map(|(id, _)| *id);
+        let next = next.take_while(|it| it.depth <= last.depth.saturating_add(1));
+        self.epochs.follows(epoch, last)
+            && !self.is_astray(epoch)
+            && next.filter(|it| it.depth > last.depth && !self.is_astray(*it)).all(is_or_follows)
+            && self.authority.first_in(Format::Four).is_some_and(is_or_follows)
     }
 }

@@ -7,8 +7,9 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use cranny_format::{
-    DeviceId, DocId, Hash, VersionId,
+    DeviceId, DocId, Hash, Signed, VersionId,
     checkpoint::{Closing, Head, Layer, Page, Record},
+    enrolment::Role,
     manifest::{Fact, Manifest, Vector},
 };
 
@@ -179,8 +180,13 @@ impl State {
         Ok(())
     }
 
-    /// Forgets the manifests that `closing` is sure to hold.
-    pub(super) fn forget_archived(&mut self, update: &mut Update, closing: &Closing) -> Result<()> {
+    /// Forgets the manifests that `closing` is sure to hold, and returns the admins' others.
+    pub(super) fn forget_archived(
+        &mut self,
+        update: &mut Update,
+        closing: &Closing,
+    ) -> Result<Vec<Signed<Manifest>>> {
+        let mut missed = Vec::new();
         let closed = |device| closing.heads.get(&device).map_or(0, |head| head.sequence);
         let closer_has = |row: ManifestRow| {
             let carrier = self.sound_carrier(&row);
@@ -203,6 +209,8 @@ impl State {
             };
             if forgets {
                 update.tx.remove(Key(key));
+            } else if self.ever_was(author, Role::Admin) {
+                missed.push(tables::parse::<ManifestRow>(&value)?.signed);
             }
         }
         for (&device, head) in &closing.heads {
@@ -210,7 +218,7 @@ impl State {
                 self.chains.edit(&mut update.tx, device, |chain| chain.archived = head.sequence);
             }
         }
-        Ok(())
+        Ok(missed)
     }
 
     /// Whether `closing` holds all that `old` does. It does not if they may differ about a fork.

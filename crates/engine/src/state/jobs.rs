@@ -8,12 +8,15 @@ use std::{
 
 use cranny_format::{
     DeviceId, Format,
+    enrolment::Role,
     epoch::EpochId,
-    manifest::{JOB_PIECES, Job},
+    manifest::{Fact, JOB_PIECES, Job},
 };
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update, queue::Signs, standing::Standing, vaults::must_empty};
+use super::{
+    State, Update, epochs::must_leave, queue::Signs, standing::Standing, vaults::must_empty,
+};
 use crate::{
     Db, Result,
     tables::{self, Table},
@@ -21,6 +24,10 @@ use crate::{
 
 /// The most devices that share one job. More would add reports faster than they add speed.
 pub(crate) const HELPERS_MAX: usize = 32;
+/// So many other helpers do without the admins.
+const CREW_WITHOUT_ADMINS: usize = 20;
+/// So many do without all but the job's own.
+const CREW_WITH_ONE_ADMIN: usize = 8;
 
 /// Names a job: the epoch below which it clears, and whether it moves blobs.
 pub(crate) type JobId = (EpochId, bool);
@@ -45,7 +52,7 @@ pub(crate) struct Jobs {
     /// For each admin that has called a move finished, the depth of the earliest.
     pub says: BTreeMap<DeviceId, u32>,
     /// The emptied epochs in which this run has looked at the pieces of a helper that is lost.
-    pub checked: BTreeSet<(EpochId, DeviceId)>,
+    pub checked: cranny_revocation::ledger::Checked,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -138,6 +145,18 @@ impl JobState {
         self.reported.entry(helper).or_default().extend(pieces);
     }
 
+    /// The devices that have reported a piece in this run.
+    pub fn reporters(&self, piece: u16) -> impl Iterator<Item = DeviceId> + '_ {
+        self.reported.iter().filter(move |(_, all)| all.contains(&piece)).map(|(id, _)| *id)
+    }
+
+    /// A count that grows with each new report of another device's, and that repeated ones cannot raise for ever.
+    pub fn reported_by_others(&self, me: DeviceId) -> usize {
+        let tally = |helper| self.tallies.get(helper).copied().unwrap_or(0);
+        let others = self.reported.iter().filter(|(helper, _)| **helper != me);
+        others.map(|(helper, pieces)| pieces.len() + tally(helper).min(pieces.len())).sum()
+    }
+
     /// The pieces that may rest on each helper's word. A restart forgets which those were.
     pub fn vouchers(&self) -> BTreeMap<DeviceId, BTreeSet<u16>> {
         let heard = BTreeSet::from_iter(self.reported.values().flatten().copied());
@@ -153,25 +172,84 @@ impl JobState {
         self.heir == Some(admin) || self.plan.as_ref().is_some_and(|(planner, _)| *planner == admin)
     }
 
+    /// Whether the job's admin may begin to finish it.
+    pub fn is_swept(&self, moves: bool) -> bool {
+        self.pieces_left().all(|piece| moves && self.swept.contains(&piece))
+    }
+
     pub fn pieces_left(&self) -> impl Iterator<Item = u16> + '_ {
         (0..JOB_PIECES).filter(|piece| !self.finished.contains(piece))
     }
 }
 
 impl State {
-    /// The oldest job with work left. Finishing it before the next keeps a stream of revocations
-    /// from starving the first.
+    /// The oldest job with work left.
     pub fn active_job(&self) -> Option<(&Job, &JobState)> {
+        self.unfinished_jobs().first().copied()
+    }
+
+    /// The jobs that can be worked on, oldest first. All but the last have every piece deleted, so a
+    /// stream of revocations cannot starve the first.
+    pub fn open_jobs(&self) -> Vec<(&Job, &JobState)> {
+        let mut jobs = self.unfinished_jobs();
+        let waits = |at: &usize| !jobs[..*at].iter().all(|it| self.lets_begin(*it, jobs[*at].0));
+        jobs.truncate((1..jobs.len()).find(waits).unwrap_or(jobs.len()));
+        jobs
+    }
+
+    fn unfinished_jobs(&self) -> Vec<(&Job, &JobState)> {
         let plans =
             self.jobs.all.values().filter_map(|state| Some((&state.plan.as_ref()?.1, state)));
-        let mut unfinished = plans.into_iter().filter(|(job, _)| {
+        let mut jobs = Vec::from_iter(plans.filter(|(job, _)| {
             let done = if job.moves { &self.standing.emptied } else { &self.standing.purged };
             job.from.iter().any(|epoch| !done.contains(epoch))
                 && !self.standing.shunned.contains(&job.below)
                 && self.epochs.ancestors(job.below).is_superset(&job.from.iter().copied().collect())
-        });
-        // A move deletes the logs too, so it need not wait for a job that does nothing else.
-        unfinished.clone().find(|(job, _)| job.moves).or_else(|| unfinished.next())
+        }));
+        if jobs.len() > 1 {
+            let all = jobs.clone();
+            jobs.retain(|(job, _)| !all.iter().any(|(other, _)| self.replaces(other, job)));
+        }
+        jobs
+    }
+
+    /// Whether a job does all the work of another, for which no revocation waits.
+    fn replaces(&self, job: &Job, other: &Job) -> bool {
+        // A move deletes the logs too.
+        job.moves && !other.moves
+            || self.may_overlap(other, job)
+                && self.leavers(other).is_empty()
+                && !self.leavers(job).is_empty()
+    }
+
+    /// Whether a crew may begin a later move while an earlier one is still being read back and looked at.
+    fn lets_begin(&self, (earlier, progress): (&Job, &JobState), later: &Job) -> bool {
+        later.helpers.len() > 1 && self.may_overlap(earlier, later) && progress.is_swept(true)
+    }
+
+    /// Leaving stores are emptied in an order of their own, and some stores must not get two puts of one name.
+    fn may_overlap(&self, earlier: &Job, later: &Job) -> bool {
+        let strata = &self.epochs.strata;
+        let stays = |old: &EpochId| {
+            strata
+                .get(old)
+                .zip(strata.get(&later.below))
+                .is_some_and(|(old, new)| !must_leave(old, new))
+        };
+        earlier.moves
+            && later.moves
+            && self.format() >= Format::Four
+            && !self.jobs.is_solitary
+            && self.epochs.follows(later.below, earlier.below)
+            && earlier.from.iter().chain(&later.from).all(stays)
+    }
+
+    /// The epochs of a job that its helpers delete in. An earlier move's have seen to the others.
+    pub fn epochs_to_clear(&self, job: &Job) -> Vec<EpochId> {
+        let mut earlier = self.open_jobs();
+        earlier.retain(|it| self.lets_begin(*it, job));
+        let is_cleared = |epoch: &EpochId| earlier.iter().any(|(it, _)| it.from.contains(epoch));
+        job.from.iter().copied().filter(|it| !is_cleared(it)).collect()
     }
 
     /// The epochs whose logs a job deleted without a move. From format 3 on, moves pass those over.
@@ -211,9 +289,18 @@ impl State {
     pub fn next_job(&self, below: EpochId) -> Option<Job> {
         let Standing { emptied, purged, .. } = &self.standing;
         let job = self.plan_job(below, emptied, purged)?;
-        let overtakes =
-            |(active, _): (&Job, _)| job.moves && !active.moves && self.format() >= Format::Three;
-        self.active_job().is_none_or(overtakes).then_some(job)
+        let gives_way = |earlier: (&Job, &JobState)| {
+            self.format() >= Format::Three && self.replaces(&job, earlier.0)
+                || self.lets_begin(earlier, &job)
+        };
+        self.unfinished_jobs().into_iter().all(gives_way).then_some(job)
+    }
+
+    /// The facts that start a job. Its helpers have not heard all the reports that let it begin.
+    pub fn start_of(&self, job: Job) -> Vec<Fact> {
+        let earlier = self.open_jobs().into_iter().filter(|it| self.lets_begin(*it, &job));
+        let swept = earlier.map(|(it, _)| Fact::Swept(it.below, (0..JOB_PIECES).collect()));
+        Vec::from_iter(swept).into_iter().chain([Fact::Clear(job)]).collect()
     }
 
     /// The job that is due once `finished` is over.
@@ -222,7 +309,9 @@ impl State {
         let cleared = self.epochs.ancestors(finished.below);
         let emptied = if finished.moves { emptied | &cleared } else { emptied.clone() };
         let job = self.plan_job(self.archive.latest()?.1.below, &emptied, &(purged | &cleared))?;
-        (!self.jobs.all.contains_key(&(job.below, job.moves))).then_some(job)
+        let is_overtaken =
+            self.unfinished_jobs().iter().any(|(it, _)| it.moves && it.below > finished.below);
+        (!is_overtaken && !self.jobs.all.contains_key(&(job.below, job.moves))).then_some(job)
     }
 
     fn plan_job(
@@ -247,8 +336,14 @@ impl State {
         let mut asked = BTreeSet::from([self.me]);
         let others = volunteers.flat_map(|(_, all)| all).copied();
         let others = others.filter(|id| !self.standing.revoked.contains(id) && asked.insert(*id));
-        let most = if self.jobs.is_solitary { 1 } else { HELPERS_MAX };
-        let helpers = [self.me].into_iter().chain(others).take(most).collect();
+        let mut helpers = Vec::from_iter([self.me].into_iter().chain(others));
+        // An admin has the look to make, and deletes nothing for a while after it has changed the keys.
+        let is_writer = |id: &DeviceId| self.role(*id) < Role::Admin;
+        let writers = helpers.iter().filter(|id| is_writer(id)).count();
+        if !self.jobs.is_solitary && writers >= CREW_WITH_ONE_ADMIN {
+            helpers.retain(|id| is_writer(id) || *id == self.me && writers < CREW_WITHOUT_ADMINS);
+        }
+        helpers.truncate(if self.jobs.is_solitary { 1 } else { HELPERS_MAX });
         (!from.is_empty()).then_some(Job { below, from, moves, helpers })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DeviceId, Format, enrolment::Role, epoch::EpochId};
+use cranny_format::{DeviceId, Format, epoch::EpochId};
 use cranny_revocation::waits::{self, PUT_LEASE_MIN};
 pub(crate) use cranny_revocation::waits::{put_lease, sure_part};
 
@@ -20,8 +20,7 @@ const CROWD_DEVICES: usize = 500;
 /// Renewing costs a request per admin, so the lease grows with the space. It depends only on
 /// counts that never fall: an admin that has read every log knows the longest lease in use.
 fn lease_by_size(roster: &Roster) -> Duration {
-    let admins = roster.devices.values().filter(|device| device.first_role == Role::Admin).count();
-    Duration::from_secs(match (roster.devices.len(), admins) {
+    Duration::from_secs(match (roster.devices.len(), roster.first_admins()) {
         (..=SMALL_SPACE_DEVICES, _) => 4,
         (..=CROWD_DEVICES, ..=6) => 8,
         // Any longer would hold `done` back.
@@ -52,13 +51,7 @@ pub(super) fn reading_lease(
 
 /// The longest lease for puts that any device may hold, apart from the `revoked`.
 pub(super) fn longest_put_lease(roster: &Roster, revoked: &BTreeSet<DeviceId>) -> Duration {
-    let mut longest = Duration::ZERO;
-    for (id, device) in &roster.devices {
-        if device.lease > longest && !revoked.contains(id) {
-            longest = device.lease;
-        }
-    }
-    put_lease(longest)
+    put_lease(roster.longest_lease(|id| !revoked.contains(id)))
 }
 
 impl State {

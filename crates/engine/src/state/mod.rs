@@ -44,6 +44,7 @@ pub(crate) mod store_terms;
 mod strays;
 pub(crate) mod succession;
 pub(crate) mod tree;
+pub(crate) mod unbundled;
 pub(crate) mod unsigned;
 pub(crate) mod uploads;
 pub(crate) mod vaults;
@@ -58,7 +59,7 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::{DeviceId, DocPath, SpaceId};
+use cranny_format::{DeviceId, DocPath, SpaceId, epoch::EpochId, manifest::Vector};
 
 use self::{
     archive::Archive, authority::Authority, calendar::Calendar, chains::Chains, doubts::Doubts,
@@ -124,6 +125,8 @@ pub(crate) struct Update {
     /// The same.
     pub judges_bundles_again: bool,
     pub heads: BTreeMap<DeviceId, u64>,
+    /// What [`Self::record_log_lengths`] has yet to add to [`Table::ClosedLogs`].
+    pub log_lengths: BTreeMap<EpochId, Vector>,
     pub versions: Vec<VersionRef>,
     pub paths: BTreeSet<DocPath>,
     pub standing_changed: bool,
@@ -146,7 +149,7 @@ impl State {
         let mut state = Self {
             space,
             me,
-            standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs, &local),
+            standing: Standing::of(&authority, &epochs, &roster, &archive, &jobs, &local, None),
             local,
             bases: Bases::load(&**db)?,
             statements: Statements::load(&**db)?,
@@ -179,7 +182,8 @@ impl State {
         self.credit_wrapped();
         self.authority.presume(&self.epochs, &self.roster);
         let Self { authority, epochs, roster, archive, jobs, local, .. } = &*self;
-        let standing = Standing::of(authority, epochs, roster, archive, jobs, local);
+        let standing =
+            Standing::of(authority, epochs, roster, archive, jobs, local, Some(&self.standing));
         // No closing will hold what was read in a branch that is shunned, and one from the other side of
         // a fork counts only after the reset.
         self.chains.unchecked |=

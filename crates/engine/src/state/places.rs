@@ -14,13 +14,13 @@ use cranny_format::{
     pickup::read_quorum,
     remark::{Keep, Kind, Remark},
 };
-use cranny_protocol::revocation::{Fault, SuspectStore};
+use cranny_revocation::verdict::{Fault, SuspectStore};
 use serde::{Deserialize, Serialize};
 
-use super::{State, Update};
+use super::{State, Update, remarks::Said};
 use crate::{
     Db, Result,
-    tables::{self, Table},
+    tables::{self, Key, Table},
 };
 
 /// What this device has found of its stores' places. It is the row of [`Table::Places`].
@@ -42,6 +42,13 @@ pub(crate) struct Places {
     pub times_kept: u64,
     suspicions: Vec<Suspicion>,
     settled: BTreeSet<Hash>,
+    /// The wall time at which this device first knew that another admin had settled something. It has a row of its own.
+    #[serde(skip)]
+    heard: BTreeMap<(DeviceId, Hash), u64>,
+}
+
+fn heard_key() -> Key {
+    Table::Precautions.key("heard words")
 }
 
 /// An admin's word that a store may keep objects of these epochs, whatever is deleted from it.
@@ -83,6 +90,19 @@ pub(crate) fn tag_name(bytes: &[u8]) -> Name {
 /// An admin's word that a [`Suspicion`] is over, or that a [`StandIn`] may be the store from now on.
 #[derive(Serialize, Deserialize)]
 struct Settled(Hash);
+
+/// An admin's word that its earlier [`Settled`] only repeated one that may be a thief's.
+#[derive(Serialize, Deserialize)]
+struct Withdrawn(Hash);
+
+impl Remark for Withdrawn {
+    const KIND: Kind = Kind::new(254, Role::Admin, Keep::Latest);
+    type Subject = Hash;
+
+    fn subject(&self) -> Hash {
+        self.0
+    }
+}
 
 /// An admin's word that a store has missed its first marker, and so has reason to show nothing, or that it
 /// has one by now.
@@ -138,7 +158,8 @@ impl Remark for Settled {
 
 impl Places {
     pub fn load(db: &dyn Db) -> Result<Self> {
-        Ok(tables::get(db, &Table::Places.key(()))?.unwrap_or_default())
+        let heard = tables::get(db, &heard_key())?.unwrap_or_default();
+        Ok(Self { heard, ..tables::get(db, &Table::Places.key(()))?.unwrap_or_default() })
     }
 
     pub fn edit(&mut self, update: &mut Update, edit: impl FnOnce(&mut Self)) {
@@ -155,9 +176,11 @@ impl Places {
         self.suspicions.retain(|it| !over.contains(it));
     }
 
-    /// Takes another admin's word for this device's own.
-    pub fn adopt(&mut self, settled: Hash) {
-        self.settled.insert(settled);
+    /// Notes when another admin's word was first heard.
+    pub fn date(&mut self, update: &mut Update, word: (DeviceId, Hash), heard: u64) {
+        self.heard.entry(word).or_insert(heard);
+        update.tx.put(heard_key(), &self.heard);
+        update.standing_changed = true;
     }
 
     pub fn accept(&mut self, places: &[StandIn]) {
@@ -314,18 +337,21 @@ impl State {
 
     /// What this admin has yet to say of its stores' places.
     pub fn untold_of_places(&self) -> Vec<Fact> {
-        let is_due = |id: &&Hash| {
-            self.is_acting_admin()
-                && self.is_told(id)
-                && self.remarks.about::<Settled>(id).all(|it| it.author != self.me)
-        };
-        let settled = self.places.settled.iter().filter(is_due);
+        let heard = BTreeSet::from_iter(self.places.heard.keys().map(|(_, id)| *id));
+        let has_said = |id: &Hash| self.settlers(id).any(|it| it == self.me);
+        let settled = self.places.settled.union(&heard).filter(|id| {
+            self.is_acting_admin() && self.is_told(id) && self.is_own_word(id) && !has_said(id)
+        });
+        let withdrawn = heard.iter().filter(|id| {
+            self.is_acting_admin() && self.takes_remarks() && self.has_lapsed(id) && has_said(id)
+        });
         let may_tell = self.is_acting_admin() && self.takes_wrapped_remarks();
         let stand_ins =
             self.places.stand_ins().filter(|it| may_tell && !self.is_told(&it.subject()));
         let facts = stand_ins
             .map(|it| Fact::remark(&it))
-            .chain(settled.map(|id| Fact::remark(&Settled(*id))));
+            .chain(settled.map(|id| Fact::remark(&Settled(*id))))
+            .chain(withdrawn.map(|id| Fact::remark(&Withdrawn(*id))));
         facts.chain(self.untold_suspicions()).collect()
     }
 
@@ -375,10 +401,40 @@ impl State {
         self.standing.top.stratum.stores.iter().filter(|_| may_tell).filter_map(word).collect()
     }
 
-    /// What other admins have settled and this device has not, each with the admin that said so.
-    pub fn settled_by_others(&self) -> Vec<(DeviceId, Hash)> {
+    /// What other admins have settled and this device has yet to date, each with the admin that said so.
+    pub fn undated_words(&self) -> Vec<(DeviceId, Hash)> {
         let words = self.remarks.all::<Settled>().map(|it| (it.author, it.value.0));
-        words.filter(|(by, id)| *by != self.me && !self.places.settled.contains(id)).collect()
+        words.filter(|word| word.0 != self.me && !self.places.heard.contains_key(word)).collect()
+    }
+
+    /// The admins that have settled something, and have not withdrawn that since.
+    fn settlers(&self, id: &Hash) -> impl Iterator<Item = DeviceId> {
+        let stands = |said: &Said<Settled>| {
+            let mut all = self.remarks.about::<Withdrawn>(&said.value.0);
+            !all.any(|it| it.author == said.author && it.sequence > said.sequence)
+        };
+        self.remarks.about::<Settled>(id).filter(stands).map(|it| it.author)
+    }
+
+    /// For each admin that has settled something and that this device is to revoke, whether that was heard before the loss.
+    fn words_of_the_lost(&self, id: &Hash) -> impl Iterator<Item = bool> {
+        let words = self.places.heard.iter().filter(move |(word, _)| word.1 == *id);
+        words.filter_map(move |((admin, _), heard)| {
+            let lost_at = self.local.intents.get(admin)?.lost_at();
+            // Its thief may have said again what it had withdrawn.
+            let mut withdrawals = self.remarks.about::<Withdrawn>(id);
+            Some(*heard <= lost_at && withdrawals.all(|it| it.author != *admin))
+        })
+    }
+
+    /// Whether this device has settled something, or makes a lost admin's word its own.
+    fn is_own_word(&self, id: &Hash) -> bool {
+        self.places.settled.contains(id) || self.words_of_the_lost(id).any(|is_earlier| is_earlier)
+    }
+
+    /// Whether this device can only have said so after a word that may be a thief's.
+    fn has_lapsed(&self, id: &Hash) -> bool {
+        !self.is_own_word(id) && self.words_of_the_lost(id).next().is_some()
     }
 
     fn is_told(&self, id: &Hash) -> bool {
@@ -409,7 +465,21 @@ impl State {
 
     /// The word of a `lost` device settles nothing.
     fn is_settled(&self, id: &Hash, lost: &[DeviceId]) -> bool {
-        self.places.settled.contains(id)
-            || self.remarks.about::<Settled>(id).any(|it| !lost.contains(&it.author))
+        let counts = |by: DeviceId| !lost.contains(&by) && (by != self.me || !self.has_lapsed(id));
+        self.is_own_word(id) || self.settlers(id).any(counts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cranny_format::encode;
+
+    use super::*;
+
+    #[test]
+    fn the_stored_withdrawal_is_frozen() {
+        let remark = Withdrawn(Hash([4; _]));
+        let frozen = [&[254, 1, 2, 0][..], &[4; 20], &[4; 20]];
+        assert_eq!(encode(&(Withdrawn::KIND, remark.subject(), &remark)), frozen.concat());
     }
 }

@@ -5,7 +5,7 @@ mod requests;
 
 use std::{
     collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -37,6 +37,17 @@ pub(crate) struct Roster {
     dates: BTreeMap<DeviceId, u64>,
     /// The tickets of the pickups that each has destroyed itself.
     pub retired: BTreeMap<DeviceId, Vec<SealedTicket>>,
+    /// Found anew after any change to `devices` that it depends on.
+    summary: OnceLock<Summary>,
+    /// The same. Only a space with a revocation needs it.
+    lineage: OnceLock<Lineage>,
+}
+
+/// What the standing needs of all devices. It changes far more often than they do.
+struct Summary {
+    first_admins: usize,
+    /// Longest first.
+    leases: Vec<(Duration, DeviceId)>,
 }
 
 /// The part of an enrolment that is kept in memory.
@@ -83,6 +94,7 @@ impl Roster {
     fn note_sponsor(&mut self, tx: &mut Tx, id: DeviceId, sponsor: Option<DeviceId>) {
         if let Some(device) = self.devices.get_mut(&id).filter(|_| sponsor.is_some()) {
             device.sponsor = sponsor;
+            self.lineage.take();
             tx.put(Table::Device.key(id), &(id, &*device));
         }
     }
@@ -118,6 +130,7 @@ impl Roster {
         let papers = Papers { enrolment: enrolment.clone(), later_tickets: Vec::new() };
         tx.put(Table::Enrolment.key(id), &papers);
         self.devices.insert(id, device);
+        (self.summary, self.lineage) = Default::default();
         early.iter().try_for_each(|(ticket, lease)| self.add_pickup(tx, id, ticket, *lease))
     }
 
@@ -146,7 +159,10 @@ impl Roster {
         if !papers.later_tickets.contains(ticket) {
             papers.later_tickets.push(ticket.clone());
             device.pickups += 1;
-            device.lease = device.lease.max(lease.min(LEASE_MAX));
+            if device.lease < lease.min(LEASE_MAX) {
+                device.lease = lease.min(LEASE_MAX);
+                self.summary.take();
+            }
             tx.put(Table::Enrolment.key(id), &papers);
             tx.put(Table::Device.key(id), &(id, &*device));
         }
@@ -182,8 +198,32 @@ impl Roster {
     }
 
     /// Who let whom in.
-    pub fn lineage(&self) -> Lineage {
-        self.devices.iter().map(|(id, it)| (*id, it.member, it.sponsor)).collect()
+    pub fn lineage(&self) -> &Lineage {
+        let all = self.devices.iter().map(|(id, it)| (*id, it.member, it.sponsor));
+        self.lineage.get_or_init(|| all.collect())
+    }
+
+    /// How many devices came in as admins.
+    pub fn first_admins(&self) -> usize {
+        self.summary().first_admins
+    }
+
+    /// The longest read lease of any device that counts.
+    pub fn longest_lease(&self, counts: impl Fn(&DeviceId) -> bool) -> Duration {
+        let mut leases = self.summary().leases.iter();
+        leases.find(|(_, id)| counts(id)).map_or(Duration::ZERO, |(lease, _)| *lease)
+    }
+
+    fn summary(&self) -> &Summary {
+        self.summary.get_or_init(|| {
+            let all = || self.devices.iter();
+            let mut leases = Vec::from_iter(all().map(|(id, it)| (it.lease, *id)));
+            leases.sort_by_key(|(lease, _)| std::cmp::Reverse(*lease));
+            Summary {
+                first_admins: all().filter(|(_, it)| it.first_role == Role::Admin).count(),
+                leases,
+            }
+        })
     }
 
     /// Records the date on the manifest that enrols a device.

@@ -31,6 +31,8 @@ use crate::{Error, Obstacle, Result, logs::abandoned::ABANDONED};
 
 /// Up to this many devices, reading every log is cheap.
 pub(crate) const SMALL_SPACE_DEVICES: usize = 16;
+/// More are a crowd, in which one more request by each is too many for the home stores.
+pub(crate) const UNCROWDED_DEVICES_MAX: usize = 150;
 
 /// Why nothing is written while no chain stands in for all the others.
 pub(crate) const FORKED: Error = Obstacle::Forked.error();
@@ -58,7 +60,7 @@ pub(crate) struct Standing {
     pub revoked: BTreeSet<DeviceId>,
     /// What each member's request has met below its target.
     pub descendants: BTreeMap<DeviceId, Descendants>,
-    pub stores: BTreeMap<StoreId, StoreSpec>,
+    pub stores: Arc<BTreeMap<StoreId, StoreSpec>>,
     /// The largest staleness bound of any open epoch.
     pub staleness: Duration,
     /// The epoch lease for reading of a device on an ordinary link, in the epoch to write in.
@@ -77,6 +79,7 @@ impl Standing {
         archive: &Archive,
         jobs: &Jobs,
         local: &Local,
+        before: Option<&Self>,
     ) -> Self {
         let chain = authority.roster();
         let in_chain = BTreeSet::from_iter(chain.epochs());
@@ -101,15 +104,15 @@ impl Standing {
         let open = &(&read - &closed) - &emptied;
 
         let gone = BTreeSet::from_iter(chain.revoked());
-        let named = chain.devices().iter().filter_map(|(id, it)| Some((*id, it.revoked.as_ref()?)));
+        let named =
+            gone.iter().filter_map(|id| Some((*id, chain.devices().get(id)?.revoked.as_ref()?)));
         let named = named.filter(|(_, terms)| terms.is_named);
         let mut revocations = Revocations::from_iter(named.map(|(id, it)| (id, it.spared.clone())));
         let family = match gone.is_empty() && roster.requests.targets().next().is_none() {
-            true => Lineage::default(),
+            true => &Lineage::default(),
             false => roster.lineage(),
         };
-        let (mut asked, descendants) =
-            roster.count_requests(&family, (epochs, &top.stratum), &gone);
+        let (mut asked, descendants) = roster.count_requests(family, (epochs, &top.stratum), &gone);
         // No rotation could carry out a request that names the kit, or a device that is neither in the
         // chain nor asking to be. The keys would never be clean.
         let is_chain_whole = !authority.is_forked && authority.former.is_none();
@@ -131,7 +134,10 @@ impl Standing {
             reading_lease: lease_in(&top.id()),
             epoch_lease: oldest.chain([&top.id()]).map(lease_in).max().unwrap_or_default(),
             staleness: staleness(&top, local, open.iter().map(|id| &*epochs.strata[id])),
-            stores: top.stores.iter().map(|store| (store.id, store.clone())).collect(),
+            stores: match before.filter(|it| Arc::ptr_eq(&it.top, &top)) {
+                Some(before) => before.stores.clone(),
+                None => Arc::new(top.stores.iter().map(|it| (it.id, it.clone())).collect()),
+            },
             top,
             open,
             closed,
@@ -157,6 +163,16 @@ impl Standing {
 }
 
 impl State {
+    /// How many devices are not revoked. A joiner knows that from the chain, before it has read of them.
+    pub fn headcount(&self) -> usize {
+        let admitted = self.authority.roster().devices().len();
+        self.roster.devices.len().max(admitted).saturating_sub(self.standing.revoked.len())
+    }
+
+    pub fn is_crowd(&self) -> bool {
+        self.headcount() > UNCROWDED_DEVICES_MAX
+    }
+
     /// How to reach the home stores of the epoch to write in.
     pub fn home_specs(&self) -> Vec<StoreSpec> {
         let homes = self.standing.top.stratum.homes.iter();

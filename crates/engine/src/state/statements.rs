@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::DeviceId;
-use cranny_protocol::revocation::Word;
+use cranny_revocation::verdict::Word;
 use serde::{Deserialize, Serialize};
 
 use super::{State, Update};

@@ -20,6 +20,22 @@ use crate::{Result, tables::Table};
 /// before, so only a stolen admin would claim more.
 const STRAY_ENTRIES_MAX: usize = 100_000;
 
+impl Update {
+    /// Writes what carried manifests have shown. A row names every writer, and after a change of keys
+    /// most of those carry one, so each row is written once for all.
+    pub fn record_log_lengths(&mut self) -> Result<()> {
+        for (epoch, shown) in std::mem::take(&mut self.log_lengths) {
+            let key = Table::ClosedLogs.key(epoch);
+            let mut lengths: Vector = self.tx.get(&key)?.unwrap_or_default();
+            if shown.iter().any(|(author, length)| lengths.get(author) < Some(length)) {
+                raise(&mut lengths, &shown);
+                self.tx.put(key, &lengths);
+            }
+        }
+        Ok(())
+    }
+}
+
 impl State {
     /// Has an admin remember the uploads that it learns of only after their epoch was closed.
     pub(super) fn note_stray_uploads(&mut self, update: &mut Update, facts: &[Fact]) -> Result<()> {
@@ -50,20 +66,17 @@ impl State {
 
     /// Has the closings take a carried manifest's first log as far as that. No closer reads an entry
     /// that has been deleted, which a backup can bring back, nor any that lies beyond an erased one.
-    pub(super) fn note_carried_log(&self, update: &mut Update, carried: &Manifest) -> Result<()> {
+    pub(super) fn note_carried_log(&self, update: &mut Update, carried: &Manifest) {
         let Manifest { author, epoch, position, .. } = *carried;
         // A thief must not have a job delete more names than its chain has manifests.
         let is_possible = position <= self.chains.get(author).head.sequence;
-        if !is_possible || !self.epochs.strata.contains_key(&epoch) {
-            return Ok(());
+        if is_possible
+            && self.epochs.strata.contains_key(&epoch)
+            && self.roster.devices.contains_key(&author)
+        {
+            let length = update.log_lengths.entry(epoch).or_default().entry(author).or_default();
+            *length = position.max(*length);
         }
-        let key = Table::ClosedLogs.key(epoch);
-        let mut lengths: Vector = update.tx.get(&key)?.unwrap_or_default();
-        if self.roster.devices.contains_key(&author) && lengths.get(&author) < Some(&position) {
-            lengths.insert(author, position);
-            update.tx.put(key, &lengths);
-        }
-        Ok(())
     }
 
     /// Remembers the newly shunned epochs in which a move may have left the only copy of a blob.
@@ -87,13 +100,16 @@ impl State {
     /// Adds a closing's log lengths to those known. Where a log was closed at less than it is known
     /// to have reached, an admin deletes the rest.
     pub fn note_log_lengths(&self, update: &mut Update, closing: &Closing) -> Result<()> {
+        update.record_log_lengths()?;
         let (closes, is_admin) = (self.epochs.ancestors(closing.below), self.is_acting_admin());
         for (epoch, theirs) in &closing.logs {
             let key = Table::ClosedLogs.key(*epoch);
             let known: Option<Vector> = update.tx.get(&key)?;
             let mut longest = known.clone().unwrap_or_default();
             raise(&mut longest, theirs);
-            update.tx.put(key, &longest);
+            if known.as_ref() != Some(&longest) {
+                update.tx.put(key, &longest);
+            }
 
             let Some(stratum) = self.epochs.strata.get(epoch).filter(|_| is_admin) else {
                 continue;

@@ -52,6 +52,17 @@ pub(crate) struct Totals {
     pub bytes: u64,
 }
 
+impl Totals {
+    pub fn with(self, other: Self) -> Self {
+        Self { blobs: self.blobs + other.blobs, bytes: self.bytes + other.bytes }
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        let Self { blobs, bytes } = self;
+        Self { blobs: blobs.saturating_sub(other.blobs), bytes: bytes.saturating_sub(other.bytes) }
+    }
+}
+
 impl UploadRow {
     pub(crate) fn new(id: UploadId) -> Self {
         let (epochs, freed, vaulting) = Default::default();
@@ -140,7 +151,8 @@ impl UploadRow {
         Ok(unfinished_blobs(db, owner)? > 2 * UNFINISHED_BLOBS_MAX)
     }
 
-    fn totals(&self) -> Totals {
+    /// Its blobs that are stored under names of their own, if it is complete.
+    pub(crate) fn totals(&self) -> Totals {
         if self.complete.is_none() || self.slot.is_some() {
             return Totals::default();
         }
@@ -304,8 +316,7 @@ impl State {
         let after = row.totals();
         let vaulted = |mark: Option<_>, totals: Totals| mark.map_or(0, |_| totals.bytes);
         self.vaults.recount(update, vaulted(was_vaulted, before), vaulted(row.vaulted(), after));
-        self.totals.blobs = (self.totals.blobs + after.blobs).saturating_sub(before.blobs);
-        self.totals.bytes = (self.totals.bytes + after.bytes).saturating_sub(before.bytes);
+        self.totals = self.totals.with(after).without(before);
         update.tx.put(Table::Totals.key(()), &self.totals);
         match row.slot {
             Some(slot) => bundles::put_member(update, row, slot)?,

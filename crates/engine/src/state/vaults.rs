@@ -187,6 +187,11 @@ impl State {
         self.vaults.all.get(&vault).is_some_and(|it| it.is_open(self.authority.roster()))
     }
 
+    /// Whether any does.
+    pub fn has_open_vault(&self) -> bool {
+        self.vaults.all.keys().any(|id| self.is_vault_open(*id))
+    }
+
     /// The vaults that may hold something.
     pub fn live_vaults(&self) -> impl Iterator<Item = (VaultId, &Vault)> {
         let all = self.vaults.all.iter().map(|(id, vault)| (*id, vault));
@@ -225,12 +230,13 @@ impl State {
 
     /// The epoch after which none holds a common copy of an upload.
     ///
-    /// A lender says that one is vaulted only in an epoch whose terms show every move finished. That
+    /// A lender's word counts only in an epoch that receives no moves, since its terms show all finished. That
     /// proves nothing of the moves on another side of a fork, and nothing once the lender is lost.
     pub fn common_until(&self, row: &UploadRow) -> Option<EpochId> {
         let (since, vault) = row.vaulted()?;
         let is_on_one_line = since.depth >= self.vaults.reset_depth && !self.is_astray(since);
-        (is_on_one_line && self.is_vault_open(vault)).then_some(since)
+        let ends_names = is_on_one_line && !self.epochs.strata[&since].receives_moves;
+        (ends_names && self.is_vault_open(vault)).then_some(since)
     }
 
     /// Changes what is known of an upload's places. An emptying may have passed it already.

@@ -22,7 +22,7 @@ use crate::{
     revocation::Subject,
     state::{
         State,
-        uploads::{self, UploadRow},
+        uploads::{self, Totals, UploadRow},
     },
     tables::{self, Table},
     tasks::Next,
@@ -34,16 +34,18 @@ const COUNT_PAUSE: Duration = Duration::from_secs(5);
 const TURN: Duration = Duration::from_secs(20);
 /// A change of keys costs each device some requests, so with this many they come half as often.
 const DEVICES_THAT_DOUBLE: u64 = 2000;
-/// Fewer than this part of the limit are not worth a bundle.
-const LEAST_PART: u64 = 16;
+/// A change of keys leaves fewer log entries than this by itself: so many, and so many for each device.
+const ROTATION_ENTRIES: (u64, u64) = (16, 2);
+/// With a keeper, small blobs are also bundled once they have so many bytes, since only then are they vaulted.
+const LOOSE_BYTES_MAX: u64 = 256 << 20;
 
 const OVERTAKEN: Error = Error::Waiting("the keys changed while small files were being bundled");
 
 /// What a running admin remembers from one count to the next.
 #[derive(Default)]
 struct Watch {
-    /// How many of the blobs could not be bundled, when they were last told apart.
-    others: u64,
+    /// The blobs that could not be bundled, when they were last told apart.
+    others: Totals,
     /// The epoch in which nothing was left to bundle.
     bundled_in: Option<EpochId>,
     /// What the space looked like when some step was first found due, and when that was.
@@ -67,7 +69,7 @@ impl Space {
         loop {
             self.end_idle_reservations().await?;
             let is_admin = self.with(|it| it.is_acting_admin() && it.format() >= Format::Three);
-            if !is_admin || !self.is_resident() {
+            if !is_admin || !self.takes_optional_work() {
                 return Ok(Next::Idle);
             }
             self.clock().sleep(COUNT_PAUSE).await;
@@ -102,21 +104,30 @@ impl Space {
     /// The most log entries, or small blobs, that a revocation should meet.
     fn loose_limit(&self) -> u64 {
         let (base, devices) = (self.reach.env.loose_max, self.with(|it| it.active().count()));
+        if self.with(State::has_open_vault) {
+            return base;
+        }
         base + base * devices as u64 / DEVICES_THAT_DOUBLE
     }
 
     async fn bundle_in_turn(&self, watch: &mut Watch) -> Result<()> {
         let (top, limit) = (self.top().id(), self.loose_limit());
-        let (blobs, entries) = self.with(|state| {
+        let (totals, entries, is_kept) = self.with(|state| {
             let entries = state.chains.cursors.values().flat_map(Vector::values).sum::<u64>();
-            (state.totals.blobs, entries)
+            (state.totals, entries, state.has_open_vault())
         });
-        let has_many = |others| entries.max(blobs.saturating_sub(others)) > limit;
+        // Below that, each change of keys would call for the next.
+        let devices = self.with(|state| state.active().count()) as u64;
+        let has_long_logs = entries > limit.max(ROTATION_ENTRIES.0 + ROTATION_ENTRIES.1 * devices);
+        let has_many = |others: Totals| {
+            let loose = totals.without(others);
+            has_long_logs || loose.blobs > limit || is_kept && loose.bytes > LOOSE_BYTES_MAX
+        };
         if watch.bundled_in == Some(top) && !has_many(watch.others) {
             return Ok(());
         }
         let (closed, open) = self.small_uploads().await?;
-        watch.others = blobs.saturating_sub(open);
+        watch.others = totals.without(open);
         if closed.is_empty() {
             watch.bundled_in = Some(top);
         }
@@ -135,20 +146,20 @@ impl Space {
                 Err(error) if error.is_full() => {}
                 bundled => bundled?,
             }
-            (watch.bundled_in, watch.others) = (Some(top), 0);
+            (watch.bundled_in, watch.others) = (Some(top), Totals::default());
         } else if self.with(|state| state.active_job().is_none()) {
             self.edit_local(|local| local.rotate_from = Some(top))?;
         }
         Ok(())
     }
 
-    /// The small uploads that lie only in closed epochs, if they are worth a bundle, and how many others
-    /// there are.
-    async fn small_uploads(&self) -> Result<(Vec<Arc<UploadRow>>, u64)> {
-        let (space, least) = (self.clone(), (self.reach.env.loose_max / LEAST_PART).max(2));
+    /// The small uploads that lie only in closed epochs, if they are worth a bundle, and the sum of
+    /// the others.
+    async fn small_uploads(&self) -> Result<(Vec<Arc<UploadRow>>, Totals)> {
+        let (space, least) = (self.clone(), self.reach.env.members_min());
         let survey = move || {
             let (archive, mut closed, mut open) =
-                (space.with(State::archive_uploads), Vec::new(), 0);
+                (space.with(State::archive_uploads), Vec::new(), Totals::default());
             for row in uploads::stored(&space.db) {
                 let row = row?;
                 let is_small = row.size_as_member().is_some() && row.is_kept(0);
@@ -163,7 +174,7 @@ impl Space {
                 match space
                     .with(|it| it.standing.open.iter().any(|at| it.may_have_tried(&row, *at)))
                 {
-                    true => open += 1,
+                    true => open = open.with(row.totals()),
                     false => closed.push(Arc::new(row)),
                 }
             }

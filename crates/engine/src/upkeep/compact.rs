@@ -589,14 +589,4 @@ impl State {
         }
         Ok(())
     }
-
-    pub(crate) fn archive_uploads(&self) -> BTreeSet<UploadId> {
-        let closings = || self.archive.current.values();
-        let layers =
-            closings().flat_map(|closing| &closing.layers).flat_map(|layer| &layer.uploads);
-        layers
-            .map(|upload| upload.id)
-            .chain(closings().flat_map(|closing| closing.retired.clone()))
-            .collect()
-    }
 }

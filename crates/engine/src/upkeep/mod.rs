@@ -91,7 +91,7 @@ pub(crate) struct Duties {
     residents: Mutex<usize>,
     troubles: Mutex<BTreeMap<Duty, Error>>,
     compacting: tokio::sync::Mutex<()>,
-    replenishing: tokio::sync::Mutex<()>,
+    replenishing: tokio::sync::Mutex<replenish::LastLosses>,
 }
 
 impl Duties {
@@ -218,6 +218,13 @@ impl Duty {
             _ if needs_chain && space.with(State::awaits_upgrade) => {
                 Box::pin(async { Ok(Next::Idle) })
             }
+            // It neither begins a move nor inherits one, so the other admins soon take their turn.
+            Self::Clear | Self::Heirs
+                if let Err(error) = space.require_lasting_disk()
+                    && space.with(|state| state.is_acting_admin() && state.owes_move()) =>
+            {
+                Box::pin(async { Err(error) })
+            }
             Self::News => Box::pin(async { space.news().poll().await.map(|()| Next::Again) }),
             Self::Outbox => Box::pin(async { space.flush().await.map(|()| Next::Idle) }),
             Self::Admit => Box::pin(space.admit_joiners()),
@@ -267,7 +274,7 @@ impl Duty {
             Self::Replenish => Box::pin(space.replenish_while_running()),
             Self::Compact => Box::pin(space.compact_on_schedule()),
             Self::Omissions => Box::pin(space.mend_after_admins()),
-            Self::Lend => Box::pin(space.lend()),
+            Self::Lend => Box::pin(space.outlast_trouble(self, space.lend())),
             Self::Recall => Box::pin(space.recall()),
             Self::Shelve => Box::pin(space.shelve_on_schedule()),
             Self::Bundle => Box::pin(space.bundle_while_running()),

@@ -78,7 +78,7 @@ impl Space {
                 return self.glance_at(store).await.or_else(Error::unless_transient);
             }
             let Some(_needed) = self.need_if_it_answers(store).await else { return Ok(()) };
-            self.sweep_reachable(&[store], Search::Markers).await?;
+            self.look_for_signs(store).await.or_else(Error::unless_transient)?;
             self.look_for_latecomers(store).await.or_else(Error::unless_transient)?;
             self.look_for_losses(store).await.or_else(Error::unless_transient)
         });
@@ -95,7 +95,28 @@ impl Space {
         }
     }
 
-    /// The part of that for a store for content only: at most hourly, however often this device starts, and
+    /// Asks a store whether it has gone back. Its count shows that, unless the backup was copied on top and replaced
+    /// nothing. So after many revocations the markers of the older ones are asked for only hourly.
+    async fn look_for_signs(&self, store: StoreId) -> Result<()> {
+        let is_long = |it: &State| !it.long_emptied().is_empty() && it.restores.has_count_on(store);
+        if !self.with(is_long) || !self.top().stratum.stores.contains(&store) {
+            return self.sweep_reachable(&[store], Search::Markers).await;
+        }
+        let (key, now) = (Table::GlancedAt.key(store), self.wall());
+        let last = tables::get::<u64>(&*self.db, &key)?;
+        if last.is_some_and(|at| now.abs_diff(at) < WATCH_PAUSE.as_secs())
+            && !self.with(State::unswept_stores).contains(&store)
+        {
+            return self.look_at_store(store, Search::Latest).await;
+        }
+        self.look_at_store(store, Search::Markers).await?;
+        self.update(|_, update| {
+            update.tx.put(key, &now);
+            Ok(())
+        })
+    }
+
+    /// The whole look for a store for content only: at most hourly, however often this device starts, and
     /// with no wait for its bound unless something is amiss.
     async fn glance_at(&self, store: StoreId) -> Result<()> {
         let (key, now) = (Table::GlancedAt.key(store), self.wall());

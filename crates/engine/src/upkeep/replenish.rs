@@ -21,6 +21,8 @@ use crate::{
 const RETRY_PAUSE: Duration = Duration::from_secs(10);
 /// How often content that no store has is looked for again. Another device may have put it back.
 const LOST_PAUSE: Duration = Duration::from_secs(600);
+/// Each look at lost content reads the whole catalogue. So for each so many lost versions, the next comes one pause later.
+const LOST_VERSIONS_PER_PAUSE: usize = 1_000;
 const OBJECTS_AT_ONCE: usize = 8;
 /// A store that fails half of all requests at random passes this many trials once in 4,000 times.
 const FAILURES_OF_BAD_COPY: usize = 6;
@@ -32,6 +34,13 @@ enum Outcome {
     /// A store is still out, or its upload or a move is under way.
     Later,
     Lost(BlobId),
+}
+
+/// The blobs that the last pass found lost, and when they are worth another.
+#[derive(Default)]
+pub(crate) struct LastLosses {
+    blobs: BTreeSet<BlobId>,
+    due: Duration,
 }
 
 impl Space {
@@ -73,11 +82,25 @@ impl Space {
         let is_due = || Ok::<_, Error>(self.has_shortfalls() || self.has_losses_to_share()?);
         while self.is_resident() && self.is_caught_up() && is_due()? {
             self.clock().sleep(RETRY_PAUSE).await;
+            if let Some(rest) = self.rest_from_losses()? {
+                return Ok(Next::After(rest));
+            }
             if !self.replenish_once().await? && is_due()? {
                 return Ok(Next::After(LOST_PAUSE));
             }
         }
         Ok(Next::Idle)
+    }
+
+    /// How long a pass can wait, if it would only look again for much that the last has found lost.
+    fn rest_from_losses(&self) -> Result<Option<Duration>> {
+        let Ok(last) = self.duties.replenishing.try_lock() else { return Ok(None) };
+        let rest = last.due.saturating_sub(self.now());
+        if rest.is_zero() || self.has_losses_to_share()? {
+            return Ok(None);
+        }
+        let is_known = |it| matches!(it, Ok(Shortfall::Blob(blob)) if last.blobs.contains(&blob));
+        Ok(tables::values(&self.db, Table::Shortfall.key(())).all(is_known).then_some(rest))
     }
 
     /// Has queued saves count as soon as their manifests are put. A save that asks by itself may be given up.
@@ -91,7 +114,7 @@ impl Space {
     #[boxed]
     pub(crate) async fn replenish_once(&self) -> Result<bool> {
         // A second pass beside the first would ask for every object again.
-        let _alone = self.duties.replenishing.lock().await;
+        let mut last = self.duties.replenishing.lock().await;
         self.share_losses().await?;
         let read =
             || tables::values(&self.db, Table::Shortfall.key(())).collect::<Result<Vec<_>>>();
@@ -126,7 +149,11 @@ impl Space {
         }
         self.remake_blobs(&mut lost).await?;
         let mut is_needed = false;
-        for (_, version) in self.note_damage(&lost)? {
+        let damaged = self.note_damage(&lost)?;
+        let pauses = u32::try_from(damaged.len() / LOST_VERSIONS_PER_PAUSE).unwrap_or(u32::MAX);
+        let due = self.now() + RETRY_PAUSE.saturating_mul(pauses).min(LOST_PAUSE);
+        *last = LastLosses { blobs: lost.clone(), due };
+        for (_, version) in damaged {
             is_needed |= self.version_row(version)?.is_live();
         }
         for blob in lost {

@@ -21,11 +21,11 @@ const RETRY_PATIENCE: Duration = Duration::from_secs(15);
 const TRIES: usize = 4;
 
 const UNWELCOMED: Error = Error::Waiting(
-    "the other lenders must be running when one is added; start them and repeat this, or first revoke one that is lost",
+    "the other keepers must be running when one is added; start them and repeat this, or first revoke one that is lost",
 );
 
 const NO_HEIR: Error = Error::Waiting(
-    "no other lender answers, so this one keeps its key; start `cranny run` on one, or revoke one that is lost",
+    "no other keeper answers, so this one keeps its key; start `cranny run` on one, or revoke one that is lost",
 );
 const OVERTAKEN: Error = Error::Waiting("other admins are changing who lends");
 
@@ -55,7 +55,7 @@ impl Space {
         for _ in 0..TRIES {
             self.work_while(|| Ok(self.owes_decision())).await?;
             let mut wanted = self.with(State::vaults_to_join);
-            if !self.with(|state| state.vaults.all.keys().any(|id| state.is_vault_open(*id))) {
+            if !self.with(State::has_open_vault) {
                 wanted.push(VaultId::random(&mut self.rng()));
             }
             if wanted.is_empty() {
@@ -170,7 +170,7 @@ impl Space {
         let is_stranded =
             |state: &State| state.has_last_key() && state.live_kept_vaults().is_empty();
         (!self.with(is_stranded)).then_some(()).ok_or(Error::Forbidden(
-            "the vault has no lender left; run `cranny lender on` with the recovery kit, and then repeat this",
+            "the vault has no keeper left; run `cranny lender on` with the recovery kit, and then repeat this",
         ))
     }
 
@@ -256,7 +256,7 @@ impl State {
 
     fn check_may_lend(&self) -> Result<()> {
         if !self.is_acting_admin() {
-            return Err(Error::Forbidden("only an admin's device can be a lender"));
+            return Err(Error::Forbidden("only an admin's device can be a keeper"));
         }
         self.check_upgraded()
     }

@@ -22,6 +22,7 @@ use super::places::Item;
 use crate::{
     Error, Obstacle, Result, Space, Traffic, VersionRef,
     content::offload,
+    leases::EpochLease,
     reach::Need,
     state::{State, uploads::UploadRow},
 };
@@ -29,10 +30,12 @@ use crate::{
 /// How long an ask waits for more blobs and receipts to come together.
 const GATHERING: Duration = Duration::from_millis(20);
 const LOOK_PAUSE: Duration = Duration::from_millis(200);
+/// The shortest and the longest pause between looks for an answer. It is an eighth of the wait so far.
+const ANSWER_PAUSES: [Duration; 2] = [Duration::from_millis(50), Duration::from_millis(500)];
 /// The pause after an ask that found the window full.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(500);
-/// Another device's knock may have replaced this one's.
-const KNOCK_PAUSE: Duration = Duration::from_secs(2);
+/// The pause after the first knock, and after each later one. Another device's may have replaced it.
+const KNOCK_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(2)];
 /// How long a lender gets to answer, beyond 2S.
 const ANSWER_PATIENCE: Duration = Duration::from_secs(9);
 /// For this long after no lender has answered, fetches fail at once.
@@ -49,7 +52,7 @@ const LOOKS_MAX: usize = 6;
 const LENDER_BEHIND: Error = Error::Waiting("an older file is being moved in the vault");
 
 const WINDOW_FULL: Error = Error::Waiting(
-    "your devices have too many unfinished downloads from the vault; the lender frees them within minutes, once every store answers",
+    "your devices have too many unfinished downloads from the vault; the keeper frees them within minutes, once every store answers",
 );
 
 /// This run's dealings with lenders.
@@ -391,43 +394,72 @@ impl Space {
             return Ok(Outcome::Silence);
         };
         let patience = ANSWER_PATIENCE + 2 * self.staleness() + 8 * self.reach.best_round_trip();
-        let (deadline, mut knock_at, mut asked_in) = (self.now() + patience, Duration::ZERO, None);
-        while self.now() < deadline {
+        let only_hands_in = ask.blobs.is_empty() && !ask.receipts.is_empty();
+        let (mut asked_at, mut knock_at, mut asked_in) = (self.now(), Duration::ZERO, None);
+        while self.now() < asked_at + patience {
             let lease = self.leases.hold_epoch().await?;
             let homes = &lease.epoch.stratum.homes;
             if self.with(|state| state.standing.revoked.contains(&lender)) {
                 break;
             }
-            if asked_in.replace(lease.epoch.id()) != Some(lease.epoch.id()) {
-                let sealed = question.seal(ask, &mut self.rng());
-                self.reach
-                    .put_quorum(&self.leases.cover(&lease), homes, question.name, sealed)
-                    .await?;
-                knock_at = Duration::ZERO;
+            let is_new = asked_in.replace(lease.epoch.id()) != Some(lease.epoch.id());
+            if is_new {
+                // The lender could answer nobody while the keys were being changed.
+                asked_at = self.now();
+                knock_at = asked_at + KNOCK_PAUSES[0];
             }
-            if self.now() >= knock_at {
-                // A lender that had stopped listening takes only a new call for news.
-                let call = Call { borrower: self.me, lender, nonce: self.rng().random() };
-                let place = lease.epoch.stratum.key.knock();
-                let open = |bytes| place.open::<Knock>(bytes).ok();
-                let old = self.reach.find(homes, place.name, Need::One, Traffic::Control, open);
-                let knock = with_call(old.await?.values.pop(), call);
-                self.put_leased(&lease, place.name, place.seal(&knock, &mut self.rng())).await?;
-                knock_at = self.now() + KNOCK_PAUSE;
+            let put = async {
+                let Some(sealed) = is_new.then(|| question.seal(ask, &mut self.rng())) else {
+                    return Ok(());
+                };
+                let cover = self.leases.cover(&lease);
+                self.reach.put_quorum(&cover, homes, question.name, sealed).await.map(drop)
+            };
+            let knock = async {
+                // A lender that has just answered is still reading this device's ask.
+                if is_new && !only_hands_in {
+                    self.knock(&lease, lender).await?;
+                } else if self.now() >= knock_at {
+                    self.knock(&lease, lender).await?;
+                    knock_at = self.now() + KNOCK_PAUSES[1];
+                }
+                Ok(())
+            };
+            let (put, knocked) = tokio::join!(biased; put, knock);
+            put.and(knocked)?;
+            let pause = ((self.now() - asked_at) / 8).clamp(ANSWER_PAUSES[0], ANSWER_PAUSES[1]);
+            if !only_hands_in {
+                self.clock().sleep(pause).await;
+            } else if self.comes_to_have_more(lender, ask, pause.max(LOOK_PAUSE)).await {
+                return Ok(Outcome::GaveWay);
             }
-            self.clock().sleep(LOOK_PAUSE).await;
             let open = |bytes| Answer::open(&reply, &self.keys, bytes).ok();
             let found = self.reach.find(homes, reply.name, Need::Quorum, Traffic::Control, open);
             let mut answers = found.await?.values.into_iter();
             if let Some(answer) = answers.find(|answer| answer.nonce == ask.nonce) {
                 return Ok(Outcome::Answered(answer));
             }
-            let only_hands_in = ask.blobs.is_empty() && !ask.receipts.is_empty();
-            if only_hands_in && self.has_more_than(lender, ask) {
-                return Ok(Outcome::GaveWay);
-            }
         }
         Ok(Outcome::Silence)
+    }
+
+    /// Adds a call to the knock. A lender that had stopped listening takes only a new one for news.
+    async fn knock(&self, lease: &EpochLease, lender: DeviceId) -> Result<()> {
+        let call = Call { borrower: self.me, lender, nonce: self.rng().random() };
+        let (homes, place) = (&lease.epoch.stratum.homes, lease.epoch.stratum.key.knock());
+        let open = |bytes| place.open::<Knock>(bytes).ok();
+        let old = self.reach.find(homes, place.name, Need::One, Traffic::Control, open);
+        let knock = with_call(old.await?.values.pop(), call);
+        self.put_leased(lease, place.name, place.seal(&knock, &mut self.rng())).await
+    }
+
+    /// Pauses, unless there comes to be more to say than an ask has.
+    async fn comes_to_have_more(&self, lender: DeviceId, ask: &Ask, pause: Duration) -> bool {
+        let until = self.now() + pause;
+        while self.now() < until && !self.has_more_than(lender, ask) {
+            self.clock().sleep(GATHERING).await;
+        }
+        self.has_more_than(lender, ask)
     }
 
     /// Whether a lender answers an ask for nothing.

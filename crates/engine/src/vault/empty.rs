@@ -3,9 +3,10 @@
 //! This is how the vault is turned off, and how a lost lender is shut out. It goes by the logs alone,
 //! since that lender's thief can erase the ledgers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use cranny_format::{document::UploadId, manifest::Fact, vault::Recall};
+use futures::{StreamExt, stream};
 
 use super::{
     custody::{Kept, Part},
@@ -22,8 +23,35 @@ use crate::{
     tasks::Next,
 };
 
+/// A step begins batches for this long. Other work on the vault waits for its end.
+const STEP_TIME: Duration = Duration::from_secs(60);
+/// One batch is copied while the earlier ones' places are deleted and read back.
+const BATCHES_AT_ONCE: usize = 4;
+/// A blob is in memory three times: to be copied, before its deletion and after. That takes up to about this long.
+const TIME_IN_MEMORY: Duration = Duration::from_secs(2);
+/// The most that a fast line adds to the memory for transfers, and to the escrow.
+const EXTRA_BYTES_MAX: [u64; 2] = [768 << 20, 4 << 30];
+
+/// While this lives, an emptying has the room that its rate needs.
+struct Headroom<'a>(&'a Space);
+
+impl Headroom<'_> {
+    fn fit(&self, bytes_a_second: f64) {
+        let Self(space) = self;
+        let during = |time: Duration| (bytes_a_second * time.as_secs_f64()) as u64;
+        space.freight.budget.widen(during(TIME_IN_MEMORY).min(EXTRA_BYTES_MAX[0]));
+        space.widen_escrow(during(2 * space.staleness() + TIME_IN_MEMORY).min(EXTRA_BYTES_MAX[1]));
+    }
+}
+
+impl Drop for Headroom<'_> {
+    fn drop(&mut self) {
+        self.fit(0.0);
+    }
+}
+
 impl Space {
-    /// Empties one batch, or says that the vault is empty.
+    /// Empties some batches, or says that the vault is empty.
     #[boxed]
     pub(super) async fn empty_step(&self, vault: &Kept, recalls: &mut Recalls) -> Result<Next> {
         let closed_in = *recalls.closed_in.entry(vault.id).or_insert(self.top().id());
@@ -50,8 +78,7 @@ impl Space {
         }
         self.settle().await?;
         let passed = self.held(vault.id, |held| held.emptied_to);
-        let rows = self.next_rows(vault, passed)?;
-        let Some(last) = rows.last().map(|row| row.id) else {
+        if self.next_rows(vault, passed)?.is_empty() {
             if self.empty_late_upload(vault).await? {
                 return Ok(Next::Again);
             }
@@ -64,9 +91,41 @@ impl Space {
                 self.edit_held(vault.id, |held| held.emptied_to = None)?;
             }
             return Ok(Next::Again);
+        }
+        self.empty_batches(vault, passed).await.map(|()| Next::Again)
+    }
+
+    /// Empties the uploads after `passed` for a time. A copy that fails once a batch has been emptied only
+    /// ends that, since the batch may have held the room that it needed.
+    async fn empty_batches(&self, vault: &Kept, passed: Option<UploadId>) -> Result<()> {
+        let (until, headroom) = (self.now() + STEP_TIME, &Headroom(self));
+        let copy = async |after: Option<UploadId>| {
+            let (rows, began) = (self.next_rows(vault, after)?, self.now());
+            if !rows.is_empty() {
+                self.make_common(vault, &rows).await?;
+            }
+            let bytes = rows.iter().map(|row| row.totals().bytes).sum::<u64>();
+            headroom.fit(bytes as f64 / (self.now() - began).as_secs_f64().max(1.0));
+            Ok(rows)
         };
-        self.empty_rows(vault, &rows).await?;
-        self.edit_held(vault.id, |held| held.emptied_to = Some(last)).map(|()| Next::Again)
+        let copied = stream::unfold(Some(passed), |after| async move {
+            match copy(after.filter(|_| self.now() < until)?).await {
+                Ok(rows) => {
+                    Some((rows.last()?.id, rows)).map(|(id, rows)| (Ok(rows), Some(Some(id))))
+                }
+                Err(error) => (after == Some(passed)).then_some((Err(error), None)),
+            }
+        });
+        let destroy = |rows: Result<Vec<Arc<UploadRow>>>| async move {
+            let rows = rows?;
+            self.destroy_places(vault, &rows).await.map(|()| rows.last().map(|row| row.id))
+        };
+
+        let mut emptied = copied.map(destroy).buffered(BATCHES_AT_ONCE).boxed();
+        while let Some(last) = emptied.next().await.transpose()? {
+            self.edit_held(vault.id, |held| held.emptied_to = last)?;
+        }
+        Ok(())
     }
 
     /// Empties the vault of an upload whose record came late, as one does that a closing missed. Says
@@ -78,19 +137,19 @@ impl Space {
             if row.complete.is_some() {
                 self.reach.rare("a closed vault had an upload that came late");
                 self.make_way_out_of_vault(&row)?;
-                self.empty_rows(vault, std::slice::from_ref(&row)).await?;
+                let rows = &[row];
+                self.make_common(vault, rows).await?;
+                self.destroy_places(vault, rows).await?;
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    async fn empty_rows(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Result<()> {
-        let all = rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)));
-        let all = Vec::from_iter(all);
-        self.make_common(vault, rows, &all).await?;
-        // Those of the earlier rounds too, since a backup may have brought them back meanwhile.
-        let sites = all.iter().flat_map(|item| self.all_sites(vault, item));
+    /// Destroys all places of these uploads. A backup may have brought back those that a round has destroyed.
+    #[boxed]
+    async fn destroy_places(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Result<()> {
+        let sites = items_of(rows).flat_map(|item| self.all_sites(vault, &item));
         self.destroy(vault, sites.collect()).await?;
         let mut settled = Batch::new();
         for row in rows.iter().filter(|row| row.complete.is_some()) {
@@ -129,8 +188,9 @@ impl Space {
         Ok(rows)
     }
 
-    /// Gives each of these blobs that is kept a common copy.
-    async fn make_common(&self, vault: &Kept, rows: &[Arc<UploadRow>], all: &[Item]) -> Result<()> {
+    /// Gives each blob of these uploads that is kept a common copy.
+    #[boxed]
+    async fn make_common(&self, vault: &Kept, rows: &[Arc<UploadRow>]) -> Result<()> {
         let is_here = |row: &UploadRow| row.vaulting.mark.is_none_or(|(_, id)| id == vault.id);
         let draft = |state: &State| {
             state.check_writable()?;
@@ -139,8 +199,8 @@ impl Space {
             Ok(Draft::from(Vec::from_iter(due.map(|row| Fact::Copied { upload: row.id, epoch }))))
         };
         self.publish_with(draft, |_, _| Ok(())).await?;
-        let kept = all.iter().filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
-        let mut due = Vec::from_iter(kept.cloned());
+        let kept = items_of(rows).filter(|(row, blob)| is_here(row) && row.is_kept(blob.index));
+        let mut due = Vec::from_iter(kept);
         while !due.is_empty() {
             let backlog = &Backlog::default();
             self.copy_all_out(vault, due.clone(), backlog).await?;
@@ -176,4 +236,8 @@ impl Space {
         self.reach.emit(Event::Transferred { up: 0, down: 0, moved: size_of(item) });
         Ok(true)
     }
+}
+
+fn items_of(rows: &[Arc<UploadRow>]) -> impl Iterator<Item = Item> {
+    rows.iter().flat_map(|row| row.blobs().map(|blob| (row.clone(), blob)))
 }

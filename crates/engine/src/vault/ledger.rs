@@ -35,7 +35,7 @@ pub(super) const STATES: [LoanState; 4] =
     [LoanState::Open, LoanState::Fetched, LoanState::Withdrawn, LoanState::Returned];
 
 pub(super) const LEDGER_LOST: Error = Error::Waiting(
-    "the home stores have lost another lender's record of its loans; start that lender, or revoke it if it is lost",
+    "the home stores have lost another keeper's record of its loans; start that keeper, or revoke it if it is lost",
 );
 
 /// How much of its own ledgers this run has seen acknowledged. It is held while one is written.
@@ -179,6 +179,21 @@ impl Space {
             self.say_waiting(vault).await?;
         }
         others.map(drop)
+    }
+
+    /// Reads on in each other lender's ledger that has grown by many entries. `done` would wait for that.
+    #[boxed]
+    pub(super) async fn follow_ledgers(&self, vault: &Kept) -> Result<()> {
+        let mut others = self.with(|state| state.serving_lenders(vault.id));
+        others.retain(|it| *it != self.me);
+        for lender in others {
+            let ahead =
+                vault.key.ledger(lender, self.ledger_length(vault, lender) + ENTRIES_AT_ONCE);
+            if self.shows(&self.top().stratum.homes, ahead.name, Need::One).await? {
+                self.read_ledger(vault, lender, Need::All).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Says that this lender has looked at its markers, and that its own ledger is whole.

@@ -3,7 +3,8 @@
 //! | module | job |
 //! |---|---|
 //! | `appoint` | becoming a lender, and giving that up |
-//! | `shelve` | copying old content in, and having its common copies deleted |
+//! | `survey`, `shelve` | finding old content, and copying it in |
+//! | `arrears` | when to have its common copies deleted |
 //! | `borrow`, `lend` | the two ends of a loan |
 //! | `ledger` | the record of loans, which only lenders can name |
 //! | `recall` | moving what revoked devices borrowed |
@@ -22,6 +23,7 @@
 
 mod age;
 mod appoint;
+mod arrears;
 mod borrow;
 mod custody;
 mod empty;
@@ -40,6 +42,7 @@ mod room;
 mod rounds;
 mod shelve;
 mod surplus;
+mod survey;
 
 use std::time::Duration;
 

@@ -24,7 +24,7 @@ use super::{
 };
 use crate::{
     Batch, Error, Result, Safeguard, Space, Traffic,
-    blobs::{Deposit, Piece, Recipes},
+    blobs::{Deposit, Piece, Prospect, Recipes},
     content::offload,
     leases::EpochLease,
     logs::Draft,
@@ -127,7 +127,7 @@ impl Space {
                 continue;
             };
             let layout = Arc::new(Layout::at(place, &stratum, *blob));
-            match self.read_laid_out(&layout, row, *blob, traffic, None).await {
+            match self.read_laid_out(&layout, row, *blob, traffic, Prospect::Unknown).await {
                 Ok(None) => {}
                 Err(error) => result = Err(error),
                 found => return found,

@@ -36,7 +36,7 @@ pub(super) const TURN: Duration = Duration::from_secs(10);
 const LEDGER_PATIENCE: Duration = Duration::from_secs(60);
 
 const UNKNOWN_EPOCH: Error =
-    Error::Waiting("another lender has lent under keys that this device has not seen yet");
+    Error::Waiting("another keeper has lent under keys that this device has not seen yet");
 
 /// How far this run has come with each vault.
 #[derive(Default)]

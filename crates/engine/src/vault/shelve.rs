@@ -3,14 +3,11 @@
 //! Nothing is deleted here. Once an upload is said to be vaulted, the next move deletes it like a freed
 //! one, and later moves pass it over.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cranny_format::{
-    Hash,
+    DeviceId, Hash,
+    bundle::BUNDLE_SHIFT,
     content_only::Size,
     document::{BlobId, UploadId},
     encode,
@@ -26,22 +23,13 @@ use super::{
 use crate::{
     Batch, Error, Event, Result, Space, Traffic,
     content::offload,
-    state::{
-        State,
-        doubts::Evidence,
-        uploads::{self, UploadRow},
-    },
-    tables::{self, Table},
+    state::{State, doubts::Evidence, uploads::UploadRow},
+    tables,
     tasks::{Next, try_concurrently},
 };
 
 /// The shortest and the longest pause between passes over the catalogue.
 const PAUSES: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(900)];
-/// A revocation inherits the deletion of at most this many common copies. Each sweep costs a
-/// rotation, and a move of what is recent.
-const UNSWEPT_BLOBS_MAX: usize = 20_000;
-/// Nor do they wait longer than this, since they are paid for twice meanwhile.
-const UNSWEPT_TIME_MAX: Duration = Duration::from_secs(24 * 3600);
 /// A lender leaves vaulting to one before it that it has heard from this lately.
 const DEFERENCE: Duration = Duration::from_secs(600);
 
@@ -53,7 +41,6 @@ pub(super) struct Passes {
     after: Duration,
     /// What had been read by the last pass that left nothing to wait for.
     rested_on: Option<Vector>,
-    unswept_since: Option<Duration>,
     /// When the stores' markers are next looked at.
     pub inspect_at: Duration,
     /// The soonest that a store which has lost some of a vault is refilled.
@@ -63,24 +50,12 @@ pub(super) struct Passes {
     is_cramped: bool,
 }
 
-/// What one pass has found.
-#[derive(Default)]
-struct Survey {
-    /// The uploads that are old enough, and not vaulted.
-    due: Vec<UploadId>,
-    has_young: bool,
-    vaulted_blobs: usize,
-    /// How many of those still have common copies.
-    unswept_blobs: usize,
-    unswept_bytes: u64,
-}
-
 impl Space {
     /// Vaults what has become old enough, and looks after what is vaulted.
     #[boxed]
     pub(crate) async fn shelve_on_schedule(&self) -> Result<Next> {
         if self.with(|it| it.kept_vaults().is_empty())
-            || !self.is_resident()
+            || !self.takes_optional_work()
             || !self.is_caught_up()
         {
             return Ok(Next::Idle);
@@ -100,15 +75,9 @@ impl Space {
         self.watch_vaults(&mut passes).await?;
         // A refill that cannot finish yet takes at most a tenth of the time.
         passes.refill_at = self.now() + (9 * (self.now() - began)).clamp(PAUSES[0], PAUSES[1]);
-        let defers = self.with(|state| {
-            let is_heard =
-                |id| state.chains.heard.get(&id).is_some_and(|at| self.now() < *at + DEFERENCE);
-            let lenders =
-                state.kept_vaults().into_iter().flat_map(|it| state.serving_lenders(it.id));
-            lenders.filter(|id| *id < self.me).any(is_heard)
-        });
+        let began = self.now();
         let is_busy = passes.rested_on != Some(self.heads())
-            && !defers
+            && !self.with(|state| state.defers_vaulting(began))
             && self.pass(&mut passes, self.wall(), false).await?;
         let pause = if is_busy { PAUSES[0] } else { (after / 4).clamp(PAUSES[0], PAUSES[1]) };
         passes.next_at = self.now() + pause;
@@ -166,7 +135,8 @@ impl Space {
         }
         passes.shortage.take_if(|it| it.until <= self.now());
         let bytes_max = passes.shortage.as_ref().map_or(u64::MAX, |it| it.bytes_max);
-        let mut survey = self.survey_for_vault(wall).await?;
+        let survey = self.survey_for_vault(wall, is_eager).await?;
+        let mut arrears = self.arrears().await?;
         let mut due = survey.due.iter().peekable();
         while due.peek().is_some() {
             let (mut rows, mut blobs, mut bytes) = (Vec::new(), 0, 0);
@@ -174,17 +144,18 @@ impl Space {
                 && let Some(id) = due.next()
             {
                 let row = self.upload_row(*id)?;
-                if survey.unswept_bytes + bytes + kept_bytes(&row) > bytes_max {
+                let kept = row.totals();
+                if arrears.unswept.bytes + bytes + kept.bytes > bytes_max {
                     continue;
                 }
                 blobs += row.blobs().count();
-                bytes += kept_bytes(&row);
+                bytes += kept.bytes;
                 rows.push(row);
             }
             if !rows.is_empty() && !self.with(|state| state.may_fill_top(vault.id)) {
                 return self.ask_for_next_epoch().map(|()| true);
             }
-            let before = (survey.unswept_bytes, self.now());
+            let before = (arrears.unswept.bytes, self.now());
             let whole = match self.shelve_uploads(&vault, &rows).await {
                 Err(full) if full.is_full() => {
                     passes.shortage = Some(self.give_room_back(&vault, &rows, before, full).await?);
@@ -203,31 +174,30 @@ impl Space {
                 return self.ask_for_next_epoch().map(|()| true);
             }
             self.state_in(top.id(), &vault, Statement::Vaulted(whole.clone())).await?;
+            if whole.iter().any(|(id, _)| id.shift == BUNDLE_SHIFT) {
+                self.reach.rare("a bundle was vaulted");
+            }
             let stated = BTreeSet::from_iter(whole.into_iter().map(|(id, _)| id));
             let blobs =
                 rows.iter().filter(|row| stated.contains(&row.id)).flat_map(|row| row.blobs());
             let progress =
                 Batch::from_iter(blobs.map(|it| (Part::Shelved.key((vault.id, it)).0, None)));
-            survey.vaulted_blobs += progress.len();
-            survey.unswept_blobs += progress.len();
-            survey.unswept_bytes += bytes;
+            arrears.unswept.bytes += bytes;
             self.db.write(progress, false)?;
             self.reach.announce_change();
         }
-        if survey.unswept_blobs == 0 {
-            (passes.unswept_since, passes.is_cramped) = (None, false);
-            passes.rested_on = Some(heads).filter(|_| !survey.has_young && survey.due.is_empty());
-            return Ok(false);
+        if !survey.due.is_empty() {
+            arrears = self.arrears().await?;
         }
-        let now = self.now();
-        let waited = now - *passes.unswept_since.get_or_insert(now);
-        let is_sweep_due = is_eager
-            || passes.shortage.is_some()
-            || passes.is_cramped
-            || survey.unswept_blobs >= UNSWEPT_BLOBS_MAX.min(survey.vaulted_blobs.div_ceil(2))
-            || waited >= UNSWEPT_TIME_MAX;
+        passes.is_cramped &= arrears.unswept.blobs > 0;
+        let is_pressed = is_eager || passes.shortage.is_some() || passes.is_cramped;
+        let is_sweep_due = is_pressed && arrears.unswept.blobs > 0
+            || arrears.is_move_due(self.reach.env.loose_max);
+        let is_at_rest = !is_sweep_due && !survey.has_young && survey.due.is_empty();
+        passes.rested_on = is_at_rest.then_some(heads);
         if is_sweep_due && self.with(State::are_keys_at_rest) {
             let top = self.top().id();
+            self.reach.rare("a lender asked for a routine move");
             self.edit_custody(|custody| custody.sweep_from = Some(top))?;
         }
         Ok(is_sweep_due)
@@ -239,48 +209,6 @@ impl Space {
             self.edit_local(|local| local.rotate_from = Some(top))?;
         }
         Ok(())
-    }
-
-    async fn survey_for_vault(&self, wall: u64) -> Result<Survey> {
-        let cutoff = wall.saturating_sub(self.with(|it| it.vaulting_age().as_secs()));
-        let rows = self.version_rows(Table::Version.key(()));
-        let space = self.clone();
-        offload(&self.runtime(), move || {
-            let (mut survey, mut common) = (Survey::default(), BTreeSet::new());
-            for row in uploads::stored(&space.db) {
-                let row = row?;
-                let blobs = row.blobs().filter(|blob| row.is_kept(blob.index)).count();
-                space.with(|state| match state.common_until(&row) {
-                    Some(_) => {
-                        survey.vaulted_blobs += blobs;
-                        let is_unswept = state.has_first_copy(&row, state.live_epochs());
-                        survey.unswept_blobs += if is_unswept { blobs } else { 0 };
-                        survey.unswept_bytes += if is_unswept { kept_bytes(&row) } else { 0 };
-                    }
-                    None => common.extend((blobs > 0 && state.may_vault(&row)).then_some(row.id)),
-                });
-            }
-            // Only what a version names is vaulted. An archive's pages must stay within everyone's reach.
-            common = &common - &space.with(State::archive_uploads);
-            let mut ages = BTreeMap::<_, BTreeMap<_, bool>>::new();
-            for row in rows.take_while(|_| !common.is_empty()) {
-                let (_, row) = row?;
-                let Some((body, content)) = row.body.as_ref().zip(row.content()) else { continue };
-                for chunk in &content.chunks {
-                    let upload = crate::state::bundles::relocate(&*space.db, chunk)?.upload;
-                    if common.contains(&upload) {
-                        let is_old = ages.entry(upload).or_default().entry(chunk.upload);
-                        *is_old.or_default() |= body.origin.seen_at <= cutoff;
-                    }
-                }
-            }
-            // A bundle is as young as its youngest member.
-            let old = ages.iter().filter(|(_, members)| members.values().all(|is_old| *is_old));
-            survey.due = old.map(|(id, _)| *id).collect();
-            survey.has_young = survey.due.len() < ages.len();
-            Ok(survey)
-        })
-        .await
     }
 
     /// Puts the blobs that the vault lacks, and returns the uploads that it then holds whole.
@@ -371,11 +299,6 @@ impl Space {
     }
 }
 
-fn kept_bytes(row: &UploadRow) -> u64 {
-    let kept = row.blobs().filter(|blob| row.is_kept(blob.index));
-    kept.filter_map(|blob| row.blob_size(blob.index)).sum()
-}
-
 impl State {
     /// The vault that this lender puts content in. None does while another is being emptied, whose
     /// content every sweep would have to move.
@@ -384,14 +307,12 @@ impl State {
         self.live_kept_vaults().into_iter().next().filter(|_| all_open)
     }
 
-    /// Whether an upload is finished for good, and a statement in the newest epoch would count.
-    fn may_vault(&self, row: &UploadRow) -> bool {
-        // The device that an id names can still replace what another has said of that upload.
-        let is_final = row.reserved.is_some_and(|(owner, _, born)| {
-            row.id.names(owner) || !self.standing.open.contains(&born)
-        });
-        let latest = row.epochs.last().copied().max(row.vaulting.mark.map(|(since, _)| since));
-        let is_behind = latest <= Some(self.standing.top.id());
-        row.complete.is_some() && is_final && is_behind
+    /// Whether this lender has lately heard from one that goes before it. The issuer of the newest epoch goes first,
+    /// since any other would have to begin one of its own.
+    fn defers_vaulting(&self, now: Duration) -> bool {
+        let place = |lender: DeviceId| (lender != self.standing.top.issuer, lender);
+        let is_heard = |id| self.chains.heard.get(&id).is_some_and(|at| now < *at + DEFERENCE);
+        let lenders = self.kept_vaults().into_iter().flat_map(|it| self.serving_lenders(it.id));
+        lenders.filter(|id| place(*id) < place(self.me)).any(is_heard)
     }
 }

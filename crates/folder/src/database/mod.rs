@@ -9,7 +9,6 @@
 //! into changes of single files, and `past` keeps restores whole.
 
 mod jobs;
-mod past;
 mod plan;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,7 +19,6 @@ use cranny_engine::{
 };
 use cranny_format::DocPath;
 pub use jobs::{add_incoming_logs, add_outgoing_logs, place};
-pub(crate) use past::bond_of;
 
 use crate::{
     Result, WaitReason,

@@ -1,6 +1,6 @@
 //! The real directory.
 //!
-//! Every path is opened one part at a time from the folder's own open directory, refusing links. So
+//! Every path is opened anew from the folder's own open directory, refusing links and mounts. So
 //! nothing is read, written or deleted outside the folder, whatever changes in it meanwhile.
 
 mod dating;

@@ -11,7 +11,7 @@ use std::{
 
 use cranny_format::DocPath;
 use cranny_platform::{
-    directory::{Directory, Kind, Node, Writers},
+    directory::{Directory, Kind, Node, Writers, stood_for},
     files,
 };
 
@@ -29,6 +29,7 @@ pub struct Tree {
     root: Directory,
     device: u64,
     is_on_local_disk: bool,
+    has_no_subvolumes: bool,
     writers: Writers,
     pub(super) client: Directory,
     pub(super) staging: Directory,
@@ -71,6 +72,7 @@ impl Tree {
             let (device, is_on_local_disk) = (top.node()?.device, top.is_on_local_disk());
             let writers = Writers::default();
             Ok(Self {
+                has_no_subvolumes: top.has_no_subvolumes(),
                 root: top,
                 device,
                 is_on_local_disk,
@@ -93,6 +95,10 @@ impl Tree {
     /// What is at a path now.
     pub fn look(&self, path: &DocPath) -> Local {
         let look = || -> Result<Local, Trouble> {
+            let found = self.in_one_call(path, Directory::stat_below, |node| Ok(*node));
+            if let Some(node) = found.transpose()?.filter(|it| it.kind != Kind::Directory) {
+                return Ok(describe(node));
+            }
             let parent = self.parent(path)?;
             let node = self.find(&parent, path.file_name())?;
             if node.kind != Kind::Directory {
@@ -124,6 +130,10 @@ impl Tree {
 
     /// The deepest folder above a path that is there.
     pub fn nearest_folder(&self, path: &DocPath) -> Option<DocPath> {
+        let parent = path.parent()?;
+        if let Some(Ok(_)) = self.in_one_call(&parent, Directory::enter_below, Directory::node) {
+            return Some(parent);
+        }
         let (text, mut directory, mut end) = (path.as_str(), Parent::Root(&self.root), None);
         for (slash, _) in text.match_indices('/') {
             let name = &text[end.map_or(0, |end| end + 1)..slash];
@@ -135,7 +145,7 @@ impl Tree {
 
     /// Opens a file for reading if it is still as stamped.
     pub fn open_file(&self, path: &DocPath, stamp: &Stamp) -> Result<File, Trouble> {
-        let file = self.parent(path)?.open_file(path.file_name())?;
+        let file = self.open_any_file(path)?;
         expect(Node::of(&file), stamp)?;
         Ok(file)
     }
@@ -160,7 +170,7 @@ impl Tree {
 
     /// Whether a program has the file at a path open for writing.
     pub fn is_being_written(&self, path: &DocPath) -> bool {
-        self.parent(path).is_ok_and(|parent| self.has_writer(&parent, path.file_name()))
+        self.open_any_file(path).is_ok_and(|file| self.writers.have(&file, self.is_on_local_disk))
     }
 
     /// Makes later answers about open files no older than this call.
@@ -247,16 +257,51 @@ impl Tree {
         Ok(())
     }
 
+    fn open_any_file(&self, path: &DocPath) -> Result<File, Trouble> {
+        self.in_one_call(path, Directory::open_file_below, Node::of)
+            .unwrap_or_else(|| Ok(self.parent(path)?.open_file(path.file_name())?))
+    }
+
+    /// Has the kernel find a whole path. `None` if only a look at each part can tell what is there, or
+    /// what is in the way.
+    fn in_one_call<T>(
+        &self,
+        path: &DocPath,
+        reach: impl Fn(&Directory, &str) -> io::Result<T>,
+        node_of: impl Fn(&T) -> io::Result<Node>,
+    ) -> Option<Result<T, Trouble>> {
+        let has_stray_bytes = || {
+            !path.as_str().is_ascii() && path.as_str().split('/').any(|it| stood_for(it).is_some())
+        };
+        if !self.is_on_local_disk || self.confuses_names() || has_stray_bytes() {
+            return None;
+        }
+        match reach(&self.root, path.as_str()) {
+            Ok(found) if self.has_no_subvolumes => Some(Ok(found)),
+            Ok(found) => {
+                node_of(&found).is_ok_and(|it| it.device == self.device).then_some(Ok(found))
+            }
+            Err(error) if error.kind() == ErrorKind::NotFound && self.has_no_subvolumes => {
+                Some(Err(Trouble::Changed))
+            }
+            Err(_) => None,
+        }
+    }
+
     pub(super) fn parent(&self, path: &DocPath) -> Result<Parent<'_>, Trouble> {
         self.descend(path.parent().as_ref(), false)
     }
 
-    /// Opens a directory part by part. One that is not there is made, or else is `Changed`.
+    /// Opens a directory. One that is not there is made, or else is `Changed`.
     pub(super) fn descend(
         &self,
         path: Option<&DocPath>,
         make: bool,
     ) -> Result<Parent<'_>, Trouble> {
+        match path.and_then(|it| self.in_one_call(it, Directory::enter_below, Directory::node)) {
+            Some(found) if found.is_ok() || !make => return found.map(Parent::Below),
+            _ => {}
+        }
         let mut directory = Parent::Root(&self.root);
         let (text, mut start) = (path.map_or("", DocPath::as_str), 0_usize);
         for name in text.split_terminator('/') {

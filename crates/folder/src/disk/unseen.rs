@@ -52,14 +52,14 @@ impl Tree {
     }
 
     fn may_have_unseen_writer(&self, name: &str) -> std::io::Result<bool> {
-        let file = self.staging.open_file(name)?;
-        let found = file.metadata()?;
         // Some disks give all files one owner, also those that this program makes.
         if !self.is_on_local_disk()
-            || found.uid() == self.client.open_file(OWNER_FILE)?.metadata()?.uid()
+            || self.staging.stat(name)?.owner == self.client.stat(OWNER_FILE)?.owner
         {
             return Ok(false);
         }
+        let file = self.staging.open_file(name)?;
+        let found = file.metadata()?;
         // Moving it here has changed it.
         let moved = SystemTime::UNIX_EPOCH + Duration::from_secs(found.ctime().max(0) as u64 + 1);
         Ok(moved.elapsed().unwrap_or_default() < time_since_boot() && !Writers::are_all_seen(&file))

@@ -3,9 +3,13 @@
 //! Any folder may have a rule file. Each is asked by itself, and the strictest answer counts, so none
 //! publishes what another keeps back. Walks report the ones that are not known yet.
 
+#[cfg(unix)]
 mod files;
+#[cfg(unix)]
 mod foreign;
+#[cfg(unix)]
 mod former;
+#[cfg(unix)]
 mod lingering;
 mod naming;
 
@@ -18,13 +22,14 @@ use std::{
 
 use cranny_engine::without_conflict_mark;
 
+pub use self::naming::{IGNORE_FILE, holds_rules};
 use self::naming::{Naming, folders_above, split};
+#[cfg(unix)]
 pub use self::{
     files::{deleted, keep_changing, last_paths, put_back},
     foreign::Foreign,
     former::FormerRules,
     lingering::{Lingering, Vigil, last_change},
-    naming::{IGNORE_FILE, holds_rules},
 };
 use crate::{
     SkipReason,
@@ -283,6 +288,11 @@ impl Ignores {
             plain.max(hidden).min(most)
         })
     }
+}
+
+/// Whether a folder with no rules of its own keeps a path back.
+pub fn is_ignored_by_default(path: &str, is_folder: bool) -> bool {
+    Ignores::default().covers(path, is_folder)
 }
 
 /// As much of a path as the default rules go by: outside `.git`, its name and whether that is at the

@@ -83,8 +83,8 @@ impl Folder {
     /// Assesses a lost device from the local catalogue, all of which it reads.
     #[boxed]
     pub async fn exposure(&self, suspects: Suspects) -> Result<Exposure> {
-        let space = self.0.space.clone();
-        offload(&*self.0.runtime, move || Ok(suspects.assess(&space)?.0)).await
+        let space = self.space().clone();
+        offload(&*self.space().runtime(), move || Ok(suspects.assess(&space)?.0)).await
     }
 
     /// Undoes the lost device's standing changes. Others' later work is left alone, and so are the
@@ -101,11 +101,13 @@ impl Folder {
     }
 
     async fn undo_changes(&self, suspects: Suspects, spares_doubts: bool) -> Result<Restored> {
+        #[cfg(unix)]
         let _driver = self.0.driver();
         self.sync().await?;
-        let space = self.0.space.clone();
+        let space = self.space().clone();
         let (exposure, mut rewrites) =
-            offload(&*self.0.runtime, move || suspects.weigh(&space, spares_doubts)).await?;
+            offload(&*self.space().runtime(), move || suspects.weigh(&space, spares_doubts))
+                .await?;
         let mut done = Restored::default();
         let permanent = exposure.changed.iter().filter(|one| one.fate == Fate::Permanent);
         permanent
@@ -121,9 +123,9 @@ impl Folder {
         }
         if deletions.count() > 0 {
             let added = exposure.changed.iter().filter(|one| one.before.is_none());
-            let added = added.flat_map(|one| self.0.space.entry(one.after.as_ref()?).transpose());
+            let added = added.flat_map(|one| self.space().entry(one.after.as_ref()?).transpose());
             let added = added.collect::<Result<Vec<_>, _>>()?;
-            let added = BTreeSet::from_iter(self.0.space.copies_of_superseded(&added)?);
+            let added = BTreeSet::from_iter(self.space().copies_of_superseded(&added)?);
             for one in rewrites.extract_if(.., |it| it.like.is_none() && added.contains(&it.path)) {
                 done.note_failed(&one.path, "it may be the last copy of a file that the device deleted; look at it, and delete it yourself");
             }

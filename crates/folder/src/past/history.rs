@@ -6,7 +6,7 @@ use std::{
 };
 
 use cranny_engine::{Revision, Space, VersionRef};
-use cranny_format::{DocId, DocPath};
+use cranny_format::{DocId, DocPath, Hash};
 
 use super::lineage::{each_history, is_withdrawal, lineage, made_at};
 use crate::{Error, Folder, Result, workers::offload};
@@ -29,6 +29,16 @@ impl Folder {
     pub async fn history(&self, path: &DocPath, every_document: bool) -> Result<Vec<Revision>> {
         let (space, path) = (self.space().clone(), path.clone());
         offload(&*self.space().runtime(), move || history_at(&space, &path, every_document)).await
+    }
+
+    /// Whether a version has this content, or was saved over the last one that had it.
+    pub fn has_grown_from(&self, version: VersionRef, hash: Hash) -> Result<bool> {
+        let history = self.space().history(version.doc)?;
+        let has_it = |one: &&Revision| one.file.is_some_and(|file| file.hash == hash);
+        let present = history.iter().find(|one| one.version == version);
+        Ok(present.zip(history.iter().find(has_it)).is_some_and(|(present, last)| {
+            has_it(&present) || lineage(&history, &[present]).contains(&last.version.id)
+        }))
     }
 }
 

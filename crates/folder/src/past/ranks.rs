@@ -47,7 +47,7 @@ impl Rewrite {
 pub(super) fn rivals(changes: &[Change]) -> Vec<Vec<usize>> {
     let mut paths = BTreeMap::<&DocPath, Vec<_>>::new();
     for (at, change) in changes.iter().enumerate() {
-        if let Target::File { path, .. } = &change.target {
+        if let Target::File { path, .. } | Target::Copy { path, .. } = &change.target {
             paths.entry(path).or_default().push(at);
         }
     }

@@ -1,6 +1,6 @@
 //! Listing a path's versions, and bringing back one of them or a whole moment.
 
-use cranny_engine::{Check, Revision, Space};
+use cranny_engine::{Revision, Space};
 use cranny_format::DocPath;
 
 use super::{
@@ -9,7 +9,7 @@ use super::{
     outset::Outset,
     rewrite::{Restored, Rewrite},
 };
-use crate::{Error, Folder, Result, WaitReason, plan::Wish, workers::offload};
+use crate::{Error, Folder, Result, workers::offload};
 
 impl Folder {
     /// Makes an earlier version the present one at a path, and fetches it unless it is ignored.
@@ -31,27 +31,31 @@ impl Folder {
         version: Option<&str>,
         seen: Option<&[String]>,
     ) -> Result<Restored> {
+        #[cfg(unix)]
         let _driver = self.0.driver();
-        let undeleted = self.clear_way(Some(path)).await?;
+        let undeleted = self.clear_way_to_file(path).await?;
         if version.is_none() && !undeleted.restored.is_empty() {
             return Ok(undeleted);
         }
-        let (space, target) = (self.0.space.clone(), path.clone());
-        let version = version.map(str::to_owned);
+        let (space, target) = (self.space().clone(), path.clone());
+        let version = version.map(str::to_owned).or_else(|| outset.chosen());
         let plan = move || Rewrite::restoring(&space, &target, version.as_deref());
-        let rewrite = offload(&*self.0.runtime, plan).await?;
+        let rewrite = offload(&*self.space().runtime(), plan).await?;
+        rewrite.like.iter().for_each(|like| outset.choose(like));
         // Whatever arrives after this is not in the plan, and so becomes a conflict.
-        if let Some((seen, present)) = seen.zip(self.0.space.entry(path)?)
+        if let Some((seen, present)) = seen.zip(self.space().entry(path)?)
             && !seen.contains(&present.version.id.to_string())
+            && !outset.has_saved(self.space(), present.version, &rewrite)?
         {
             return Err(Error::Invalid(format!(
                 "nothing was restored, since {path} has changed; look at it again"
             )));
         }
         let (mut rewrites, mut done) = (vec![rewrite], Restored::default());
-        outset.spare(&self.0, &mut rewrites, &mut done)?;
+        outset.spare(self, &mut rewrites, &mut done)?;
         let done = self.rewrite(rewrites, done).await?;
-        if done.failed.is_empty() && !self.ignores(path)? {
+        #[cfg(unix)]
+        if done.failed.is_empty() && self.has_directory() && !self.ignores(path)? {
             self.get(path).await.map_err(|error| match error {
                 Error::Skipped(_) | Error::Invalid(_) => {
                     Error::Invalid(format!("{path} is restored for everyone else, but {error}"))
@@ -72,88 +76,47 @@ impl Folder {
     /// [`Self::rewind`] for a command that was given earlier.
     #[boxed]
     pub async fn rewind_from(&self, outset: &Outset, rewind: Rewind) -> Result<Restored> {
-        let (_driver, outset) = (self.0.driver(), outset.clone());
+        #[cfg(unix)]
+        let _driver = self.0.driver();
         let undeleted = self.clear_way(rewind.scope.as_ref()).await?;
-        let (shared, ignores) = (self.0.clone(), self.0.state.lock().ignores.clone());
+        let (folder, outset) = (self.clone(), outset.clone());
+        #[cfg(unix)]
+        let ignores = self.has_directory().then(|| self.0.state.lock().ignores.clone());
         let plan = move || {
-            let (mut rewrites, mut done) = rewind.plan_sparing(&shared.space, &ignores)?;
-            outset.spare(&shared, &mut rewrites, &mut done).map(|()| (rewrites, done))
+            #[cfg(unix)]
+            let covers =
+                |path: &str, is_folder| ignores.iter().any(|it| it.covers(path, is_folder));
+            #[cfg(target_family = "wasm")]
+            let covers = |_: &str, _| false;
+            let (mut rewrites, mut done) = rewind.plan_sparing(folder.space(), &covers)?;
+            outset.spare(&folder, &mut rewrites, &mut done).map(|()| (rewrites, done))
         };
-        let (rewrites, mut done) = offload(&*self.0.runtime, plan).await?;
+        let (rewrites, mut done) = offload(&*self.space().runtime(), plan).await?;
         let is_final = |path: &DocPath| rewrites.iter().all(|one| one.path != *path);
         done.restored.extend(undeleted.restored.into_iter().filter(is_final));
         self.rewrite_by_rank(rewrites, done).await
     }
 
-    /// Makes the disk agree with the catalogue, from which a restore is planned. Local changes are
-    /// saved, and files whose deletion the brake holds are fetched again, and listed.
-    async fn clear_way(&self, scope: Option<&DocPath>) -> Result<Restored> {
-        self.sync_within(scope).await?;
-        let is_inside = |path: &DocPath| scope.is_none_or(|scope| path.is_within(scope));
-        self.store_last_copies(scope).await?;
-        let is_unsaved = |reason| {
-            matches!(
-                reason,
-                WaitReason::OverwriteBrake | WaitReason::OldCopy | WaitReason::DatabaseOpen
-            )
-        };
-        let mut waiting = self.status().waiting.into_iter();
-        if let Some(one) = waiting.find(|it| is_inside(&it.path) && is_unsaved(it.reason)) {
-            let (path, reason) = (one.path, one.reason);
-            let next = match reason {
-                WaitReason::DatabaseOpen => "",
-                _ => "; `cranny deletions --undo` brings those back",
-            };
-            return Err(Error::Invalid(format!(
-                "nothing was restored, since {path} has a change that is not saved: {reason}{next}"
-            )));
-        }
-        let held = self.0.state.lock().vanished.held().clone();
-        let held = Vec::from_iter(held.into_iter().filter(is_inside));
-        if !held.is_empty() {
-            self.wish(&held, Wish::Get);
-            self.settle_within(scope).await?;
-        }
-        let mut done = Restored::default();
-        for path in held {
-            match self.0.index.record(&path)? {
-                Some(_) => done.restored.push(path),
-                None if self.0.space.entry(&path)?.is_none() => {}
-                None => done.note_failed(&path, "it could not be fetched"),
+    /// [`Self::clear_way`] for a command that changes one path.
+    async fn clear_way_to_file(&self, path: &DocPath) -> Result<Restored> {
+        #[cfg(unix)]
+        if self.is_large_and_unsurveyed() {
+            self.space().refresh().await?;
+            if self.spares_survey(path)? {
+                return self.clear_disk(Some(path)).await;
             }
         }
-        Ok(done)
+        self.clear_way(Some(path)).await
     }
 
-    /// Saves again the files that a restore may replace, and whose content the stores have lost. A
-    /// single file is read back to find out.
-    async fn store_last_copies(&self, scope: Option<&DocPath>) -> Result<()> {
-        let mut damaged = self.0.space.lost_files()?;
-        damaged.retain(|(path, _)| scope.is_none_or(|scope| path.is_within(scope)));
-        if let Some(path) = scope
-            && let Some(record) = self.0.index.record(path)?.filter(|it| it.file.is_some())
-            && !self.not_served(&[(path.clone(), record.clone())]).await?.is_empty()
-        {
-            damaged.push((path.clone(), record.version));
+    /// Reads the news, and makes any directory agree with the catalogue.
+    async fn clear_way(&self, scope: Option<&DocPath>) -> Result<Restored> {
+        self.sync_within(scope).await?;
+        #[cfg(unix)]
+        if self.has_directory() {
+            return self.clear_disk(scope).await;
         }
-        if damaged.is_empty() {
-            return Ok(());
-        }
-        // This puts the same version back, and only what it cannot mend needs a new one.
-        self.0.space.replenish().await?;
-        let lost = self.0.space.lost_files()?;
-        damaged.retain(|one| lost.contains(one));
-        let check = Check { damaged, ..Check::default() };
-        self.mend(&check).await?;
-        for (path, version) in &check.damaged {
-            if self.0.index.record(path)?.is_some_and(|record| record.version == *version) {
-                return Err(Error::Invalid(format!(
-                    "nothing was restored, since the stores have lost {path} and it could not be \
-                     saved again; copy it elsewhere, and run `cranny check --repair`"
-                )));
-            }
-        }
-        self.note_losses()
+        Ok(Restored::default())
     }
 }
 

@@ -6,10 +6,11 @@ use cranny_engine::{Revision, Space};
 use cranny_format::DocPath;
 
 use super::{
+    databases::bond_of,
     lineage::{ancestors, each_history, lineage, live_at, may_have_lain_in, shape},
     rewrite::{Restored, Rewrite},
 };
-use crate::{Error, Result, SkipReason, Skipped, database::bond_of, ignores::Ignores};
+use crate::{Error, Result, SkipReason, Skipped};
 
 /// A return to how things were.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,22 +26,25 @@ pub struct Rewind {
 /// Live versions in the scope that were not there at the moment, by path.
 type Newer = BTreeMap<DocPath, Vec<Revision>>;
 
+/// Whether this device ignores a path. It is told whether that is a folder.
+type Ignores<'a> = &'a dyn Fn(&str, bool) -> bool;
+
 impl Rewind {
     /// What [`crate::Folder::rewind`] would save, and what it cannot bring back. No file outside the
     /// scope changes: one that has moved out stays, and what it was comes back as a new document.
     pub fn plan(&self, space: &Space) -> Result<(Vec<Rewrite>, Restored)> {
-        self.plan_sparing(space, &Ignores::default())
+        self.plan_sparing(space, &|_, _| false)
     }
 
     /// [`Self::plan`], which leaves alone what this device ignores, unless the user has named that.
     pub(crate) fn plan_sparing(
         &self,
         space: &Space,
-        ignores: &Ignores,
+        ignores: Ignores<'_>,
     ) -> Result<(Vec<Rewrite>, Restored)> {
         let is_named = self.scope.iter().any(|it| {
             let is_file = space.entry(it).is_ok_and(|it| it.is_some_and(|it| it.file.is_some()));
-            ignores.covers(it.as_str(), !is_file)
+            ignores(it.as_str(), !is_file)
         });
         Planner { rewind: self, ignores: (!is_named).then_some(ignores) }.plan(space)
     }
@@ -48,7 +52,7 @@ impl Rewind {
 
 struct Planner<'a> {
     rewind: &'a Rewind,
-    ignores: Option<&'a Ignores>,
+    ignores: Option<Ignores<'a>>,
 }
 
 impl Planner<'_> {
@@ -164,7 +168,7 @@ impl Planner<'_> {
     fn is_inside(&self, version: &Revision) -> bool {
         let mut rules = self.ignores.iter().zip(&version.path);
         self.is_in_scope(version)
-            && !rules.any(|(rules, path)| rules.covers(path.as_str(), version.file.is_none()))
+            && !rules.any(|(rules, path)| rules(path.as_str(), version.file.is_none()))
     }
 
     fn is_in_scope(&self, version: &Revision) -> bool {

@@ -5,16 +5,15 @@ use std::{
     sync::Arc,
 };
 
-use cranny_engine::{Change, Revision, Space, Target, VersionRef};
+use cranny_engine::{Batch, Change, Outcome, Revision, Source, Space, Target, VersionRef};
 use cranny_format::{DocPath, VersionId};
 use serde::{Deserialize, Serialize};
 
 use super::{lineage::lineage, ranks::rivals};
 use crate::{
-    Folder, Result, SkipReason, Skipped, Tampered, content,
+    Folder, Result, SkipReason, Skipped, Tampered, in_memory,
     knots::{pack, tie},
     limits::ROUND_PATHS_MAX,
-    state::State,
     workers::offload,
 };
 
@@ -88,25 +87,26 @@ impl Folder {
         all: Vec<Rewrite>,
         done: Restored,
     ) -> Result<Restored> {
-        let space = self.0.space.clone();
+        let space = self.space().clone();
         let order = move || Rewrite::in_order_of_rank(&space, all);
-        self.rewrite(offload(&*self.0.runtime, order).await?, done).await
+        self.rewrite(offload(&*self.space().runtime(), order).await?, done).await
     }
 
     /// Saves the rewrites, and brings the followed ones to the disk. The caller holds a driver.
     #[boxed]
     pub(crate) async fn rewrite(&self, all: Vec<Rewrite>, mut done: Restored) -> Result<Restored> {
-        let tree = Arc::new(self.0.open_tree()?);
+        #[cfg(unix)]
+        self.has_directory().then(|| self.0.open_tree()).transpose()?;
         let size = |one: &Rewrite| {
             one.like.as_ref().and_then(|like| like.file).map_or(0, |file| file.size)
         };
-        let space = self.0.space.clone();
+        let space = self.space().clone();
         let complete = move || Rewrite::with_logs(&space, all);
-        let all = offload(&*self.0.runtime, complete).await?;
+        let all = offload(&*self.space().runtime(), complete).await?;
         let groups = pack(tie(all, |one| vec![one.knot()]), size);
         for batch in groups.iter().flat_map(|(group, _)| group.chunks(ROUND_PATHS_MAX)) {
             let files = batch.iter().flat_map(|one| &one.like).filter(|like| like.file.is_some());
-            let sources = content::sources(&self.0, &tree, &files.collect::<Vec<_>>()).await?;
+            let sources = self.sources(&files.collect::<Vec<_>>()).await?;
             let wanted = batch.iter().filter(|one| one.like.iter().any(|it| it.file.is_some()));
             let lacking =
                 wanted.zip(&sources).filter_map(|(one, it)| Some((one, it.as_ref().err()?)));
@@ -120,11 +120,15 @@ impl Folder {
             };
             for one in batch {
                 let path = one.path.clone();
-                let target = match one.like.as_ref().map(|like| like.file) {
+                let target = match one.like.as_ref().map(|like| (like.version, like.file)) {
                     None => Target::Deleted,
-                    Some(None) => Target::Folder(path),
-                    Some(Some(file)) => match sources.next().expect("a source for each file") {
-                        Ok(source) => Target::File { path, attributes: file.attributes, source },
+                    Some((_, None)) => Target::Folder(path),
+                    Some((of, Some(file))) => match sources.next().expect("a source for each file")
+                    {
+                        Ok(Some(source)) => {
+                            Target::File { path, attributes: file.attributes, source }
+                        }
+                        Ok(None) => Target::Copy { path, attributes: file.attributes, of },
                         Err(error) if error.is_transient() || error.is_fatal() => {
                             return Err(error);
                         }
@@ -138,12 +142,10 @@ impl Folder {
                     fail(one, error.clone());
                     continue;
                 }
-                changes.push(Change { base: one.base_to_save(&self.0.space)?, target });
+                changes.push(Change { base: one.base_to_save(self.space())?, target });
                 attempted.push((one, self.names_of(&one.base)?));
             }
-            let rivals = rivals(&changes);
-            let outcomes =
-                self.0.save_unrecorded(changes, &rivals, &|| self.0.check_unpaused()).await?;
+            let outcomes = self.save_rewrites(changes).await?;
             for ((one, names), outcome) in attempted.into_iter().zip(outcomes) {
                 match outcome {
                     Ok(_) => {
@@ -158,19 +160,54 @@ impl Folder {
         done.removed.sort();
         done.removed.dedup();
         done.removed.retain(|path| done.restored.binary_search(path).is_err());
-        let changed = HashSet::<&DocPath>::from_iter(done.restored.iter().chain(&done.removed));
-        let is_changed = |_: &State, path: &DocPath| changed.contains(path);
-        self.settle_for(&is_changed).await.map(|()| done)
+        #[cfg(unix)]
+        if self.has_directory() {
+            let changed = HashSet::<&DocPath>::from_iter(done.restored.iter().chain(&done.removed));
+            let only = changed.iter().next().filter(|_| changed.len() == 1);
+            if let Some(path) = only
+                && self.settle_alone(path, None).await?
+            {
+                return Ok(done);
+            }
+            self.settle_for(&|_, path| changed.contains(path)).await?;
+        }
+        Ok(done)
+    }
+
+    /// The bytes of each of these file versions, or `None` where a copy needs none.
+    async fn sources(
+        &self,
+        versions: &[&Revision],
+    ) -> Result<Vec<Result<Option<Arc<dyn Source>>>>> {
+        #[cfg(unix)]
+        if self.has_directory() {
+            let tree = Arc::new(self.0.open_tree()?);
+            let sources = crate::content::sources(&self.0, &tree, versions).await?;
+            return Ok(sources.into_iter().map(|it| it.map(Some)).collect());
+        }
+        in_memory::sources(self.space(), versions.iter().map(|it| it.version).collect()).await
+    }
+
+    async fn save_rewrites(&self, changes: Vec<Change>) -> Result<Vec<Outcome>> {
+        let rivals = rivals(&changes);
+        #[cfg(unix)]
+        if self.has_directory() {
+            return self.0.save_unrecorded(changes, &rivals, &|| self.0.check_unpaused()).await;
+        }
+        if changes.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(self.space().save_tied(changes, &rivals, || Ok(()), |_| Batch::new()).await?)
     }
 
     /// The names under which these versions show, conflict names included.
     fn names_of(&self, versions: &[VersionRef]) -> Result<Vec<DocPath>> {
         let mut names = Vec::new();
         for version in versions {
-            let Some(path) = self.0.space.revision(*version)?.and_then(|one| one.path) else {
+            let Some(path) = self.space().revision(*version)?.and_then(|one| one.path) else {
                 continue;
             };
-            let entries = self.0.space.entries_at(&path)?.into_iter();
+            let entries = self.space().entries_at(&path)?.into_iter();
             names.extend(entries.filter(|it| it.version == *version).map(|it| it.path));
         }
         Ok(names)

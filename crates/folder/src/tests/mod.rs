@@ -1,6 +1,7 @@
 //! Real directories and the real engine, on simulated stores and time.
 
 mod ages;
+mod alone;
 mod backups;
 mod bare;
 mod basics;
@@ -10,6 +11,7 @@ mod choices;
 mod contests;
 mod databases;
 mod drive;
+mod escapes;
 mod halves;
 mod holds;
 mod in_use;
@@ -23,6 +25,7 @@ mod races;
 mod random;
 mod rejoining;
 mod resuming;
+mod routine;
 mod settling;
 mod swaps;
 mod traps;

@@ -2,7 +2,10 @@
 //!
 //! Each file in `tests/vectors` holds an object's store name and then its bytes, in hex. None that
 //! has been released may change. `CRANNY_WRITE_VECTORS=1 cargo test -p cranny-format vectors` writes
-//! those that are missing. Those in `2/` came with format 2.
+//! those that are missing. Those in `2/` came with format 2, and those in `4/` with release 0.4.0.
+
+mod fourth;
+mod organisation;
 
 use std::{fmt::Debug, fs, path::Path, time::Duration};
 
@@ -23,6 +26,7 @@ use cranny_format::{
     news::{Board, Bulletin, Digest, Ring},
     parity::{Parity, Piece},
     pickup::{Anchor, Notice, SealedTicket, Share},
+    remark::{RawRemark, Remark},
     warden::Warden,
 };
 use cranny_protocol::{letter::Message, mailbox::Letter, proven::Proven};
@@ -99,6 +103,14 @@ fn check_answer<T: Signable + PartialEq + Debug>(vector: &str, welcome: T) {
 fn thaw_plain<T: Serialize + DeserializeOwned>(vector: &str, record: &T) -> T {
     let hex = frozen(vector, &HEXLOWER.encode(&encode(record)));
     decode(&HEXLOWER.decode(hex.as_bytes()).unwrap()).unwrap()
+}
+
+fn check_plain<T: Serialize + DeserializeOwned + PartialEq + Debug>(vector: &str, record: T) {
+    assert_eq!(thaw_plain(vector, &record), record, "{vector}");
+}
+
+fn check_remark<T: Remark + PartialEq + Debug>(vector: &str, remark: T) {
+    assert_eq!(thaw_plain(vector, &RawRemark::of(&remark)).open(), Some(remark), "{vector}");
 }
 
 fn signed<T: Signable>(record: &T) -> Signed<T> {
@@ -297,7 +309,7 @@ fn news() {
     let superseded = frozen_object("bell-superseded", bell.name, &Ring::superseded(&mut rng()));
     assert!(Ring::is_superseded(&superseded));
     let (entries, logs) = (vec![log_entry()], vec![(epoch_id(), vector())]);
-    let digest = Digest { term, number: 70, entries, logs, complete: true };
+    let digest = Digest { term, number: 70, entries, logs, complete: true, closings: Vec::new() };
     check_sealed("digest", &epoch_key().digest(1, 6), digest.clone());
     let (time, next_in) = (Duration::from_millis(9_250), Some(Duration::from_millis(1_500)));
     let bulletin =

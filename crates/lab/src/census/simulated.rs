@@ -42,6 +42,12 @@ const LATENESS: Duration = Duration::from_secs(2);
 /// How long a starved device runs at a time.
 const TIME_SLICE: Duration = Duration::from_millis(300);
 
+/// The documents in one of the founder's saves.
+const DOCUMENTS_AT_ONCE: usize = 2000;
+
+/// How long a user waits for a file to open.
+const OPEN_PATIENCE: Duration = Duration::from_secs(20);
+
 /// How long a loaded space is given to change its keys.
 const KEYS_PATIENCE: Duration = Duration::from_secs(600);
 
@@ -56,6 +62,9 @@ pub struct Args {
     /// Further devices that are enrolled and never run.
     #[arg(long, default_value_t = 0)]
     absent: usize,
+    /// Further devices that all ask to join as the warm-up ends, and never run.
+    #[arg(long, default_value_t = 0)]
+    joiners: usize,
     /// How many of the devices are admins.
     #[arg(long, default_value_t = 3)]
     admins: usize,
@@ -65,6 +74,15 @@ pub struct Args {
     /// The age from which they vault it.
     #[arg(long, default_value = "2m", value_parser = parse_duration)]
     vault_after: Duration,
+    /// Documents that the founder has saved, and that any lenders have vaulted, before all else.
+    #[arg(long, default_value_t = 0)]
+    documents: usize,
+    /// The bytes in each of those.
+    #[arg(long, default_value_t = 100_000)]
+    document_bytes: usize,
+    /// Reads a second of those, over all devices that are no admins.
+    #[arg(long, default_value_t = 0.0)]
+    reads: f64,
     /// How many of the devices save, a few far more often than the rest [default: a quarter].
     #[arg(long)]
     writers: Option<usize>,
@@ -153,6 +171,8 @@ struct Saves {
     acts: HashMap<usize, Vec<Micros>>,
     attentive: Waits,
     background: Waits,
+    opened: Waits,
+    opens_failed: u64,
 }
 
 struct Save {
@@ -176,6 +196,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     );
     ensure!((0.0..=1.0).contains(&args.failure_chance), "--failure-chance must be from 0 to 1");
     ensure!(args.lenders <= args.admins, "--lenders must be at most --admins");
+    ensure!(
+        args.reads == 0.0 || args.reads > 0.0 && args.documents > 0 && args.devices > args.admins,
+        "--reads needs --documents, and devices that are no admins"
+    );
     ensure!(args.rate.is_finite() && args.rate >= 0.0, "--rate must be 0 or more");
     ensure!(
         args.admins + args.revocations as usize <= args.devices,
@@ -202,8 +226,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
             biased;
             revocations = run.revoke_all(start) => revocations,
             () = run.keep_saving(run.args.rate, start) => unreachable!(),
+            () = run.keep_reading(start) => unreachable!(),
             () = run.keep_counting(start, &mut counts) => unreachable!(),
             () = run.keep_starving(start) => unreachable!(),
+            () = run.let_joiners_ask(start) => unreachable!(),
         };
         (0..run.args.devices).for_each(|device| run.device(device).0.machine().resume());
         world.sleep(Duration::from_micros(SEEN_WITHIN as u64) * 2).await;
@@ -234,10 +260,30 @@ impl Run {
         {
             devices.extend(join_all(numbers.map(|no| join(&world, &founder, no, role))).await);
         }
+        let (space, mut rng) = (founder.clone(), world.fork_rng());
+        let documents = Vec::from_iter((0..args.documents).map(|number| {
+            let mut bytes = vec![0; args.document_bytes];
+            rng.fill(&mut bytes[..]);
+            new_file(document(number), bytes)
+        }));
+        let save = async move {
+            for documents in documents.chunks(DOCUMENTS_AT_ONCE) {
+                space.save(documents.to_vec(), |_| Batch::new()).await.expect("the stores are up");
+            }
+        };
+        devices[0].0.run(save).await.expect("nothing crashes yet");
         for (process, space) in &devices[..args.lenders] {
             let (space, kit, after) = (space.clone(), kit.clone(), args.vault_after);
+            let has_documents = args.documents > 0;
             let lend = async move {
-                while let Err(error) = space.start_lending(&kit, after).await {
+                let attempt = async || {
+                    if has_documents {
+                        space.start_lending(&kit, Duration::ZERO).await?;
+                        space.tend_vault().await?;
+                    }
+                    space.start_lending(&kit, after).await
+                };
+                while let Err(error) = attempt().await {
                     assert!(error.is_transient(), "an admin with the kit may lend: {error}");
                     space.runtime().sleep(Duration::from_secs(1)).await;
                 }
@@ -307,6 +353,16 @@ impl Run {
         }
     }
 
+    async fn let_joiners_ask(&self, start: Duration) {
+        let (Args { devices, absent, joiners, .. }, world) = (&self.args, &self.world);
+        world.sleep(start.saturating_sub(world.now())).await;
+        let (founder, first) = (self.device(0).1, devices + absent);
+        let asks =
+            (first..first + joiners).map(|no| ask_to_join(world, &founder, no, Role::Writer));
+        join_all(asks).await;
+        std::future::pending().await
+    }
+
     async fn keep_starving(&self, start: Duration) {
         let Some(wait) = self.args.starve else { return std::future::pending().await };
         self.world.sleep(start.saturating_sub(self.world.now())).await;
@@ -344,16 +400,39 @@ impl Run {
                 let save = Save { author, asked, saved: None, late: 0 };
                 self.saves.lock().by_path.insert(path.clone(), save);
             }
-            let source = Arc::new(Vec::from_iter((&mut rng).random_iter::<u8>().take(bytes)));
-            let target =
-                Target::File { path: path.clone(), attributes: Default::default(), source };
+            let change = new_file(path.clone(), (&mut rng).random_iter().take(bytes).collect());
             let (world, saves) = (world.clone(), self.saves.clone());
             process.start(async move {
-                let change = Change { base: Vec::new(), target };
                 if space.save(vec![change], |_| Batch::new()).await.is_ok()
                     && let Some(save) = saves.lock().by_path.get_mut(&path)
                 {
                     save.saved = Some(micros(&world));
+                }
+            });
+        }
+    }
+
+    /// Opens documents at random times from `start` on, on devices that are not revoked by then.
+    async fn keep_reading(&self, start: Duration) {
+        let (Args { devices, admins, documents, reads, .. }, world) = (&self.args, &self.world);
+        if *reads == 0.0 {
+            return std::future::pending().await;
+        }
+        let (mut rng, mut due) = (world.fork_rng(), start);
+        loop {
+            due += Duration::from_secs_f64(-(1.0 - rng.random::<f64>()).ln() / reads);
+            world.sleep(due.saturating_sub(world.now())).await;
+            let (process, space) = self.device(rng.random_range(*admins..*devices));
+            let entry = space.entry(&document(rng.random_range(0..*documents)));
+            let Ok(Some(entry)) = entry else { continue };
+            let (world, saves, admin) = (world.clone(), self.saves.clone(), self.device(0).1);
+            process.start(async move {
+                let began = micros(&world);
+                let read = tokio::time::timeout(OPEN_PATIENCE, space.read(entry.version)).await;
+                if admin.revocation(space.device()).is_none() {
+                    let mut saves = saves.lock();
+                    saves.opened.add(micros(&world) - began);
+                    saves.opens_failed += u64::from(!matches!(read, Ok(Ok(_))));
                 }
             });
         }
@@ -445,6 +524,9 @@ impl Run {
             "saved": saved,
             "late": late,
             "vaulted_bytes": devices[0].1.status().vault.vaulted_bytes,
+            "epochs": devices[0].1.status().epoch.depth,
+            "opened_s": saves.opened.spread(),
+            "opens_failed": saves.opens_failed,
             "saved_s": waits.spread(),
             "seen_attentive_s": saves.attentive.spread(),
             "seen_background_s": saves.background.spread(),
@@ -466,6 +548,15 @@ impl Saves {
             false => self.background.add(t - save.asked),
         }
     }
+}
+
+fn document(number: usize) -> DocPath {
+    DocPath::new(&format!("archive/{number}")).expect("the path is plain")
+}
+
+fn new_file(path: DocPath, bytes: Vec<u8>) -> Change {
+    let target = Target::File { path, attributes: Default::default(), source: Arc::new(bytes) };
+    Change { base: Vec::new(), target }
 }
 
 fn micros(world: &World) -> Micros {

@@ -7,7 +7,7 @@ use tracing::{Event, Subscriber, field::Field};
 use tracing_subscriber::{Layer, layer::Context};
 
 /// The fields that tell one step from another.
-const TELLING: [&str; 3] = ["change", "stage", "awaits"];
+const TELLING: [&str; 4] = ["change", "stage", "awaits", "duty"];
 
 /// One line of that log.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,16 @@ pub struct Step {
     pub by: String,
     /// What it did or learned.
     pub what: String,
+    /// The depth of the epoch that it concerns, if it says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<u64>,
+}
+
+impl Step {
+    /// Whether it tells of an uncommon path or a trouble.
+    pub fn is_rare(&self) -> bool {
+        self.what.starts_with("rare") || self.what.starts_with("trouble")
+    }
 }
 
 /// Hands each step to a function.
@@ -27,10 +37,11 @@ impl<S: Subscriber, F: Fn(Step) + 'static> Layer<S> for StepLayer<F> {
         event.record(&mut |field: &Field, value: &dyn Debug| match field.name() {
             "me" => step.by = format!("{value:?}"),
             "message" => step.what = format!("{value:?}"),
+            "epoch" => step.epoch = format!("{value:?}").parse().ok(),
             name if TELLING.contains(&name) => _ = write!(details, " {value:?}"),
             _ => {}
         });
-        if !step.what.starts_with("rare") && !step.what.starts_with("trouble") {
+        if step.what != "trouble is over" {
             step.what += &details.replace('"', "");
             self.0(step);
         }

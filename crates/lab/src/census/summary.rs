@@ -1,7 +1,7 @@
 //! Sums counts and steps up, and lays them out as tables.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt::{self, Display, Formatter},
 };
 
@@ -21,6 +21,8 @@ pub struct Census {
     pub revoking: Phase,
     /// In the order of their requests.
     pub revocations: Vec<Revocation>,
+    /// The uncommon paths and troubles since the start: how often each came, and on how many devices.
+    pub rare: BTreeMap<String, (usize, usize)>,
 }
 
 /// The requests in some of a run's seconds.
@@ -57,6 +59,8 @@ pub struct Taken {
     pub first: f64,
     /// When half of those devices had taken it.
     pub median: f64,
+    /// When nine in ten had.
+    pub most: f64,
     /// When it was last taken.
     pub last: f64,
 }
@@ -79,7 +83,14 @@ impl Census {
             }
         }
         revocations.iter_mut().for_each(|revocation| revocation.follow(steps));
-        Self { revocations, ..census }
+        let mut rare = BTreeMap::<&str, Vec<&str>>::new();
+        for (_, step) in steps.iter().filter(|(t, step)| *t >= 0.0 && step.is_rare()) {
+            rare.entry(&step.what).or_default().push(&step.by);
+        }
+        let count = |(what, by): (&str, Vec<_>)| {
+            (what.to_owned(), (by.len(), BTreeSet::from_iter(by).len()))
+        };
+        Self { revocations, rare: rare.into_iter().map(count).collect(), ..census }
     }
 }
 
@@ -99,7 +110,8 @@ impl Revocation {
             let mut firsts = Vec::from_iter(firsts.into_values());
             firsts.sort_by(f64::total_cmp);
             let (devices, first, median) = (firsts.len(), firsts[0], firsts[firsts.len() / 2]);
-            self.steps.push(Taken { what: what.to_owned(), devices, first, median, last });
+            let most = firsts[devices * 9 / 10];
+            self.steps.push(Taken { what: what.to_owned(), devices, first, median, most, last });
         }
         self.steps.sort_by(|a, b| a.first.total_cmp(&b.first));
     }
@@ -122,10 +134,14 @@ impl Display for Census {
                 |t: Option<f64>| t.map_or("never".into(), |t| format!("{:.1} s", t - asked));
             let (cut_off, done) = (after(cut_off), after(done));
             writeln!(f, "Revocation at {asked:.1} s: cut off {cut_off}, done {done}")?;
-            writeln!(f, "   first  median    last devices")?;
-            for Taken { what, devices, first, median, last } in steps {
-                writeln!(f, "{first:8.2}{median:8.2}{last:8.2}{devices:8}  {what}")?;
+            writeln!(f, "   first  median     90%    last devices")?;
+            for Taken { what, devices, first, median, most, last } in steps {
+                writeln!(f, "{first:8.2}{median:8.2}{most:8.2}{last:8.2}{devices:8}  {what}")?;
             }
+        }
+        writeln!(f, "   times devices")?;
+        for (what, (times, devices)) in &self.rare {
+            writeln!(f, "{times:8}{devices:8}  {what}")?;
         }
         Ok(())
     }

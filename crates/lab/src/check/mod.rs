@@ -1,4 +1,4 @@
-//! Checks a record against the promises listed in `docs/promises.md`.
+//! Checks a record against the promises listed in `docs/reference/promises.md`.
 //!
 //! It reads nothing but the record, and shares no code with the engine.
 
@@ -28,7 +28,9 @@ pub use report::{Breach, Report, Slice, Spread};
 use self::{history::History, timeline::Timeline};
 use crate::{
     census::{Census, Revocation},
+    phases::Table,
     record::{self, COUNTED_EVERY, Entry, Fact, Micros, Requests, SECOND},
+    trace::HOMES,
 };
 
 /// How soon after the stores' acknowledgement every device must see a write.
@@ -55,6 +57,10 @@ pub struct Extras {
     /// tells neither.
     #[arg(long)]
     pub census: bool,
+    /// Prints who ended each phase of a revocation when, where their time went, how long requests
+    /// took, and how busy the machines were.
+    #[arg(long)]
+    pub phases: bool,
 }
 
 /// Checks a record and prints the report.
@@ -67,6 +73,9 @@ pub fn judge(entries: &[Entry], extras: &Extras) -> Result<ExitCode> {
     let report = check(entries)?;
     if extras.census {
         eprint!("{}", report.census);
+    }
+    if extras.phases {
+        eprint!("{}", Table::of(entries));
     }
     if let Some(path) = &extras.waits {
         fs::write(path, report.waits())
@@ -94,6 +103,7 @@ pub fn check(entries: &[Entry]) -> Result<Report> {
     links::check(entries, &timeline, &history, &mut report);
     errands::check(entries, &timeline, &mut report);
     count_costs(entries, &timeline, &mut report);
+    count_load_on_homes(entries, &timeline, &mut report);
     report.census = take_census(entries, &timeline, &report);
     Ok(report)
 }
@@ -123,6 +133,27 @@ fn take_census(entries: &[Entry], timeline: &Timeline, report: &Report) -> Censu
         steps: vec![],
     });
     Census::of(revocations.collect(), counts, (COUNTED_EVERY / SECOND) as f64, &steps)
+}
+
+fn count_load_on_homes(entries: &[Entry], timeline: &Timeline, report: &mut Report) {
+    let (mut bytes, mut connections) = (BTreeMap::<_, u64>::new(), Vec::new());
+    for Entry { fact, .. } in
+        entries.iter().filter(|it| (timeline.start..timeline.stop).contains(&it.t))
+    {
+        match fact {
+            Fact::Requests(requests) if requests.store < HOMES => {
+                report.home_requests_peak_s = report.home_requests_peak_s.max(requests.total());
+                *bytes.entry(requests.store).or_default() += requests.bytes_served;
+            }
+            Fact::Connections { count, .. } => connections.push(*count),
+            _ => {}
+        }
+    }
+    let most = bytes.into_values().max().unwrap_or(0);
+    report.home_bytes_s = most as f64 / timeline.seconds(timeline.stop).max(1.0);
+    connections.sort_unstable();
+    report.home_connections = connections.get(connections.len() / 2).copied().unwrap_or(0);
+    report.home_connections_peak = connections.last().copied().unwrap_or(0);
 }
 
 fn count_costs(entries: &[Entry], timeline: &Timeline, report: &mut Report) {

@@ -43,7 +43,7 @@ pub enum Breach {
     Stuck,
 }
 
-/// What a replay showed. `docs/promises.md` defines each field.
+/// What a replay showed. `docs/reference/promises.md` defines each field.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 #[allow(missing_docs)]
@@ -92,6 +92,10 @@ pub struct Report {
     pub move_requests_per_device_s: f64,
     pub egress_bytes_per_device_s: f64,
     pub busiest_store_requests_s: f64,
+    pub home_requests_peak_s: u64,
+    pub home_bytes_s: f64,
+    pub home_connections: u64,
+    pub home_connections_peak: u64,
     pub memory_mb_per_device: f64,
     pub cores_per_device: f64,
     pub measured_memory_mb: f64,

@@ -61,7 +61,9 @@ pub(super) fn check(
                     last.insert(device, (heads, catalogue));
                 }
             }
-            Fact::Listed { device, ref entries } => reference = Some((device, entries)),
+            Fact::Listed { device, ref heads, ref entries } => {
+                reference = Some((device, heads, (*t, entries)))
+            }
             Fact::Changed { after: Some(content), .. } => _ = written.insert(content),
             Fact::Read { device, ref path, content } if !written.contains(&content) => {
                 report.breach(Breach::Diverged, || {
@@ -72,9 +74,10 @@ pub(super) fn check(
         }
     }
     let settled = |device: &DeviceNo| timeline.in_service_at_end(*device, SEEN_WITHIN);
-    let reference = reference.and_then(|(device, listed)| Some((last.get(&device)?, listed)));
+    let reference =
+        reference.and_then(|(device, heads, listed)| Some((last.get(&device)?, heads, listed)));
     let mut devices = (0..timeline.setup.devices).filter(settled);
-    let Some((&(heads, catalogue), listed)) = reference else {
+    let Some((&(heads, catalogue), listed_heads, (listed_at, listed))) = reference else {
         if devices.next().is_some() {
             report.breach(Breach::Diverged, || "no device could list its catalogue".into());
         }
@@ -94,7 +97,11 @@ pub(super) fn check(
                 .breach(Breach::Diverged, || format!("device {device} did not converge: {cause}"));
         }
     }
-    check_listing(listed, &history.view(heads), timeline, history, report);
+    let view = history.view(listed_heads.as_ref().unwrap_or(heads));
+    if history.counts(&view) != history.counts(&history.view(heads)) {
+        report.breach(Breach::Diverged, || "the catalogue changed during the inspection".into());
+    }
+    check_listing((listed_at, listed), &view, timeline, history, report);
     let listed: HashMap<_, _> = listed.iter().map(|one| (&one.path, one.content)).collect();
     for entry in entries {
         if let Fact::Held { device, files } = &entry.fact
@@ -127,7 +134,7 @@ fn forgotten(entries: &[Entry], history: &History) -> Vec<(DeviceNo, Micros, Vie
 
 /// The catalogue shows exactly the versions that the checker's own merge finds live.
 fn check_listing(
-    listed: &[Listing],
+    (listed_at, listed): (Micros, &[Listing]),
     view: &View,
     timeline: &Timeline,
     history: &History,
@@ -144,8 +151,11 @@ fn check_listing(
             let path = version.path.as_ref().map_or("a deletion", DocPath::as_str);
             format!("{path} in {author}'s manifest {sequence} {what}")
         };
-        if manifest.saved.is_some() && !view.holds(manifest) && settled {
-            report.breach(Breach::Lost, || describe("was saved and never arrived"));
+        if let Some(saved) = manifest.saved.filter(|_| !view.holds(manifest) && settled) {
+            match saved > listed_at {
+                true => report.breach(Breach::Stuck, || describe("was saved after the listing")),
+                false => report.breach(Breach::Lost, || describe("was saved and never arrived")),
+            }
         } else if version.content.is_some() && history.is_live(version.id, view) && !is_shown {
             report.breach(Breach::Lost, || describe("is live and not in the catalogue"));
         } else if is_shown && history.is_superseded(version.id, view) {

@@ -88,7 +88,7 @@ fn honest() -> Story {
         story.add(121, Fact::Held { device, files: vec![(path(), NEW)] });
     }
     let entries = vec![Listing { path: path(), content: NEW, versions: vec![2] }];
-    story.add(122, Fact::Listed { device: 0, entries }).add(123, audit(&[(2, NEW)]));
+    story.add(122, Fact::Listed { device: 0, heads: None, entries }).add(123, audit(&[(2, NEW)]));
     story
 }
 
@@ -172,8 +172,30 @@ fn write_left_on_disk_is_queued_if_offline_and_stuck_if_not() {
 #[test]
 fn saved_version_missing_from_the_catalogue_is_lost() {
     let mut story = honest();
-    story.clear(122).add(122, Fact::Listed { device: 0, entries: vec![] });
+    story.clear(122).add(122, Fact::Listed { device: 0, heads: None, entries: vec![] });
     story.shows(&[Breach::Lost, Breach::Diverged]);
+}
+
+/// Device 1 repacks the file, and device 0 then lists one version under these heads.
+fn repacked(saved: i64, head: u32, listed: Id) -> Story {
+    let mut story = honest();
+    story.clear(122).clear(123).add(saved, authored(1, 2, version(3, &[2], NEW)));
+    story.add(saved, Fact::Saved { device: 1, sequence: 2 });
+    let entries = vec![Listing { path: path(), content: NEW, versions: vec![listed] }];
+    story.add(124, Fact::Listed { device: 0, heads: Some(vec![(0, 1), (1, head)]), entries });
+    story
+}
+
+#[test]
+fn version_that_comes_during_the_inspection_fails_and_is_not_lost() {
+    repacked(122, 2, 3).shows(&[Breach::Diverged]);
+    repacked(125, 1, 2).shows(&[Breach::Stuck]);
+}
+
+#[test]
+fn saved_version_that_the_listing_lacks_is_lost_whatever_its_heads() {
+    repacked(122, 1, 2).shows(&[Breach::Lost]);
+    repacked(122, 2, 2).shows(&[Breach::Lost, Breach::Diverged]);
 }
 
 #[test]

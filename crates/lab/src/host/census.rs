@@ -5,6 +5,7 @@ use std::{mem, sync::Arc, time::Duration};
 use super::Host;
 use crate::{
     census::{Counts, Step, StepLayer},
+    phases::Carried,
     record::{self, COUNTED_EVERY, Fact, SECOND},
 };
 
@@ -21,7 +22,11 @@ pub(super) async fn record_counts(host: Arc<Host>) {
         let t = second * SECOND;
         tokio::time::sleep(Duration::from_micros((t - record::now()).max(0) as u64)).await;
         let tenants = Vec::from_iter(host.tenants.lock().values().cloned());
-        tenants.iter().for_each(|tenant| tenant.read_meter(t, &mut counts));
+        let mut carried = Carried::default();
+        tenants.iter().for_each(|tenant| tenant.read_meter(t, &mut counts, &mut carried));
+        if !carried.devices.is_empty() {
+            host.record.add(Fact::Carried(Box::new(carried)));
+        }
         if t % COUNTED_EVERY == 0 {
             host.record.add_at(t, Fact::Counted(Box::new(mem::take(&mut counts))));
         }

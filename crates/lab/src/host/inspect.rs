@@ -53,9 +53,9 @@ pub(super) fn show(host: &Host, device: DeviceNo, space: &Space, last: bool) -> 
     Ok(unchanged)
 }
 
-/// Records every file in the catalogue.
-pub(super) fn list(host: &Host, device: DeviceNo, space: &Space) -> Result<()> {
-    let mut entries = Vec::new();
+/// Records every file in the catalogue. It gives false, and records nothing, if news came meanwhile.
+pub(super) fn list(host: &Host, device: DeviceNo, space: &Space) -> Result<bool> {
+    let (heads, mut entries) = (space.heads(), Vec::new());
     for entry in space.entries(None) {
         let entry = entry?;
         let versions = entry.twins.iter().chain([&entry.version]);
@@ -65,8 +65,11 @@ pub(super) fn list(host: &Host, device: DeviceNo, space: &Space) -> Result<()> {
             path: entry.path.clone(),
         }));
     }
-    host.record.add(Fact::Listed { device, entries });
-    Ok(())
+    let unchanged = space.heads() == heads;
+    if unchanged {
+        host.record.add(Fact::Listed { device, heads: Some(host.numbered(space, heads)), entries });
+    }
+    Ok(unchanged)
 }
 
 /// Fetches from the stores every version that the device keeps, and records what arrived.

@@ -11,6 +11,7 @@ use tokio::sync::watch;
 use super::Host;
 use crate::{
     census::{Meter, Verb},
+    phases::Stopwatch,
     record::{self, Fact, Who},
     trace::DeviceNo,
 };
@@ -29,6 +30,7 @@ struct Line {
     device: DeviceNo,
     online: watch::Sender<bool>,
     meter: Arc<Meter>,
+    stopwatch: Stopwatch,
 }
 
 struct LinkedStore {
@@ -44,10 +46,12 @@ impl Link {
             false => cranny_store::Connector::new(),
         };
         let connector = connector.labelled(Who::Device(device).label());
-        Self {
-            connector,
-            line: Arc::new(Line { host, device, online: watch::Sender::new(online), meter }),
-        }
+        let (online, stopwatch) = (watch::Sender::new(online), Stopwatch::new());
+        Self { connector, line: Arc::new(Line { host, device, online, meter, stopwatch }) }
+    }
+
+    pub fn stopwatch(&self) -> &Stopwatch {
+        &self.line.stopwatch
     }
 
     /// Going offline also breaks the requests in flight.
@@ -86,7 +90,9 @@ impl Store for LinkedStore {
     ) -> Result<(), StoreError> {
         self.line.meter.sent(&self.url, Verb::Put, name, traffic);
         self.line.meter.carried(Verb::Put, name, traffic, bytes.len());
-        self.line.carry(self.store.put_under(lease, name, bytes, traffic)).await
+        self.line.stopwatch.passed(bytes.len());
+        let put = self.line.carry(self.store.put_under(lease, name, bytes, traffic));
+        self.line.stopwatch.time(traffic, Verb::Put, put).await
     }
 
     async fn get(
@@ -100,13 +106,17 @@ impl Store for LinkedStore {
             line.host.record.add(Fact::Asked { device: line.device, name: record::id(&name.0) });
         }
         line.meter.sent(&self.url, Verb::Get, name, traffic);
-        let found = line.carry(self.store.get(name, limit, traffic)).await?;
-        Ok(found.inspect(|bytes| line.meter.carried(Verb::Get, name, traffic, bytes.len())))
+        let get = line.carry(self.store.get(name, limit, traffic));
+        Ok(line.stopwatch.time(traffic, Verb::Get, get).await?.inspect(|bytes| {
+            line.meter.carried(Verb::Get, name, traffic, bytes.len());
+            line.stopwatch.passed(bytes.len());
+        }))
     }
 
     async fn delete(&self, name: Name, traffic: Traffic) -> Result<(), StoreError> {
         self.line.meter.sent(&self.url, Verb::Delete, name, traffic);
-        self.line.carry(self.store.delete(name, traffic)).await
+        let delete = self.line.carry(self.store.delete(name, traffic));
+        self.line.stopwatch.time(traffic, Verb::Delete, delete).await
     }
 
     fn shortages(&self) -> u64 {

@@ -51,6 +51,7 @@ impl Observer {
     ) -> Result<AbortHandle> {
         let space = session.space.clone();
         let mut events = space.subscribe();
+        host.record.add(Fact::Named { device, id: format!("{:?}", space.device()) });
         host.record.add(Fact::Opened { device, heads: host.numbered(&space, space.heads()) });
         let targets = host.config.targets.iter().filter(|_| host.config.revokers.contains(&device));
         let watched = targets.map(|target| (*target, (None, None))).collect();

@@ -115,6 +115,8 @@ pub enum Request {
     Show,
     /// Records the catalogue in full.
     List,
+    /// Waits, for a limited time, until the device has seen these heads.
+    Reach(Goal),
     /// Fetches every kept version and records the result.
     Audit,
 }

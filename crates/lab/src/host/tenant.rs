@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use cranny_device::{Device, Options, Session, SystemRuntime};
-use cranny_engine::{InviteTerms, LinkTerms, NewSpace};
+use cranny_engine::{InviteTerms, LinkTerms, NewSpace, Space};
 use cranny_folder::{Answer, Event, Folder, FolderStatus, Item, Selection};
 use cranny_format::{
     code::{Invite, Kit},
@@ -22,7 +22,7 @@ use serde_json::{Value, json};
 use tokio::{
     sync::mpsc::{Receiver, channel},
     task::{AbortHandle, block_in_place},
-    time::{interval, sleep},
+    time::{Instant, interval, sleep},
 };
 
 use super::{
@@ -34,6 +34,7 @@ use super::{
 use crate::{
     census::{Counts, Meter},
     holds::disown,
+    phases::Carried,
     record::{self, Fact, Micros, Status},
     trace::{DeviceNo, Setup},
 };
@@ -49,6 +50,9 @@ const STATUS_EVERY: Duration = Duration::from_secs(10);
 
 /// How long a user takes to look at what is held. The event may come just before the status has it.
 const ANSWER_AFTER: Duration = Duration::from_millis(200);
+
+/// How long the device that lists may take to read what the others have written.
+const REACH_MAX: Duration = Duration::from_secs(180);
 
 /// The session that is open now, with its observer.
 type Current = Arc<Mutex<Option<(Session, AbortHandle)>>>;
@@ -101,7 +105,8 @@ impl Tenant {
     }
 
     /// Adds the requests of the second that ends at `t`.
-    pub fn read_meter(&self, t: Micros, counts: &mut Counts) {
+    pub fn read_meter(&self, t: Micros, counts: &mut Counts, carried: &mut Carried) {
+        self.link.stopwatch().read(self.number, carried);
         if let Ok(session) = self.session() {
             self.meter.read_second(&session.space, t, counts);
         }
@@ -114,7 +119,13 @@ impl Tenant {
             Request::Create { stores, setup } => {
                 self.init(number)?;
                 let new = new_space(&stores, &setup)?;
-                let (_, kit) = retry(|| self.device.create(&folder, new.clone())).await?;
+                let (session, kit) = retry(|| self.device.create(&folder, new.clone())).await?;
+                if let Some(followed) = setup.followed(number) {
+                    session.folder.unfollow(None).await?;
+                    for path in &followed {
+                        session.folder.follow(Some(path)).await?;
+                    }
+                }
                 self.run();
                 return Ok(json!(kit.to_string()));
             }
@@ -165,11 +176,15 @@ impl Tenant {
                 return Some(format!("it knows {known} devices, {:?}", status.warnings));
             }
         }
-        let heads = self.host.numbered(&space, space.heads());
+        let behind = self.behind(&space, goal);
+        (behind > 0).then(|| format!("it is behind {behind} devices, {:?}", status.warnings))
+    }
+
+    fn behind(&self, space: &Space, goal: &Goal) -> usize {
+        let heads = self.host.numbered(space, space.heads());
         let reached =
             |(author, head): &&(_, _)| goal.heads.get(author).is_some_and(|at| head >= at);
-        let behind = goal.heads.len() - heads.iter().filter(reached).count();
-        (behind > 0).then(|| format!("it is behind {behind} devices, {:?}", status.warnings))
+        goal.heads.len() - heads.iter().filter(reached).count()
     }
 
     async fn serve_open(&self, request: Request, session: &Session) -> Result<Value> {
@@ -235,7 +250,13 @@ impl Tenant {
                 return Ok(json!(space.unsharing(doc).is_none()));
             }
             Request::Show => while !block_in_place(|| inspect::show(host, number, space, true))? {},
-            Request::List => block_in_place(|| inspect::list(host, number, space))?,
+            Request::List => while !block_in_place(|| inspect::list(host, number, space))? {},
+            Request::Reach(goal) => {
+                let began = Instant::now();
+                while self.behind(space, &goal) > 0 && began.elapsed() < REACH_MAX {
+                    sleep(Duration::from_millis(500)).await;
+                }
+            }
             Request::Audit => inspect::audit(host, number, space).await?,
             request => bail!("{request:?} is not for an open space"),
         }

@@ -1,11 +1,13 @@
 //! Runs a trace on real store and device processes, records what happens and checks the record.
 
 mod changes;
+mod disks;
 mod enrol;
 mod gate;
 mod hosts;
 mod lenders;
 mod links;
+mod load;
 mod outages;
 mod play;
 mod process;
@@ -38,11 +40,16 @@ pub(crate) use stores::Store;
 use tokio::{
     signal::unix::{SignalKind, signal},
     task::{JoinSet, spawn_blocking},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 pub use user::bytes;
 
-use self::{play::Player, process::Process, rig::Rig};
+use self::{
+    disks::{Disks, Loaded},
+    play::Player,
+    process::Process,
+    rig::Rig,
+};
 use crate::{
     check,
     host::protocol::Request,
@@ -80,6 +87,12 @@ pub struct Options {
     /// Where the disks of stores and devices go. The default is the temporary directory.
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Loads the space in this folder once, and starts each replay from a copy of those disks.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["dir", "program", "stores"])]
+    pub disks: Option<PathBuf>,
+    /// Goes on in the folder that an interrupted load left with --keep. Early events add to that load.
+    #[arg(long, value_name = "DIR", requires = "stores", conflicts_with_all = ["disks", "program"])]
+    pub resume: Option<PathBuf>,
     /// Runs this `cranny` program for each device, and judges what it says and what reaches its folder.
     #[arg(long, value_name = "CRANNY", conflicts_with_all = ["stores", "devices_per_process", "no_watch"])]
     pub program: Option<PathBuf>,
@@ -143,50 +156,114 @@ pub fn replay(trace: Trace, options: Options, program: &Path) -> Result<Vec<Entr
         options.program.is_none() || trace.setup.absent == 0,
         "the real program cannot play absent devices"
     );
-    let parent = options.dir.clone().unwrap_or_else(env::temp_dir);
-    fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
-    let root = tempfile::Builder::new()
-        .prefix("cranny-replay-")
-        .disable_cleanup(options.keep)
-        .tempdir_in(parent)?;
-    if options.keep {
-        eprintln!("Keeping {}", root.path().display());
-    }
     // Crackers keep threads busy. Anything else needs few, and many replays may run at once.
     let threads = trace.targets().len().clamp(1, 4) + 1;
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let _context = runtime.enter();
-    let rig = Arc::new(Rig::new(trace, options, program.to_owned(), root.path().canonicalize()?)?);
+    if let Some(root) = &options.resume {
+        let root =
+            root.canonicalize().with_context(|| format!("cannot find {}", root.display()))?;
+        disks::thin_record(&root)?;
+        let rig = Rig::new(trace, options, program.to_owned(), root)?;
+        return runtime.block_on(record_of(Arc::new(rig), None));
+    }
+    let Some(disks) = options.disks.as_ref().map(|it| Disks::open(it, &trace)).transpose()? else {
+        let parent = options.dir.clone().unwrap_or_else(env::temp_dir);
+        fs::create_dir_all(&parent).with_context(|| format!("cannot make {}", parent.display()))?;
+        let root = tempfile::Builder::new()
+            .prefix("cranny-replay-")
+            .disable_cleanup(options.keep)
+            .tempdir_in(parent)?;
+        if options.keep {
+            eprintln!("Keeping {}", root.path().display());
+        }
+        let rig = Rig::new(trace, options, program.to_owned(), root.path().canonicalize()?)?;
+        return runtime.block_on(record_of(Arc::new(rig), None));
+    };
     runtime.block_on(async {
-        let result = tokio::select! {
-            result = conduct(&rig) => result,
-            result = interruption(&rig) => result,
+        let rig = |trace, options| Rig::new(trace, options, program.to_owned(), disks.root());
+        let loaded = match disks.loaded()? {
+            Some(loaded) => loaded,
+            None => {
+                disks.clear()?;
+                load(Arc::new(rig(trace.clone(), options.clone())?), &disks).await?
+            }
         };
-        rig.stop().await;
-        result
-    })?;
-    let mut parts: Vec<_> = fs::read_dir(rig.root.join("record"))?
-        .map(|entry| Ok(entry?.path()))
-        .collect::<Result<_>>()?;
+        disks.restore().await?;
+        let keeps = options.keep;
+        let rig = rig(trace, options)?.with_stores_at(&loaded.addresses);
+        let entries = record_of(Arc::new(rig), Some(loaded)).await;
+        if !keeps {
+            fs::remove_dir_all(disks.root())?;
+        }
+        entries
+    })
+}
+
+/// Does `work` unless the rig is interrupted, and then ends every process.
+async fn to_the_end<T>(rig: &Rig, work: impl Future<Output = Result<T>>) -> Result<T> {
+    let result = tokio::select! {
+        result = work => result,
+        Err(error) = interruption(rig) => Err(error),
+    };
+    rig.stop().await;
+    result
+}
+
+async fn load(rig: Arc<Rig>, disks: &Disks) -> Result<Loaded> {
+    let player = to_the_end(&rig, set_up(&rig, &narrator(&rig))).await?;
+    let addresses = rig.stores.iter().map(Store::address).collect();
+    let loaded = Loaded { key: player.key.clone(), kit: player.kit.clone(), addresses };
+    disks.keep(&loaded).map(|()| loaded)
+}
+
+fn record_parts(root: &Path) -> Result<Vec<PathBuf>> {
+    let parts = fs::read_dir(root.join("record"))?.map(|entry| Ok(entry?.path()));
+    let mut parts: Vec<_> = parts.collect::<Result<_>>()?;
     parts.retain(|path| path.extension().is_some_and(|extension| extension == "jsonl"));
+    Ok(parts)
+}
+
+/// Says how far a replay has come.
+fn narrator(rig: &Rig) -> impl Fn(&str) {
+    let began = Instant::now();
+    move |what| {
+        if !rig.options.quiet {
+            eprintln!("{:7.1} s  {what}", began.elapsed().as_secs_f64());
+        }
+    }
+}
+
+async fn record_of(rig: Arc<Rig>, loaded: Option<Loaded>) -> Result<Vec<Entry>> {
+    to_the_end(&rig, conduct(&rig, loaded)).await?;
     let logs: Vec<_> = rig.stores.iter().map(|store| store.log()).collect();
-    let mut entries = record::read(&parts)?;
+    let mut entries = record::read(&record_parts(&rig.root)?)?;
     entries.extend(served::reduce(&logs, &rig.trace)?);
     entries.sort_by_key(|entry| entry.t);
     Ok(entries)
 }
 
-async fn conduct(rig: &Arc<Rig>) -> Result<()> {
-    let began = Instant::now();
-    let say = |what: &str| {
-        if !rig.options.quiet {
-            eprintln!("{:7.1} s  {what}", began.elapsed().as_secs_f64());
+async fn conduct(rig: &Arc<Rig>, loaded: Option<Loaded>) -> Result<()> {
+    let (say, (early, timed)) = (narrator(rig), rig.trace.loaded_and_timed());
+    let player = match loaded {
+        Some(Loaded { key, kit, .. }) => {
+            say("Starting from the loaded disks");
+            rig.start().await?;
+            settle_early(rig, "restarted").await?;
+            Player::new(rig, key, kit)
         }
+        None if rig.options.resume.is_some() => {
+            say("Starting from the disks that were left");
+            rig.start().await?;
+            settle_early(rig, "restarted").await?;
+            let player = Player::new(rig, content_key(rig).await?, None);
+            play_early(&player, early, &say).await?;
+            rest(rig, &say).await?;
+            player
+        }
+        None => set_up(rig, &say).await?,
     };
-    let (loaded, timed) =
-        rig.trace.events.split_at(rig.trace.events.partition_point(|event| event.t < 0.0));
-    let player = set_up(rig, loaded, say).await?;
 
     let earliest = match &rig.options.gate {
         Some(gate) => gate.wait().await?,
@@ -198,13 +275,20 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     sleep_until(start).await;
     rig.record.add_at(t, Fact::Started(Box::new(rig.trace.setup.clone())));
     say("The clock starts");
+    let mut gauging = JoinSet::new();
+    gauging.spawn(rig.clone().record_load());
     let warm_up = async {
         sleep_until(start + Duration::from_secs_f64(rig.trace.setup.warm_up_s)).await;
         let used = |(devices, process): (_, Arc<Process>)| (process.usage(), devices, process);
         Ok(rig.processes().into_iter().map(used).collect::<Vec<_>>())
     };
-    let (hosts, (), ()) =
-        tokio::try_join!(warm_up, player.play(timed, Some(start)), rig.watch_stores(start))?;
+    let play = async {
+        tokio::try_join!(warm_up, player.play(timed, Some(start)), rig.watch_stores(start))
+    };
+    let (hosts, (), ()) = tokio::select! {
+        played = play => played?,
+        never = rig.count_connections() => match never {},
+    };
     rig.record.add(Fact::Stopped);
     rig.notes.send_modify(|notes| notes.has_stopped = true);
     for (before, devices, process) in hosts {
@@ -220,6 +304,7 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
     if let Some(obstacle) = rig.settle("end", rig.options.settle).await? {
         say(&format!("Not settled: {obstacle}"));
     }
+    drop(gauging);
     rig.record.add(Fact::Ended);
     rig.notes.send_modify(|notes| notes.ended = Some(Instant::now()));
     say("Inspecting devices and stores");
@@ -233,26 +318,12 @@ async fn conduct(rig: &Arc<Rig>) -> Result<()> {
 }
 
 /// Makes the space, enrols the devices and plays the events that come before the clock starts.
-async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<Arc<Player>> {
-    let founder = rig.trace.setup.founder();
+async fn set_up(rig: &Arc<Rig>, say: &impl Fn(&str)) -> Result<Arc<Player>> {
+    let (setup, (loaded, _)) = (&rig.trace.setup, rig.trace.loaded_and_timed());
+    let founder = setup.founder();
     rig.start().await?;
-    let (mut key, mut kit) = (None, None);
-    if rig.options.share.is_first() {
-        kit = Some(rig.create().await?);
-        key = Some(match rig.options.program {
-            Some(_) => rig.content_key().await?,
-            None => rig.call::<ContentKey>(founder, Request::ContentKey).await?,
-        });
-    }
-    let key = rig.meeting.exchange("key", key).await?.swap_remove(0).context("no content key")?;
-    let player = Arc::new(Player {
-        rig: rig.clone(),
-        key,
-        kit,
-        errands: Mutex::default(),
-        onlookers: Mutex::default(),
-        links: Mutex::default(),
-    });
+    let kit = if rig.options.share.is_first() { Some(rig.create().await?) } else { None };
+    let player = Player::new(rig, content_key(rig).await?, kit);
     if rig.options.program.is_some() {
         rig.devices().for_each(|device| player.watch(device));
     }
@@ -260,7 +331,7 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
     // As in life, the founder's documents are there before anybody joins.
     let by_founder =
         |event: &&Event| matches!(event.op, Op::Write { device, .. } if device == founder);
-    let (first, rest) = loaded.split_at(loaded.iter().take_while(by_founder).count());
+    let (first, later) = loaded.split_at(loaded.iter().take_while(by_founder).count());
     if rig.options.share.is_first() && !first.is_empty() {
         say(&format!("Loading {} documents", first.len()));
         player.load(first).await?;
@@ -269,25 +340,62 @@ async fn set_up(rig: &Arc<Rig>, loaded: &[Event], say: impl Fn(&str)) -> Result<
     say(&format!("Enrolling {} devices", rig.devices().count()));
     rig.enrol().await?;
     say("Catching up");
-    let settle = async |phase| match rig.settle(phase, SET_UP_MAX).await? {
-        Some(obstacle) => bail!("the devices did not settle before the start: {obstacle}"),
-        None => Ok(()),
-    };
-    settle("joined").await?;
-    if !rest.is_empty() {
-        player.play(rest, None).await?;
-        finish(&player.errands).await?;
-        settle("loaded").await?;
+    settle_early(rig, "joined").await?;
+    if !setup.saves_singly {
+        play_early(&player, later, say).await?;
     }
-    if !rig.trace.setup.lenders.is_empty() {
+    if !setup.lenders.is_empty() {
         if rig.options.share.is_first() {
             say("Filling the vault");
             player.fill_vault().await?;
         }
         rig.meeting.exchange("vault", ()).await?;
-        settle("vaulted").await?;
+        settle_early(rig, "vaulted").await?;
     }
+    if setup.saves_singly {
+        play_early(&player, later, say).await?;
+    }
+    rest(rig, say).await?;
     Ok(player)
+}
+
+async fn play_early(player: &Arc<Player>, events: &[Event], say: &impl Fn(&str)) -> Result<()> {
+    let rig = &player.rig;
+    if events.is_empty() {
+        return Ok(());
+    }
+    say(&format!("Playing {} early events", events.len()));
+    rig.stores.iter().for_each(|store| store.set_flawless(rig.trace.setup.saves_singly));
+    player.play(events, None).await?;
+    finish(&player.errands).await?;
+    rig.stores.iter().for_each(|store| store.set_flawless(false));
+    settle_early(rig, "loaded").await
+}
+
+async fn rest(rig: &Rig, say: &impl Fn(&str)) -> Result<()> {
+    if rig.trace.setup.rest_s == 0.0 {
+        return Ok(());
+    }
+    say("Resting");
+    sleep(Duration::from_secs_f64(rig.trace.setup.rest_s)).await;
+    settle_early(rig, "rested").await
+}
+
+/// Gives every share the founder's content key.
+async fn content_key(rig: &Arc<Rig>) -> Result<ContentKey> {
+    let key = match rig.options.program {
+        _ if !rig.options.share.is_first() => None,
+        Some(_) => Some(rig.content_key().await?),
+        None => Some(rig.call(rig.trace.setup.founder(), Request::ContentKey).await?),
+    };
+    rig.meeting.exchange("key", key).await?.swap_remove(0).context("no content key")
+}
+
+async fn settle_early(rig: &Rig, phase: &str) -> Result<()> {
+    match rig.settle(phase, SET_UP_MAX).await? {
+        Some(obstacle) => bail!("the devices did not settle before the start: {obstacle}"),
+        None => Ok(()),
+    }
 }
 
 /// Records every catalogue and folder, and has one device fetch all that the space keeps.
@@ -325,6 +433,9 @@ async fn inspect(player: &Player) -> Result<()> {
     let able = rig.devices().filter(|device| rig.is_in_service(*device));
     let auditor = able.min_by_key(|device| lenders.contains(device) != ran_program);
     if let Some(device) = auditor.filter(|_| rig.options.share.is_first()) {
+        if !ran_program {
+            ask(device, Request::Reach(rig.goal())).await;
+        }
         join_all([ask(device, Request::List), ask(device, Request::Audit)]).await;
     }
     Ok(())

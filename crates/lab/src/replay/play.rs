@@ -33,6 +33,9 @@ const FETCH_PATIENCE: Duration = Duration::from_secs(20);
 /// How long a user keeps asking a device that cannot take a revocation or finish a compaction.
 const COMMAND_PATIENCE: Duration = Duration::from_secs(90);
 
+/// How long a save may take while a space is loaded.
+const SAVE_PATIENCE: Duration = Duration::from_secs(600);
+
 /// Plays events on a rig.
 pub(super) struct Player {
     pub rig: Arc<Rig>,
@@ -47,6 +50,11 @@ pub(super) struct Player {
 }
 
 impl Player {
+    pub fn new(rig: &Arc<Rig>, key: ContentKey, kit: Option<String>) -> Arc<Self> {
+        let (errands, onlookers, links) = Default::default();
+        Arc::new(Self { rig: rig.clone(), key, kit, errands, onlookers, links })
+    }
+
     /// Plays this share's events, each at its time after `start`, or at once without one.
     pub async fn play(self: &Arc<Self>, events: &[Event], start: Option<Instant>) -> Result<()> {
         let mut lanes: BTreeMap<_, Vec<_>> = BTreeMap::new();
@@ -60,11 +68,28 @@ impl Player {
                 if let Some(start) = start {
                     sleep_until(start + Duration::from_secs_f64(*t)).await;
                 }
-                self.apply(op).await.with_context(|| format!("at t = {t}, {op:?} failed"))?;
+                let applied = match start.is_none() && self.rig.trace.setup.saves_singly {
+                    true => self.save_singly(op).await,
+                    false => self.apply(op).await,
+                };
+                applied.with_context(|| format!("at t = {t}, {op:?} failed"))?;
             }
             anyhow::Ok(())
         };
         try_join_all(lanes.into_values().map(lane)).await.map(drop)
+    }
+
+    /// Applies an event. A write is saved before its device's next event, and so has a manifest to itself.
+    async fn save_singly(self: &Arc<Self>, op: &Op) -> Result<()> {
+        let &Op::Write { device, ref path, .. } = op else { return self.apply(op).await };
+        let saved = || self.rig.notes.borrow().chains.get(&device).map_or(0, |(_, saved)| *saved);
+        let (before, deadline) = (saved(), Instant::now() + SAVE_PATIENCE);
+        self.act_on(device, path, op).await?;
+        while saved() == before {
+            ensure!(Instant::now() < deadline, "it was never saved");
+            sleep(Duration::from_millis(20)).await;
+        }
+        Ok(())
     }
 
     pub fn user(&self, device: DeviceNo) -> User {
@@ -395,7 +420,7 @@ impl Player {
 }
 
 /// Makes `to` a copy of the directory `from`, with its times and permissions.
-async fn copy(from: &Path, to: &Path) -> Result<()> {
+pub(super) async fn copy(from: &Path, to: &Path) -> Result<()> {
     ensure!(from.exists(), "no copy of the disk was taken");
     if to.exists() {
         fs::remove_dir_all(to)?;

@@ -82,15 +82,24 @@ impl Process {
         }
     }
 
+    /// Its id, while it is this replay's.
+    pub fn id(&self) -> Option<u32> {
+        self.child.lock().as_ref()?.id()
+    }
+
     /// Its CPU time and resident memory, where the system tells.
     pub fn usage(&self) -> Option<Usage> {
-        let id = self.child.lock().as_ref()?.id()?;
-        let used = usage::of(id)?;
+        let used = usage::of(self.id()?)?;
         Some(Usage {
             cpu_s: used.cpu.as_secs_f64(),
             memory_mb: used.resident_bytes as f64 / 1e6,
             written_mb: used.written_bytes as f64 / 1e6,
         })
+    }
+
+    /// How many files and sockets it has open, where the system tells.
+    pub fn descriptors(&self) -> Option<usize> {
+        usage::descriptors(self.id()?)
     }
 
     fn signal(&self, signal: Signal) {

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    net::SocketAddr,
     path::PathBuf,
     sync::{
         Arc,
@@ -80,7 +81,7 @@ pub(super) struct Rig {
 impl Rig {
     pub fn new(trace: Trace, options: Options, program: PathBuf, root: PathBuf) -> Result<Self> {
         for part in ["record", "stores", "devices", "copies"] {
-            fs::create_dir(root.join(part))?;
+            fs::create_dir_all(root.join(part))?;
         }
         let own_stores = if options.stores.is_empty() { trace.setup.stores } else { 0 };
         let store = |number| {
@@ -108,6 +109,12 @@ impl Rig {
             program,
             root,
         })
+    }
+
+    /// Has the stores listen where they did when their disks were loaded.
+    pub fn with_stores_at(mut self, addresses: &[SocketAddr]) -> Self {
+        self.stores = self.stores.into_iter().zip(addresses).map(|(it, at)| it.at(*at)).collect();
+        self
     }
 
     /// Starts the stores, and a host for every device.
@@ -171,6 +178,7 @@ impl Rig {
             targets: if self.options.program.is_some() { [].into() } else { self.trace.targets() },
             revokers: revokers.chain(setup.admins.iter().copied()).collect(),
         };
+        self.record.add(Fact::Hosted { machine: self.machine(), devices: devices.clone() });
         let host = HostProcess::spawn(&self.program, &config, devices, self.notes.clone())?;
         self.hosts.lock().extend(host.devices.iter().map(|device| (*device, host.clone())));
         Ok(host)

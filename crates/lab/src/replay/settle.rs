@@ -81,7 +81,7 @@ impl Rig {
     }
 
     /// What everybody must see of the devices that run here.
-    fn goal(&self) -> Goal {
+    pub(super) fn goal(&self) -> Goal {
         let chains = self.notes.borrow().chains.clone();
         let due = |(device, (written, saved))| {
             (device, if self.is_in_service(device) { written } else { saved })

@@ -1,6 +1,7 @@
 //! The store processes of a replay.
 
 use std::{
+    convert::Infallible,
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
@@ -16,10 +17,17 @@ use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::Command,
     sync::mpsc::UnboundedSender,
+    task::spawn_blocking,
 };
 
-use super::process::{Process, feed};
-use crate::trace::{HOMES, Setup, StoreNo};
+use super::{
+    process::{Process, feed},
+    rig::Rig,
+};
+use crate::{
+    record::Fact,
+    trace::{HOMES, Setup, StoreNo},
+};
 
 /// Home stores answer every device, so they get more threads than the rest.
 const HOME_THREADS: u32 = 4;
@@ -35,6 +43,21 @@ pub(crate) struct Store {
     address: Mutex<SocketAddr>,
     /// The store ends when its input closes.
     running: Mutex<Option<(Arc<Process>, UnboundedSender<String>)>>,
+}
+
+impl Rig {
+    /// Records the home stores' connections each second.
+    pub(super) async fn count_connections(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            for (store, home) in (0..HOMES).zip(&self.stores) {
+                let Some(process) = home.process() else { continue };
+                if let Ok(Some(count)) = spawn_blocking(move || process.descriptors()).await {
+                    self.record.add(Fact::Connections { store, count: count as u64 });
+                }
+            }
+        }
+    }
 }
 
 impl Store {
@@ -100,6 +123,10 @@ impl Store {
         if let Some((_, input)) = &*self.running.lock() {
             _ = input.send(format!("{}\n", json!(faults.to_args())));
         }
+    }
+
+    pub(super) fn address(&self) -> SocketAddr {
+        *self.address.lock()
     }
 
     pub fn url(&self) -> String {

@@ -5,7 +5,7 @@ use cranny_store::server::Limits;
 use rand::RngExt;
 
 use super::{
-    DeviceNo, Op, Trace, changes, lenders,
+    DeviceNo, Op, Trace, changes, lenders, lived_in,
     load::{Builder, Shape, archived},
     storm, troubles, upkeep,
 };
@@ -82,6 +82,10 @@ pub enum Name {
     StormForty,
     /// Many small saves come in haste, and then a writer is revoked under the storm's load.
     Aged,
+    /// Two keepers, 750,000 documents and many single saves come before the storm's load. Replay it with --disks.
+    LivedIn,
+    /// Most of 240 devices wake within a minute and open old files through two keepers, beside revocations.
+    Morning,
 }
 
 /// Sizes that replace a built-in trace's own.
@@ -117,6 +121,12 @@ pub struct Scale {
     /// Reads a second of documents that were loaded, over all devices.
     #[arg(long, default_value_t = 0.0)]
     pub reads: f64,
+    /// For `lived-in`, the saves before the clock starts [default: 100000].
+    #[arg(long)]
+    pub saves: Option<u32>,
+    /// For `lived-in`, the seconds of rest after those [default: 1020].
+    #[arg(long)]
+    pub rest: Option<f64>,
     /// How long the trace lasts.
     #[arg(long)]
     pub seconds: Option<f64>,
@@ -216,6 +226,8 @@ impl Name {
             Self::StormMidway => (storm::SHAPE, 14, storm::admin_killed_midway),
             Self::StormTwenty => (storm::SHAPE, 64, storm::twenty_revocations),
             Self::Aged => (storm::AGED, 14, storm::after_many_saves),
+            Self::LivedIn => (lived_in::SHAPE, 14, lived_in::revocations),
+            Self::Morning => (lenders::MORNING, 14, lenders::morning),
             Self::StormForty => (storm::SHAPE, 84, storm::forty_at_once),
         };
         let shape = scale.apply(shape);
@@ -229,9 +241,17 @@ impl Name {
             ensure!((0.0..=1.0).contains(&chance), "a chance must be from 0 to 1");
         }
         ensure!(scale.lenders <= shape.admins, "this trace has {} admins", shape.admins);
-        let mut builder = Builder::new(shape, seed);
+        let has_past = scale.saves.is_some() || scale.rest.is_some();
+        ensure!(self == Self::LivedIn || !has_past, "only `lived-in` takes --saves and --rest");
+        let saves = scale.saves.unwrap_or(lived_in::SAVES);
+        let mut builder = match self {
+            Self::LivedIn => lived_in::with_past(shape, seed, saves, scale.rest),
+            _ => Builder::new(shape, seed),
+        };
         builder.setup.absent = scale.absent;
-        builder.setup.lenders = (0..scale.lenders).collect();
+        if scale.lenders > 0 {
+            builder.setup.lenders = (0..scale.lenders).collect();
+        }
         builder.add_saves();
         add_faults(&mut builder);
         lenders::add_reads(&mut builder, scale.reads);

@@ -5,12 +5,47 @@ use rand::RngExt;
 use super::{
     DeviceNo, Op,
     builtin::{device_faults, store_faults, take_out},
-    load::{Builder, archived},
+    load::{Builder, Shape, archived},
+    storm,
     upkeep::publish_views,
 };
 
 /// How long a thief has to borrow before the theft is noticed.
 const HEAD_START_S: f64 = 20.0;
+
+pub(super) const MORNING: Shape = Shape {
+    devices: 240,
+    stores: 12,
+    documents: 4000,
+    megabytes: 200,
+    writers: 20,
+    rate: 5.0,
+    seconds: 240.0,
+    ..storm::SHAPE
+};
+
+/// How long the devices of a morning take to wake, and how many old files each then opens, and how far apart.
+const WAKING_S: f64 = 60.0;
+const MORNING_READS: u32 = 3;
+const READING_S: f64 = 10.0;
+
+/// All but the admins and the writers are off for the first half. Two writers are revoked as the others wake.
+pub(super) fn morning(b: &mut Builder) {
+    (b.setup.lenders, b.setup.vault_after_s) = (vec![0, 1], Some(20.0));
+    let (dawn, shelved) = (b.part(0.5), b.archived_documents());
+    for device in b.shape.admins + b.shape.writers..b.shape.devices {
+        let mut t = dawn + b.rng.random_range(0.0..WAKING_S);
+        b.at(0.0, Op::Offline { device });
+        b.at(t, Op::Online { device });
+        for _ in (0..MORNING_READS).filter(|_| shelved > 0) {
+            t += b.rng.random_range(0.0..READING_S);
+            let path = archived(b.rng.random_range(0..shelved));
+            b.at(t, Op::Read { device, path });
+        }
+    }
+    b.steal_and_revoke(dawn + 0.1 * WAKING_S, 2, b.writer(0));
+    b.at(dawn + 0.7 * WAKING_S, Op::Revoke { by: 0, device: b.writer(1) });
+}
 
 /// Two lenders fail in turn while others read old files, and a thief borrows. Then one lender is
 /// stolen, and the other opens a new vault.

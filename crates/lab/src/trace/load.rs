@@ -224,7 +224,7 @@ pub(super) fn archived(number: u32) -> DocPath {
     path(format!("archive/{}/{number}.bin", number / SHELF_DOCUMENTS))
 }
 
-fn path(text: String) -> DocPath {
+pub(super) fn path(text: String) -> DocPath {
     DocPath::new(&text).expect("built-in paths are valid")
 }
 

@@ -4,6 +4,7 @@ mod builtin;
 mod changes;
 mod event;
 mod lenders;
+mod lived_in;
 mod load;
 mod storm;
 mod troubles;
@@ -79,6 +80,12 @@ pub struct Setup {
     /// The age from which they vault later writes, if not an hour.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub vault_after_s: Option<f64>,
+    /// Whether the events before the clock starts are saved one by one, with the lenders at work and flawless
+    /// stores. That is not so for the founder's first writes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub saves_singly: bool,
+    /// How long the space rests after those.
+    pub rest_s: f64,
     /// The median and 99th percentile of the stores' latency.
     pub latency_ms: [f64; 2],
     /// How old a store's answer may be.
@@ -172,6 +179,11 @@ impl Trace {
             writeln!(output, "{}", serde_json::to_string(event)?)?;
         }
         output.flush()
+    }
+
+    /// The events before the clock starts, and the others.
+    pub fn loaded_and_timed(&self) -> (&[Event], &[Event]) {
+        self.events.split_at(self.events.partition_point(|event| event.t < 0.0))
     }
 
     /// Each revocation, as the revoker and its target.
@@ -289,6 +301,7 @@ impl Setup {
         let lease = self.lease_s.unwrap_or_default();
         [median, tail, self.stale_s, self.history_s, self.warm_up_s, lease, self.vault_after_s()]
             .into_iter()
+            .chain([self.rest_s])
             .try_for_each(check_seconds)
     }
 

@@ -93,6 +93,37 @@ fn an_outside_outage_is_recorded_and_copies_are_traced_across_machines() {
 }
 
 #[test]
+fn a_replay_resumes_from_an_interrupted_load_and_only_once() {
+    let dir = TempDir::new().unwrap();
+    let write = |name, setup, event| {
+        let setup = format!(r#"{{"setup": {{"stores": 1, "devices": 2, {setup}}}}}"#);
+        fs::write(dir.path().join(name), format!("{setup}\n{event}\n")).unwrap();
+    };
+    let early = r#"{"t": -1, "op": "write", "device": 1, "path": "a", "size": 50, "seed": 1}"#;
+    write("load", r#""rest_s": 1000000"#, early);
+    write("timed", r#""rest_s": 0"#, r#"{"t": 0, "op": "read", "device": 0, "path": "a"}"#);
+    let objects = store(&dir, "0", any_port());
+    let replay = |meeting: &StoreProcess, line: &str| {
+        share(&dir, meeting, [0, 1], &format!("replay --store {} {line}", objects.url()))
+    };
+
+    let meeting = store(&dir, "first meeting", any_port());
+    let mut load = replay(&meeting, "load --keep --dir .");
+    let mut progress = BufReader::new(load.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let kept = progress.find_map(|line| Some(line.strip_prefix("Keeping ")?.to_owned())).unwrap();
+    assert!(progress.any(|line| line.contains("Resting")));
+    assert!(Command::new("kill").arg(load.id().to_string()).status().unwrap().success());
+    load.wait().unwrap();
+
+    let (meeting, line) =
+        (store(&dir, "second meeting", any_port()), format!("timed --resume {kept}"));
+    let report: Value = serde_json::from_str(&finish(replay(&meeting, &line))).unwrap();
+    assert_eq!((&report["audited"], &report["misses"]), (&1.into(), &0.into()), "{report}");
+    let again = replay(&meeting, &line).wait_with_output().unwrap();
+    assert!(String::from_utf8(again.stderr).unwrap().contains("the clock has already run"));
+}
+
+#[test]
 fn a_cooperative_checks_every_space_against_every_machines_stores() {
     let dir = TempDir::new().unwrap();
     let meeting = store(&dir, "meeting", any_port());

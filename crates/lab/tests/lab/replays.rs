@@ -46,6 +46,10 @@ fn an_admin_is_revoked_during_a_compaction_and_a_blob_that_stays_is_noticed() {
 
     let mut entries = record::read(&[dir.path().join("record")]).unwrap();
     crate::census::assert_is_whole(&cranny_lab::check::check(&entries).unwrap().census);
+    let table = cranny_lab::phases::Table::of(&entries).to_string();
+    for row in ["adopting keys", "reading closing", "control get"] {
+        assert!(table.lines().any(|line| line.starts_with(row)), "{row} is not in {table}");
+    }
     let end = entries.iter().position(|entry| matches!(entry.fact, Fact::Ended)).unwrap();
     assert!(!entries[end..].iter().any(|entry| matches!(entry.fact, Fact::Authored { .. })));
 

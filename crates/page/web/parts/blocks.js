@@ -1,6 +1,7 @@
 // What every view is made of.
 
 import { fill, focus, h } from "../lib/dom.js";
+import { advice } from "../words/advice.js";
 import { icon } from "./icons.js";
 
 /** @import { Attributes, Child } from "../lib/dom.js" */
@@ -29,7 +30,7 @@ export const aside = (...children) => h("p", { class: "muted" }, ...children);
 export const badge = (text, tone = "plain") => h("span", { class: `badge ${tone}` }, text);
 
 /** @type {(text?: string) => HTMLElement} */
-export const spinner = (text = "Loading") => h("p", { class: "spinner" }, text);
+export const spinner = (text = "Loading") => h("p", { class: "spinner" }, advice(text));
 
 /** @type {(title: string, tools: Child, ...children: Child[]) => HTMLElement} */
 export const section = (title, tools, ...children) =>
@@ -81,7 +82,10 @@ export const longList = (all, draw, atOnce = ROWS_AT_ONCE, into = list()) => {
 export const bullets = (lines) => longList(lines, (line) => h("li", {}, line), 12, h("ul", { class: "bullets" }));
 
 /**
- * The service's own words, in which backticks mark what to type.
+ * The service's own words, as they read on a page. Backticks mark its terms.
  * @type {(text: string) => Array<Node | string>}
  */
-export const prose = (text) => text.split("`").map((part, index) => (index % 2 ? h("code", {}, part) : part));
+export const prose = (text) =>
+  advice(text)
+    .split("`")
+    .map((part, index) => (index % 2 ? h("code", {}, part) : part));

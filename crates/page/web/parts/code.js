@@ -13,6 +13,10 @@ const MARGIN = 4;
 /** @type {(code: string) => HTMLElement} */
 export const codeToSend = (code) => stack(h("pre", { class: "code" }, code), actions(copyButton(code)));
 
+/** @type {(link: string) => HTMLElement} */
+export const linkToScan = (link) =>
+  stack(h("div", { class: "paper" }, picture(link), h("pre", { class: "code" }, link)), actions(copyButton(link)));
+
 /**
  * A code that is never shown again. Its dialog stays until the user says that they have it.
  * @type {(code: string, name: string, ...about: Child[]) => HTMLElement}

@@ -43,6 +43,21 @@ export const formDialog = (title, fields, label, submit, manner) => {
   );
 };
 
+/** @typedef {[picture: import("./icons.js").Icon, label: string, click: () => unknown, whom?: "for-writers"]} Choice */
+
+/** @type {(title: string, choices: Choice[]) => void} */
+export const menu = (title, choices) => {
+  const buttons = choices.map(([picture, label, click, whom]) => {
+    const choose = () => {
+      element.close();
+      element.remove();
+      click();
+    };
+    return button([icon(picture), label], choose, { class: whom });
+  });
+  const element = dialog(title, h("div", { class: "menu" }, buttons));
+};
+
 /** @type {(text: string) => void} */
 export const toast = (text) => {
   const element = h("p", {}, icon("check"), text);

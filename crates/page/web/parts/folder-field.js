@@ -2,7 +2,7 @@
 
 import { baseName, join, parent } from "../lib/format.js";
 import { only } from "../lib/variants.js";
-import { live } from "../service/live.js";
+import { hasDirectories, live } from "../service/live.js";
 import { actions, aside, button, longList, row } from "./blocks.js";
 import { dialog } from "./dialog.js";
 import { field, input } from "./form.js";
@@ -15,6 +15,16 @@ const home = () => live.about?.user_home ?? "/";
  * @type {(path: string) => string}
  */
 export const shortPath = (path) => (path.startsWith(`${home()}/`) ? `~${path.slice(home().length)}` : path);
+
+/**
+ * A message to show. A device with no directories has only the names of its spaces, and no place for them.
+ * @type {<T>(message: T) => T}
+ */
+export const withSpaceNames = (message) => {
+  /** @type {(key: string, value: unknown) => unknown} */
+  const shorten = (_, it) => (typeof it === "string" && it.startsWith(`${home()}/`) ? it.slice(home().length + 1) : it);
+  return hasDirectories() ? message : JSON.parse(JSON.stringify(message), shorten);
+};
 
 /** @type {(label: string, hint: string, initial?: string) => { element: HTMLElement, value: () => string }} */
 export const folderField = (label, hint, initial = "") => {

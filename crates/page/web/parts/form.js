@@ -7,6 +7,14 @@ import { actions, stack } from "./blocks.js";
 /** @import { When } from "#api" */
 /** @import { Attributes, Child } from "../lib/dom.js" */
 
+/** For the input of a person's, a device's or a file's name. */
+export const NAME = {
+  maxlength: 64,
+  pattern: "[^\\/]*[^\\/\\s][^\\/]*",
+  title: "A name with no “/” in it",
+  autocapitalize: "off",
+};
+
 /** @type {(attributes?: Attributes) => HTMLInputElement} */
 export const input = (attributes) => h("input", { required: true, autocomplete: "off", ...attributes });
 

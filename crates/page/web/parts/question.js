@@ -14,7 +14,7 @@ import { field, form, input, momentField } from "./form.js";
 /** A click that comes sooner was meant for whatever was there before. */
 const UNARMED_MS = 500;
 
-/** @type {(question: Exclude<Question, "CaughtUp" | { File: string }>, place: HTMLElement) => Promise<Answer>} */
+/** @type {(question: Exclude<Question, "CaughtUp" | { File: string } | { Bytes: unknown }>, place: HTMLElement) => Promise<Answer>} */
 export const putQuestion = (question, place) =>
   new Promise((resolve) => {
     /** @type {(answer: Answer) => void} */

@@ -2,7 +2,7 @@
 
 import { h } from "../lib/dom.js";
 import { baseName } from "../lib/format.js";
-import { p, warning } from "./blocks.js";
+import { p, prose, warning } from "./blocks.js";
 import { icon } from "./icons.js";
 
 /** @import { Stage } from "#api" */
@@ -54,6 +54,6 @@ export const stages = (stage, folders, staysIn, exceptions) => {
     isPartial
       ? warning(`This covers only one entry of the device. It can still fetch from ${names(staysIn)} by another.`)
       : p(scope, means),
-    [...new Set(exceptions)].map((it) => warning(it)),
+    [...new Set(exceptions)].map((it) => warning(prose(it))),
   );
 };

@@ -8,6 +8,7 @@ import { progressWords } from "../words/progress.js";
 import { showReply } from "../words/replies.js";
 import { actions, bullets, button, p, spinner } from "./blocks.js";
 import { dialog, toast } from "./dialog.js";
+import { withSpaceNames } from "./folder-field.js";
 import { putQuestion } from "./question.js";
 
 /** @import { Failure, Reply, Request } from "#api" */
@@ -16,11 +17,15 @@ import { putQuestion } from "./question.js";
 const QUIET_MS = 500;
 /** Lines past these wait for the end, and come as a list. */
 const LINES_MAX = 20;
+/** How long the cause of a wait stays in place of other progress. */
+const RETRY_SHOWN_MS = 5000;
 
 /**
  * @typedef {object} Options
  * @property {Record<string, string>} [env] Credentials that the user has typed.
  * @property {string} [file] The text of the one file that the request names.
+ * @property {Blob[]} [files] What an upload's files hold.
+ * @property {() => void} [onEnd] Hears that the request is over, while its dialog may stay.
  * @property {Node} [head] It stands above the replies.
  * @property {(reply: Reply) => boolean} [takes] Sees each reply first, and says whether that is enough.
  * @property {(failure: Failure) => void} [onFailure] Hears of it before the user does.
@@ -48,28 +53,34 @@ addEventListener(
  * Runs a request in front of the user. It says whether that finished, once the user has seen the end.
  * @type {(title: string, request: Request, options?: Options) => Promise<boolean>}
  */
-export const task = async (title, request, { env, file, head, takes, onFailure, comesBack, leadsOn } = {}) => {
+export const task = async (
+  title,
+  request,
+  { env, file, files, head, takes, onEnd, onFailure, comesBack, leadsOn } = {},
+) => {
   if (isStarting || isEcho) return false;
-  const sheet = new Sheet(title, head);
+  const [sheet, mayLock] = [new Sheet(title, head), Boolean(live.about?.has_passphrase)];
   const { failure } = await call(request, {
     env,
+    files,
     signal: comesBack ? undefined : sheet.dismissed.signal,
     taken: () => sheet.ticked(),
-    onReply: (reply) => takes?.(reply) || sheet.add(showReply(reply)),
-    onProgress: (progress) => fill(sheet.state, spinner(progressWords(progress))),
+    onReply: (reply) => takes?.(reply) || sheet.add(showReply(withSpaceNames(reply))),
+    onProgress: (progress) => sheet.progress(progress),
     ask: async (question) => {
       if ("File" in question) return { Text: file ?? "" };
       sheet.open();
-      return putQuestion(question, sheet.question);
+      return putQuestion(withSpaceNames(question), sheet.question);
     },
   });
+  onEnd?.();
   if (failure) onFailure?.(failure);
   if (comesBack && failure !== BROKEN_OFF) sheet.reopen();
   await refresh();
   if (failure ? failure.cure === "Unneeded" : leadsOn) sheet.element?.close();
   // A lock replaces the program, and so breaks its own call off.
   await sheet.end(request === "Lock" && failure === BROKEN_OFF ? null : failure && showFailure(failure));
-  if (!live.about && isLeaving(request)) await sheet.outlastRestart(Boolean(failure));
+  if (!live.about && isLeaving(request)) await sheet.outlastRestart(Boolean(failure), mayLock);
   return !failure;
 };
 
@@ -78,6 +89,11 @@ export const task = async (title, request, { env, file, head, takes, onFailure, 
  * @type {(request: Request) => boolean}
  */
 const isLeaving = (request) => typeof request === "object" && ("Travel" in request || "Forget" in request);
+
+/** @type {(element?: HTMLDialogElement | null) => Promise<void>} */
+const closed = async (element) => {
+  if (element?.open) await new Promise((resolve) => element.addEventListener("close", resolve));
+};
 
 /** A task's dialog, which opens only if it is needed. */
 class Sheet {
@@ -90,6 +106,7 @@ class Sheet {
   lines = new Set();
   /** @type {HTMLDialogElement | undefined} */
   element;
+  retriedAt = -Infinity;
 
   /**
    * @param {string} title
@@ -121,27 +138,36 @@ class Sheet {
   }
 
   /**
-   * Shows the end again when the program is back. While names must not show, it says only that there was trouble.
+   * Shows the end again when the program is back. While names must not show, it says only whether it finished.
    * @param {boolean} hasFailed
+   * @param {boolean} mayLock Whether the program comes back locked.
    */
-  async outlastRestart(hasFailed) {
-    const words = "This has not finished, so files or keys may still be on this device. Look under Travel.";
+  async outlastRestart(hasFailed, mayLock) {
+    const words = hasFailed
+      ? "This has not finished, so files or keys may still be on this device. Look under Travel."
+      : "This has finished. If anything had to stay, Travel shows that once you unlock.";
     const close = button("Close", () => standIn?.close());
     /** @type {HTMLDialogElement | null} */
-    const standIn = hasFailed ? dialog(this.title, [h("p", { class: "shown-once" }, words), actions(close)]) : null;
-    if (!(await isBackUnlocked())) return;
+    const standIn =
+      hasFailed || mayLock ? dialog(this.title, [h("p", { class: "shown-once" }, words), actions(close)]) : null;
+    if (!(await isBackUnlocked())) return hasFailed ? undefined : closed(standIn);
     standIn?.close();
     this.reopen();
-    await this.closed();
-  }
-
-  async closed() {
-    if (this.element?.open) await new Promise((closed) => this.element?.addEventListener("close", closed));
+    await closed(this.element);
   }
 
   async ticked() {
     while (this.log.querySelector("input:invalid"))
       await new Promise((changed) => this.log.addEventListener("change", changed, { once: true }));
+  }
+
+  /** @param {import("#api").Progress} progress */
+  progress(progress) {
+    // An outage has each attempt say what it does, and then why it failed.
+    const isRetry = typeof progress === "object" && "Retrying" in progress;
+    if (isRetry) this.retriedAt = performance.now();
+    if (isRetry || performance.now() - this.retriedAt > RETRY_SHOWN_MS)
+      fill(this.state, spinner(progressWords(progress)));
   }
 
   /** A reply may hold a box that has to be ticked first. */
@@ -177,6 +203,6 @@ class Sheet {
     fill(this.leave, trouble ? "Close" : "OK");
     this.leave.classList.toggle("primary", !trouble);
     this.leave.focus({ preventScroll: true });
-    await this.closed();
+    await closed(this.element);
   }
 }

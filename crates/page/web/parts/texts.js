@@ -17,7 +17,7 @@ const asText = (lines) => new Text(lines.map((line) => line.split("\t").map(safe
 /** @type {(text: string | null) => HTMLElement} */
 export const oneText = (text) =>
   text === null
-    ? aside("Only small text files can be shown here.")
+    ? aside("Only small text files and pictures can be shown here.")
     : h("pre", { class: "text", tabindex: 0 }, asText(linesOf(text)));
 
 /** @type {(left: string, right: string) => HTMLElement} */

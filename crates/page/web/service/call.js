@@ -8,10 +8,11 @@ import { openLine } from "./connection.js";
 /**
  * @typedef {object} Options
  * @property {Record<string, string>} [env] Credentials for this request alone.
+ * @property {Blob[]} [files] What an upload's files hold.
  * @property {AbortSignal} [signal] Hangs up.
  * @property {(reply: Reply) => void} [onReply] With this, the outcome lists none.
  * @property {(progress: Progress) => void} [onProgress]
- * @property {(question: Exclude<Question, "CaughtUp">) => Promise<Answer>} [ask] Without this, nobody is there.
+ * @property {(question: Exclude<Question, "CaughtUp" | { Bytes: unknown }>) => Promise<Answer>} [ask] Without this, nobody is there.
  * @property {() => Promise<unknown>} [taken] Ends once the user has all that was replied so far.
  */
 /** @typedef {{ replies: Reply[], failure: Failure | null }} Outcome */
@@ -39,7 +40,7 @@ for (const kind of ["pointermove", "pointerdown", "keydown", "wheel", "focus"]) 
 }
 
 /** @type {(request: Request, options?: Options) => Promise<Outcome>} */
-export const call = (request, { env = {}, signal, onReply, onProgress, ask, taken } = {}) =>
+export const call = (request, { env = {}, files, signal, onReply, onProgress, ask, taken } = {}) =>
   new Promise((resolve) => {
     /** @type {Reply[]} */
     const replies = [];
@@ -48,6 +49,13 @@ export const call = (request, { env = {}, signal, onReply, onProgress, ask, take
       line.close();
       resolve({ replies, failure });
     };
+    /** @type {(question: Question) => Promise<Answer>} */
+    const answer = async (question) => {
+      if (question === "CaughtUp") return Promise.resolve(taken?.()).then(() => "Yes");
+      if (!("Bytes" in question)) return (await ask?.(question)) ?? "No";
+      const { file, offset, length } = question.Bytes;
+      return files ? encoded(files[file].slice(offset, offset + length)) : "No";
+    };
     const line = openLine((body) => {
       if (body === null) return end(BROKEN_OFF);
       match(/** @type {Message} */ (body), {
@@ -55,14 +63,23 @@ export const call = (request, { env = {}, signal, onReply, onProgress, ask, take
         Reply: (reply) => (onReply ? onReply(reply) : replies.push(reply)),
         Progress: (progress) => onProgress?.(progress),
         Ask: async (question) => {
-          if (question === "CaughtUp") await taken?.();
-          line.send({ Answer: question === "CaughtUp" ? "Yes" : ((await ask?.(question)) ?? "No") });
+          line.send({ Answer: await answer(question) });
         },
         End: (outcome) => end("Err" in outcome ? outcome.Err : null),
       });
     });
     signal?.addEventListener("abort", () => end(BROKEN_OFF));
-    line.send({ Call: { request, env, can_ask: Boolean(ask), is_unattended: performance.now() - usedAt > IDLE_MS } });
+    const is_unattended = performance.now() - usedAt > IDLE_MS;
+    line.send({ Call: { request, env, files, can_ask: Boolean(ask), is_unattended } });
+  });
+
+/** @type {(blob: Blob) => Promise<Answer>} */
+const encoded = (blob) =>
+  new Promise((resolve) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve({ Bytes: `${reader.result}`.split(",")[1] ?? "" });
+    reader.onerror = () => resolve({ Failed: "the browser cannot read the file, which may have changed" });
+    reader.readAsDataURL(blob);
   });
 
 /**

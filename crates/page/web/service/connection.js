@@ -2,7 +2,7 @@
 
 const RETRY_MS = 400;
 
-/** @typedef {"connecting" | "up" | "down" | "refused"} Link */
+/** @import { Link } from "./live.js" */
 /** @typedef {{ send: (order: unknown) => void, close: () => void }} Line */
 
 /** @type {WebSocket | undefined} */
@@ -42,7 +42,7 @@ export const takeToken = () => {
 
 /**
  * Connects, and again whenever the program comes back, until that does not share the token.
- * @type {(tell: (link: Link) => void) => Promise<void>}
+ * @type {(tell: (link: Link, why?: string) => void) => Promise<void>}
  */
 export const stayConnected = async (tell) => {
   const token = sessionStorage.getItem("token");

@@ -6,12 +6,17 @@
 import { fill, h } from "../lib/dom.js";
 import { now } from "../lib/format.js";
 import { only } from "../lib/variants.js";
+import { adviseFor } from "../words/advice.js";
 import { BROKEN_OFF, call } from "./call.js";
 import { stayConnected } from "./connection.js";
 
 /** @import { Failure, cards, desktop, events, links, status } from "#api" */
 /** @import { Child } from "../lib/dom.js" */
 /** @typedef {{ folder: string, event: events.FileEvent, path: string, time: number }} Happening */
+/**
+ * Only the site has the last two: another tab holds the device, or it is starting again after a sleep.
+ * @typedef {"connecting" | "up" | "down" | "refused" | "elsewhere" | "waking"} Link
+ */
 
 const POLL_MS = 5000;
 /** How often it asks for unsaved changes while it says that there are none. A status can hang with the stores. */
@@ -21,6 +26,8 @@ const REST_MS_MIN = 250;
 const REST_FACTOR = 4;
 const AGE_MS_MAX = 20_000;
 const HAPPENINGS_MAX = 200;
+/** A locked device cannot tell, and the page loads afresh at a lock. So the tab remembers it, with no name. */
+const REVOKED = "revoked";
 
 const nothing = () => ({
   /** @type {desktop.About | undefined} */
@@ -37,7 +44,15 @@ const nothing = () => ({
   happenings: [],
 });
 
-export const live = { link: /** @type {import("./connection.js").Link} */ ("connecting"), ...nothing() };
+export const live = {
+  link: /** @type {Link} */ ("connecting"),
+  /** @type {string | undefined} Why it is down. */
+  why: undefined,
+  ...nothing(),
+};
+
+/** @type {Map<object, string>} Work that only this page has, with the folder of its space. */
+const unsavedHere = new Map();
 
 /** @type {Set<() => void>} */
 const observers = new Set();
@@ -93,13 +108,52 @@ export const isBackUnlocked = () =>
     update();
   });
 
+/**
+ * Ends when the program is next out of reach.
+ * @type {() => Promise<void>}
+ */
+export const linkBreaks = () =>
+  new Promise((resolve) => {
+    const update = () => live.link !== "up" && observers.delete(update) && resolve();
+    observe(update);
+  });
+
+/**
+ * Whether a revocation has locked the device.
+ * @type {() => boolean}
+ */
+export const isLockedByRevocation = () => sessionStorage.getItem(REVOKED) !== null;
+
+/** @type {() => void} */
+export const forgetRevocation = () => sessionStorage.removeItem(REVOKED);
+
+/** @type {() => boolean} */
+export const hasDirectories = () => live.about?.has_directories ?? true;
+
+/**
+ * Says that some work for a space is not saved, or with no folder that it no longer waits.
+ * @type {(work: object, folder: string | null) => void}
+ */
+export const noteUnsaved = (work, folder) => {
+  if (folder === null) unsavedHere.delete(work);
+  else unsavedHere.set(work, folder);
+  change({});
+};
+
+/**
+ * Whether closing the page could lose something. A browser's device stops with it.
+ * @type {() => boolean}
+ */
+export const hasUnsavedWork = () => unsavedHere.size > 0 || (!hasDirectories() && Boolean(live.about?.unsaved.length));
+
 /** @type {() => string[]} */
 export const spaces = () => thisDevice()?.spaces ?? [];
 
 /** @type {(folder: string) => status.Report | undefined} */
 export const reportOf = (folder) => {
   const report = only(live.status, "Status").find((it) => it.folder === folder);
-  return report && isOvertaken(report) ? { ...report, state: "queued", queued: null } : report;
+  const isBehind = report && (isOvertaken(report) || (saysSaved(report) && [...unsavedHere.values()].includes(folder)));
+  return isBehind ? { ...report, state: "queued", queued: null } : report;
 };
 
 /** @type {(report: status.Report) => boolean} */
@@ -126,8 +180,12 @@ export const start = () => {
   setInterval(poll, REST_MS_MIN);
   setInterval(glance, GLANCE_MS);
   document.addEventListener("visibilitychange", poll);
-  stayConnected((link) => {
-    change({ ...nothing(), link });
+  let isWaking = false;
+  stayConnected((link, why) => {
+    // The screen stays, unless the device wakes locked.
+    const stays = (link === "waking" || (isWaking && link === "up")) && live.about?.has_passphrase === false;
+    isWaking = link === "waking";
+    change(stays ? { status: [] } : { ...nothing(), link: isWaking ? "connecting" : link, why });
     if (link !== "up") return;
     call({ Events: { after: null } }, { onReply: (reply) => only([reply], "Events").forEach(hear) });
     [answeredAt, restUntil] = [0, 0];
@@ -165,6 +223,7 @@ const askAbout = async () => {
   const { replies, failure } = await call("About");
   if (failure === BROKEN_OFF) return;
   const [about] = only(only(replies, "Desktop"), "About");
+  if (about) adviseFor(about.has_directories);
   if (failure) change({ failure });
   else if (JSON.stringify(about) !== JSON.stringify(live.about)) change({ about });
 };
@@ -189,6 +248,8 @@ const hear = (reply) => {
   hasNews = true;
   const events = only([reply], "Event").map(([, event]) => event);
   for (const { folder, event: inSpace } of only(events, "InSpace")) {
+    if (live.about?.has_passphrase && only([inSpace], "Stopped").some((it) => it.how === "Revoked"))
+      sessionStorage.setItem(REVOKED, "");
     for (const [event, path] of only([inSpace], "File").filter(([event]) => event !== "Queued")) {
       live.happenings.unshift({ folder, event, path, time: now() });
       live.happenings.splice(HAPPENINGS_MAX);

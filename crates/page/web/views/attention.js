@@ -8,10 +8,11 @@ import { dialog } from "../parts/dialog.js";
 import { query } from "../parts/query.js";
 import { STAGES } from "../parts/stages.js";
 import { task } from "../parts/task.js";
-import { detailsOf, watch } from "../service/live.js";
+import { detailsOf, hasDirectories, watch } from "../service/live.js";
 import { CHORES, noticeWords } from "../words/people.js";
 import { compare } from "./conflict.js";
 import { history } from "./history.js";
+import { heldOrder } from "./org.js";
 import { testKit } from "./settings.js";
 
 /** @import { status } from "#api" */
@@ -65,6 +66,7 @@ const questions = (folder, it) => {
           button("Follow", () => go("taken")),
         ),
       ),
+    ...(it.attached?.held ?? []).map((order) => heldOrder(folder, order)),
     held > 0 &&
       row(
         "alert",
@@ -87,13 +89,15 @@ const questions = (folder, it) => {
           button("Test my copy…", () => testKit(folder)),
           button("I have none…", () => task("Stop syncing", { Forget: { folder, force: true } })),
         ],
-        chore === "Signpost" && button("Print a signpost…", () => task("Signpost", { Signpost: { folder } })),
+        chore === "Signpost" &&
+          hasDirectories() &&
+          button("Print a signpost…", () => task("Signpost", { Signpost: { folder } })),
       ),
     ),
     it.vault.needs_kit &&
       row(
         "alert",
-        "No lender is left",
+        "No keeper is left",
         "Older files open again once an admin’s device becomes one, with the recovery kit.",
       ),
     it.unread_bytes > 0 &&
@@ -144,7 +148,7 @@ const waits = (it) => {
 const reviewDevices = (folder, { notices }) => {
   let shown = notices.devices;
   const accept = async () =>
-    (await task("Noting that", { Devices: { folder, checked: true, shown } })) && element.close();
+    (await task("Noting that", { Devices: { folder, checked: true, shown, is_hasty: false } })) && element.close();
   const revoke = () => {
     element.close();
     go("taken");

@@ -6,9 +6,12 @@ import { only } from "../lib/variants.js";
 import { actions, aside, button, spinner, stack } from "../parts/blocks.js";
 import { dialog } from "../parts/dialog.js";
 import { task } from "../parts/task.js";
-import { oneText, twoTexts } from "../parts/texts.js";
+import { twoTexts } from "../parts/texts.js";
 import { call } from "../service/call.js";
+import { hasDirectories } from "../service/live.js";
 import { showFailure } from "../words/failure.js";
+import { content } from "./preview.js";
+import { download } from "./transfers.js";
 
 /** @type {(folder: string, original: string, duplicate: string) => Promise<void>} */
 export const compare = (folder, original, duplicate) => {
@@ -43,17 +46,24 @@ const showSides = async (paths, body, close) => {
         aside(`Edited ${moment(it.modified)} · ${size(it.size)}`),
         aside(baseName(paths[index])),
       ),
-      button("Keep this one", () => keep(index === 1), { class: "primary" }),
+      button("Keep this one", () => keep(index === 1), { class: "primary for-writers" }),
     ),
   );
+  /** @type {(it: import("#api").browse.Previewed, index: number) => HTMLElement} */
+  const apart = (it, index) =>
+    stack(
+      content(paths[index], it, new AbortController()),
+      actions(button("Download", () => download(paths[index], it.version))),
+    );
   const [left, right] = sides.map((it) => it.text);
   fill(
     body,
     h("div", { class: "sides" }, heads),
-    left === null || right === null ? oneText(null) : twoTexts(left, right),
+    left === null || right === null ? h("div", { class: "sides" }, sides.map(apart)) : twoTexts(left, right),
     aside(
       "History keeps the one that goes. To combine them, edit the file and delete its copy. To keep both, rename the copy.",
     ),
-    actions(button("Open folder", () => task("Opening the folder", { Reveal: { folder: parent(paths[1]) } }))),
+    hasDirectories() &&
+      actions(button("Open folder", () => task("Opening the folder", { Reveal: { folder: parent(paths[1]) } }))),
   );
 };

@@ -1,16 +1,19 @@
 // This device: its lock, its passphrase, and its owner's other devices.
 
+import { host } from "../host.js";
 import { baseName, ROLES } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { aside, button, list, note, p, row, section } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
 import { field, select } from "../parts/form.js";
 import { task } from "../parts/task.js";
-import { live, thisDevice, watch } from "../service/live.js";
+import { hasDirectories, live, spaces, thisDevice, watch } from "../service/live.js";
 import { showReply } from "../words/replies.js";
+import { linkChoice } from "./links.js";
+import { enrolment } from "./org.js";
 import { revokedTick } from "./travel.js";
 
-/** @type {() => HTMLElement[]} */
+/** @type {() => import("../lib/dom.js").Child} */
 export const device = () => [
   aside(`${thisDevice()?.member}/${thisDevice()?.device} · Cranny ${live.about?.release}`),
   section(
@@ -22,6 +25,8 @@ export const device = () => [
       (all) => all.map((it) => note("plain", p(showReply({ Status: it })))),
     ),
   ),
+  host.settings(),
+  enrolment(),
   section(
     "Your other devices",
     null,
@@ -52,7 +57,7 @@ const protection = () => {
           "It has a passphrase",
           stillOpen.length > 0
             ? `What is read back from its disk can still open ${stillOpen.join(", ")} without that.`
-            : "Its disk opens no space without that. Fetched files are not covered.",
+            : `Its disk opens no space without that. ${hasDirectories() ? "Fetched files are not covered." : "It asks again whenever this page has been closed or asleep."}`,
           change("Change…", false),
           change("Remove…", true),
         )
@@ -66,7 +71,9 @@ const protection = () => {
       "lock",
       "Lock it",
       "Every key leaves memory, and nothing syncs until you unlock it.",
-      button("Lock now", () => task("Locking", "Lock")),
+      hasPassphrase || hasDirectories()
+        ? button("Lock now", () => task("Locking", "Lock"))
+        : aside("It needs a passphrase."),
     ),
   );
   return [rows, has_abandoned_keys && revoked.element];
@@ -74,10 +81,14 @@ const protection = () => {
 
 const pair = () => {
   const role = select({ "": "As this one, but no admin", ...ROLES }, "");
+  const web = linkChoice(spaces());
   formDialog(
     "Pair a new device",
-    field("Its role", role, "Keep admin rights off a device that travels."),
+    [web.element, field("Its role", role, "Keep admin rights off a device that travels.")],
     "Show the code",
-    () => task("Pairing", { Pair: { code: null, into: null, names_only: false, role: role.value || null } }),
+    () =>
+      task("Pairing", {
+        Pair: { code: null, into: null, names_only: false, role: role.value || null, web: web.value() },
+      }),
   );
 };

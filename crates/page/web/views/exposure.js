@@ -8,6 +8,7 @@ import { dialog } from "../parts/dialog.js";
 import { folded, form, momentField, pinned, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { task } from "../parts/task.js";
+import { OPTIONS } from "../words/advice.js";
 import { changeWords } from "../words/files.js";
 import { showReply } from "../words/replies.js";
 
@@ -56,14 +57,14 @@ const held = (it) => {
       p(
         "It had mounted the space, so any other file could be in its encrypted cache. That stays shut unless somebody used the device, unlocked, before it was cut off.",
       ),
-    it.had_vault_key && p("It was a lender, so the whole vault was within its reach."),
+    it.had_vault_key && p("It was a keeper, so the whole vault was within its reach."),
     it.lent &&
       !it.had_vault_key &&
       folded(
         `From the vault it had ${count(it.lent.length, "loan")}, and ${it.has_all_loans ? "could open nothing else" : "perhaps more"}`,
         bullets(it.lent.map(loanWords)),
       ),
-    !it.lent && it.has_lenders && aside("Only a lender can tell which older files it was lent."),
+    !it.lent && it.has_lenders && aside("Only a keeper can tell which older files it was lent."),
     it.enrolled.map((name) => p(`It let in ${name}, which counts here too.`)),
   ];
 };
@@ -78,10 +79,7 @@ const changed = (device, { folder, since, changed, was_admin }, reload) => {
   const [hasStanding, hasDoubts] = ["Standing", "InDoubt"].map((fate) => changed.some((it) => it.fate === fate));
   const unsigned = changed.filter((it) => it.fate === "Unsigned");
   const own = changed.filter((it) => it.fate !== "Unsigned");
-  const distrust = tick([
-    "Also those that are dated before the loss, since a thief can set its clock back ",
-    h("code", {}, "--distrust-its-clock"),
-  ]);
+  const distrust = tick(`${OPTIONS["--distrust-its-clock"]}, since a thief can set its clock back`);
   const undo = () => {
     const lost = { device, spaces: [folder], trust_its_clock: false };
     task("Taking its changes back", {

@@ -1,23 +1,16 @@
 // The screens that stand before a device's spaces.
 
+import { host } from "../host.js";
 import { h } from "../lib/dom.js";
-import { aside, button, prose, spinner, stack } from "../parts/blocks.js";
-import { field, form, input } from "../parts/form.js";
+import { arrival } from "../lib/route.js";
+import { aside, button, spinner, warning } from "../parts/blocks.js";
+import { field, form, input, NAME } from "../parts/form.js";
+import { gate } from "../parts/gate.js";
 import { task } from "../parts/task.js";
-import { live, watch } from "../service/live.js";
+import { forgetRevocation, hasDirectories, isLockedByRevocation, live, watch } from "../service/live.js";
 import { showFailure } from "../words/failure.js";
+import { arrive, isInvite, spaceNameField } from "./add-space.js";
 import { useCard } from "./cards.js";
-
-/** @type {(title: string, ...children: import("../lib/dom.js").Child[]) => HTMLElement} */
-const gate = (title, ...children) => {
-  const element = h(
-    "main",
-    { class: "gate" },
-    stack(h("img", { src: "icon.svg", alt: "" }), h("h1", {}, title), ...children),
-  );
-  queueMicrotask(() => element.querySelector("input")?.focus());
-  return element;
-};
 
 /** @type {() => HTMLElement} */
 export const connecting = () =>
@@ -25,36 +18,40 @@ export const connecting = () =>
     "Cranny",
     watch(
       () => live.failure,
-      (failure) => (failure ? showFailure(failure) : spinner("Connecting")),
+      (failure) => (failure ? showFailure(failure) : spinner("Starting")),
     ),
   );
 
-/** @type {() => HTMLElement} */
-export const refused = () =>
-  gate("This address does not open Cranny", aside(prose("Open Cranny from your applications, or run `cranny ui`.")));
-
-/** @type {() => HTMLElement} */
-export const stopped = () =>
-  gate(
-    "Cranny is not running",
-    aside(prose("Nothing is saved or fetched until it is. Open Cranny from your applications, or run `cranny ui`.")),
-    spinner("This page carries on by itself"),
-  );
+const usualDeviceName = () => (matchMedia("(pointer: coarse)").matches ? "phone" : "browser");
 
 /** @type {() => HTMLElement} */
 export const setUp = () => {
-  const name = { maxlength: 64, pattern: "[^\\/]*[^\\/\\s][^\\/]*", title: "A name with no “/” in it" };
-  const [member, device] = [input({ ...name, placeholder: "ana" }), input({ ...name, placeholder: "laptop" })];
+  const member = input({ ...NAME, placeholder: "ana" });
+  const device = input(hasDirectories() ? { ...NAME, placeholder: "laptop" } : { ...NAME, value: usualDeviceName() });
+  const [{ code }, space] = [arrival, spaceNameField()];
+  const isInvited = isInvite(code);
+  const submit = async () => {
+    arrival.code = "";
+    const Init = { device: device.value, member: member.value };
+    if (!(await task("Setting up", { Init }, { leadsOn: true }))) arrival.code = code;
+    else if (code) arrive(code, space.value());
+  };
   return gate(
-    "Welcome to Cranny",
-    aside("It keeps encrypted folders in step, and cuts off a lost device in seconds."),
+    isInvited ? "You are invited" : "Welcome to Cranny",
+    aside(
+      code
+        ? "This browser becomes a device of yours. Only members can read the files, and a lost device is cut off in seconds."
+        : "It keeps encrypted folders in step, and cuts off a lost device in seconds.",
+    ),
+    host.beforeJoining(),
     form(
       [
         field("Your name", member, "Colleagues see it beside your changes."),
         field("This device’s name", device, "You will pick it from a list if it is ever lost."),
+        isInvited && space.element,
       ],
-      "Continue",
-      () => task("Setting up", { Init: { device: device.value, member: member.value } }, { leadsOn: true }),
+      (isInvited && "Join") || (code ? "Pair" : "Continue"),
+      submit,
     ),
     cardOffer(),
   );
@@ -64,11 +61,13 @@ export const setUp = () => {
 export const locked = () => {
   const secret = input({ type: "password" });
   const unlock = () => {
+    forgetRevocation();
     task("Unlocking", "Unlock", { env: { CRANNY_PASSPHRASE: secret.value }, leadsOn: true });
     secret.value = "";
   };
   return gate(
     "Cranny is locked",
+    isLockedByRevocation() && warning("This device has been revoked from a space. Unlock it to see which."),
     aside("Its keys are out of memory. Nothing syncs, and no check-ins are watched."),
     form(
       live.about?.has_passphrase

@@ -6,16 +6,7 @@ import { badge, button, longList, row } from "../parts/blocks.js";
 import { dialog } from "../parts/dialog.js";
 import { query } from "../parts/query.js";
 import { task } from "../parts/task.js";
-import { oneText } from "../parts/texts.js";
-
-/** @type {(file: string, version: string | null) => void} */
-export const preview = (file, version) => {
-  const text = query(
-    () => ({ Preview: { file, version } }),
-    (replies) => only(only(replies, "Browse"), "Previewed").map((it) => oneText(it.text)),
-  );
-  dialog(baseName(file), text.element, "wide");
-};
+import { preview } from "./preview.js";
 
 /** @type {(folder: string, path: string) => void} */
 export const history = (folder, path) => {
@@ -32,7 +23,7 @@ export const history = (folder, path) => {
       [moment(it.time), it.is_current && badge("Current", "good")],
       [it.author, it.size !== null && size(it.size), it.is_renamed && `as ${it.path}`].filter(Boolean).join(" · "),
       it.size !== null && button("View", () => preview(file, it.id)),
-      !it.is_current && button("Restore", restore),
+      !it.is_current && button("Restore", restore, { class: "for-writers" }),
     );
   };
   const versions = query(

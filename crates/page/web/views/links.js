@@ -6,10 +6,23 @@ import { aside, badge, button, empty, longList, p, prose, row, section, stack, w
 import { formDialog } from "../parts/dialog.js";
 import { field, folded, input, select, tick } from "../parts/form.js";
 import { task } from "../parts/task.js";
-import { detailsOf, live, watch } from "../service/live.js";
+import { detailsOf, hasDirectories, live, watch } from "../service/live.js";
 import { showReply } from "../words/replies.js";
 
 /** @import * as api from "#api" */
+
+/**
+ * Whether a code for a new device is to be a link, where each of these spaces names a site.
+ * @type {(folders: string[]) => { element: HTMLElement | false, value: () => boolean }}
+ */
+export const linkChoice = (folders) => {
+  const hasSite = folders.length > 0 && folders.every((it) => /\/(index\.html)?$/.test(detailsOf(it)?.page ?? ""));
+  const kind = select(
+    { web: "A phone, or any browser", program: "Cranny on Linux" },
+    hasDirectories() ? "program" : "web",
+  );
+  return { element: hasSite && field("It is for", kind), value: () => hasSite && kind.value === "web" };
+};
 
 /** @type {(folder: string, path: string, shown: string | null) => void} With a file's version, or none for a folder. */
 export const share = (folder, path, shown) => {
@@ -64,7 +77,7 @@ export const links = (folder) =>
     openLinks(folder),
     section(
       "The page for browsers",
-      button("Name the page…", () => namePage(folder)),
+      button("Name the page…", () => namePage(folder), { class: "for-admins" }),
       watch(
         () => detailsOf(folder)?.page,
         (page) =>
@@ -85,10 +98,12 @@ const namePage = (folder) => {
     [
       p(
         prose(
-          "Put Cranny’s `page.html` on a web server of your own that is no store. The package has it in `/usr/share/cranny`.",
+          "Put Cranny’s `page.html`, or the whole site in `app`, on a web server of your own that is no store. The package has both in `/usr/share/cranny`. Only the site lets browsers join.",
         ),
       ),
-      warning("Whoever can change it there can read every link and card that is opened on it."),
+      warning(
+        "Whoever can change it there can read every link and card that is opened on it, and takes over each browser that joins there.",
+      ),
       field("Its address", url),
     ],
     "Use this page",
@@ -134,6 +149,8 @@ const linkRow = (folder, { id, path, has_old_credential, is_ending, follows, is_
       button("Update", () =>
         task("Sharing", { Share: { file, follow: follows, redundant: is_redundant, only: id, shown: null } }),
       ),
-    button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } })),
+    button("End the link", () => task("Ending the link", { Unshare: { file: folder, only: id } }), {
+      class: "for-writers",
+    }),
   );
 };

@@ -7,13 +7,15 @@ import { only } from "../lib/variants.js";
 import { aside, button, list, p, prose, row, section, stack } from "../parts/blocks.js";
 import { icon } from "../parts/icons.js";
 import { task } from "../parts/task.js";
-import { detailsOf, live, reportOf, watch } from "../service/live.js";
+import { detailsOf, hasDirectories, live, reportOf, watch } from "../service/live.js";
 import { nextStep, showFailure } from "../words/failure.js";
+import { OCCASIONS, offerWords } from "../words/keeper.js";
 import { activityWords, movingWords } from "../words/progress.js";
 import { showReply } from "../words/replies.js";
 import { verdict } from "../words/verdict.js";
 import { join } from "./add-space.js";
 import { attention } from "./attention.js";
+import { becomeKeeper } from "./settings.js";
 import { logIn } from "./stores.js";
 
 /** @import { Activity, events, status } from "#api" */
@@ -61,12 +63,26 @@ export const overview = (folder) => [
     h("div", { class: "tiles" }),
   ),
   watch(
+    () => ({ offer: detailsOf(folder)?.vault.offer, mayKeep: hasDirectories() }),
+    ({ offer, mayKeep }) =>
+      offer &&
+      list(
+        row(
+          "shield",
+          OCCASIONS[offer.occasion],
+          offerWords(offer),
+          mayKeep && button("Make this computer a keeper…", () => becomeKeeper(folder), { class: "for-admins" }),
+        ),
+      ),
+  ),
+  watch(
     () =>
       live.happenings
         .filter((it) => it.folder === folder)
         .slice(0, RECENT_MAX)
         .map((it) => ({ ...it, when: ago(it.time) })),
     (all) =>
+      hasDirectories() &&
       section(
         "Recent activity",
         null,
@@ -111,26 +127,23 @@ const transfer = (activity) => [
   aside(activityWords(activity)),
 ];
 
-/** @type {(folder: string, report: status.Report) => HTMLElement} */
+/** @type {(folder: string, report: status.Report) => HTMLElement | false} */
 const remedy = (folder, { state, trouble }) => {
   const cure = trouble?.cure;
   if (cure === "Resume") return button("Resume", () => task("Resuming", { Pause: { folder, is_paused: false } }));
   if (cure === "JoinAgain") return button("Join again…", () => join(folder));
   for (const url of only(cure ? [cure] : [], "Login")) return button("Enter the new key…", () => logIn(url));
   if (state === "unchecked") return button("Check now", () => task("Checking", { Status: { folder, look: true } }));
-  return button("Sync now", () => task("Syncing", { SyncOnce: { folder, verify: false } }));
+  return hasDirectories() && button("Sync now", () => task("Syncing", { SyncOnce: { folder, verify: false } }));
 };
 
 /** @type {(it: status.Details | undefined) => string[][]} */
 const figures = (it) => {
   if (!it) return [];
+  const kept = it.fetching > 0 ? `here, ${it.fetching.toLocaleString()} to fetch` : "on this device";
   const failing = it.stores.filter((store) => store.trouble).length;
   return [
-    [
-      "files",
-      count(it.files, "file"),
-      it.fetching > 0 ? `here, ${it.fetching.toLocaleString()} to fetch` : "on this device",
-    ],
+    ...(hasDirectories() ? [["files", count(it.files, "file"), kept]] : []),
     ["people", count(it.devices, "device"), `This one: ${ROLES[it.role]}`],
     ["stores", count(it.stores.length, "store"), failing > 0 ? `${failing} failing` : "none failing"],
   ];

@@ -1,7 +1,7 @@
 // Who is in a space, by person, and the invites that could let more in.
 
 import { fill, h } from "../lib/dom.js";
-import { count, deviceName, duration, moment, ROLES, safe } from "../lib/format.js";
+import { count, deviceName, duration, moment, now, ROLES, safe, span } from "../lib/format.js";
 import { only } from "../lib/variants.js";
 import { aside, badge, button, longList, row, section, stack } from "../parts/blocks.js";
 import { formDialog } from "../parts/dialog.js";
@@ -10,8 +10,10 @@ import { query } from "../parts/query.js";
 import { STAGES } from "../parts/stages.js";
 import { task } from "../parts/task.js";
 import { detailsOf, whileShown } from "../service/live.js";
-import { enrolled, lastSeen } from "../words/people.js";
+import { doubtOf, enrolled, lastSeen } from "../words/people.js";
+import { linkChoice } from "./links.js";
 import { revokeFrom } from "./revocation.js";
+import { silentDevices } from "./silent.js";
 
 /** @import * as api from "#api" */
 
@@ -29,11 +31,12 @@ export const people = (folder) => {
     );
   const search = searchBox("Find a person or device", draw);
   const roster = query(
-    () => ({ Devices: { folder, checked: false, shown: null } }),
+    () => ({ Devices: { folder, checked: false, shown: null, is_hasty: true } }),
     (replies) => {
-      devices = only(only(replies, "People"), "Roster").flatMap((it) => it.devices);
+      const rosters = only(only(replies, "People"), "Roster");
+      devices = rosters.flatMap((it) => it.devices);
       draw();
-      return persons;
+      return [doubtOf(rosters), silentDevices(folder, devices), persons];
     },
   );
   const invites = query(
@@ -61,7 +64,7 @@ export const people = (folder) => {
   return [
     section(
       "Members",
-      [search, button("Invite…", () => invite(folder, invites.reload), { class: "primary" })],
+      [search, button("Invite…", () => invite(folder, invites.reload), { class: "primary for-admins" })],
       roster.element,
     ),
     section("Unused invites", null, invites.element),
@@ -84,6 +87,7 @@ const byPerson = (devices, typed) => {
 /** @type {(folder: string, own: api.people.Listed[], reload: () => unknown) => HTMLElement} */
 const person = (folder, own, reload) => {
   const { member, person: id } = own[0].device;
+  const isMine = own.some((it) => it.is_this_device);
   const about = own[0].has_namesake
     ? `Person ${id.slice(0, 4)}. Another has this name too.`
     : count(own.length, "device");
@@ -96,26 +100,26 @@ const person = (folder, own, reload) => {
       h("span", { class: "avatar", "aria-hidden": "true" }, [...member][0]),
       h("div", {}, h("h3", {}, member), aside(about)),
     ),
-    longList(own, (it) => deviceRow(folder, it, reload), 10),
+    longList(own, (it) => deviceRow(folder, it, isMine, reload), 10),
   );
 };
 
-/** @type {(folder: string, listed: api.people.Listed, reload: () => unknown) => HTMLElement} */
-const deviceRow = (folder, { device, stage, is_this_device, is_yet_to_enter }, reload) => {
+/** @type {(folder: string, listed: api.people.Listed, isMine: boolean, reload: () => unknown) => HTMLElement} */
+const deviceRow = (folder, { device, stage, is_this_device, is_yet_to_enter }, isMine, reload) => {
   const entered = is_yet_to_enter ? `let in ${enrolled(device)}, and has not entered` : `joined ${enrolled(device)}`;
   const seen = device.active_at ? `last seen ${lastSeen(device)}` : entered;
   const state =
     stage &&
     (stage === "Done" ? badge("Revoked") : badge(`Revoking: ${STAGES[stage].name.toLowerCase()}`, STAGES[stage].tone));
-  /** @type {(label: string, click: () => unknown) => HTMLElement} */
-  const tool = (label, click) =>
-    button(`${label}…`, click, { class: "quiet", "aria-label": `${label}: ${safe(deviceName(device))}` });
+  /** @type {(label: string, click: () => unknown, whom: string) => HTMLElement} */
+  const tool = (label, click, whom) =>
+    button(`${label}…`, click, { class: `quiet ${whom}`, "aria-label": `${label}: ${safe(deviceName(device))}` });
   return row(
     "laptop",
     [device.device, is_this_device && badge("This device", "good"), state],
     is_this_device ? ROLES[device.role] : `${ROLES[device.role]} · ${seen}`,
-    !stage && tool("Role", () => changeRole(folder, device, reload)),
-    !stage && !is_this_device && tool("Remove", () => revokeFrom(folder, device)),
+    !stage && tool("Role", () => changeRole(folder, device, reload), "for-admins"),
+    !stage && !is_this_device && tool("Remove", () => revokeFrom(folder, device), isMine ? "" : "for-admins"),
   );
 };
 
@@ -134,18 +138,25 @@ const invite = (folder, reload) => {
   const [role, hours] = [select(ROLES, "Writer"), select({ h1: "An hour", h24: "A day", h168: "A week" }, "h24")];
   const member = input({ required: false });
   const forMember = folded("It is for a member’s new device", field("That member’s name", member));
+  const person = input({ required: false });
+  const forPerson =
+    detailsOf(folder)?.attached &&
+    field("Only for this person", person, "Their name in the organisation. Their devices are then one member.");
+  const web = linkChoice([folder]);
   const mine = tick("It is for another device of my own");
   formDialog(
     "Invite",
-    [field("Role", role, ROLES_HINT), field("Valid for", hours), mine.element, forMember],
+    [field("Role", role, ROLES_HINT), web.element, field("Valid for", hours), forPerson, mine.element, forMember],
     "Make the invite",
     () =>
       task("Your invite", {
         Invite: {
           folder,
           role: role.value,
+          web: web.value(),
           mine: mine.box.checked,
           member: member.value.trim() || null,
+          person: person.value.trim() || null,
           valid_for: duration(3600 * Number(hours.value.slice(1))),
         },
       }).finally(reload),
@@ -157,6 +168,6 @@ const inviteRow = (folder, { id, by, role, expires, is_for_paired_device, has_ol
   row(
     "mail",
     `${ROLES[role]}, from ${by}${is_for_paired_device ? " for a paired device" : ""}`,
-    `${id} · ${has_old_credential ? "It holds a store’s old key, and stops working with that. Make a new one." : `until ${moment(expires)}`}`,
+    `${has_old_credential ? "It holds a store’s old key, and stops working with that. Make a new one" : `Ends in ${span(Math.max(expires - now(), 0))}, on ${moment(expires)}`} · ${id}`,
     button("Cancel", () => task("Cancelling the invite", { CancelInvite: { folder, id } }).then(reload)),
   );

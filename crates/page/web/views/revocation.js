@@ -6,9 +6,11 @@ import { go } from "../lib/route.js";
 import { only } from "../lib/variants.js";
 import { actions, aside, badge, button, longList, p, prose, row, stack, warning } from "../parts/blocks.js";
 import { closeDialogs, formDialog } from "../parts/dialog.js";
+import { withSpaceNames } from "../parts/folder-field.js";
 import { pinned, tick } from "../parts/form.js";
 import { STAGES, stages } from "../parts/stages.js";
 import { task } from "../parts/task.js";
+import { hasDirectories } from "../service/live.js";
 import { showReply } from "../words/replies.js";
 import { MATTERS } from "../words/revoke.js";
 import { exposure } from "./exposure.js";
@@ -48,7 +50,11 @@ export const revoke = (asked) => {
       request.spaces.length > 0 && aside("This does nothing in any other space that it is in."),
       stage === "Done"
         ? actions(exposureButton(entries, since))
-        : aside("This goes on by itself, even if you close the page."),
+        : aside(
+            hasDirectories()
+              ? "This goes on by itself, even if you close the page."
+              : "Keep this page open and awake. Otherwise it waits until you are back, or an admin’s device is online.",
+          ),
       stage === "CutOff" && actions(button("See what it waits for", seeWaits)),
     );
     fill(delays);
@@ -60,8 +66,8 @@ export const revoke = (asked) => {
     if (!it) return false;
     if ("EntryStays" in it) staysIn.push(it.EntryStays[0]);
     if ("Reached" in it) show(it.Reached);
-    else if ("HeldUp" in it) delays.append(showReply(reply) ?? "");
-    else if ("Step" in it || "SavesStop" in it) steps.append(showReply(reply) ?? "");
+    else if ("HeldUp" in it) delays.append(showReply(withSpaceNames(reply)) ?? "");
+    else if ("Step" in it || "SavesStop" in it) steps.append(showReply(withSpaceNames(reply)) ?? "");
     else return false;
     return true;
   };
@@ -112,7 +118,7 @@ export const revocationCard = (folder, it) =>
     ),
     stages(it.stage, [folder], it.has_other_entry ? [folder] : [], it.exceptions),
     it.waiting_for && aside(prose(`Waiting for ${it.waiting_for}.`)),
-    it.stage === "Done" && !it.is_moved && aside("A lender has yet to move what it had fetched."),
+    it.stage === "Done" && !it.is_moved && aside("A keeper has yet to move what it had fetched."),
     it.absent.length > 0 &&
       longList(
         it.absent,

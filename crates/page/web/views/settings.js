@@ -10,6 +10,7 @@ import { task } from "../parts/task.js";
 import { detailsOf, watch } from "../service/live.js";
 import { showReply } from "../words/replies.js";
 import { heldWords } from "../words/status.js";
+import { attachment } from "./org.js";
 
 /** @import { Request, upkeep } from "#api" */
 
@@ -28,7 +29,7 @@ export const settings = (folder) => [
       row(
         "file",
         "Signpost",
-        "It keeps the kit working after the stores have changed.",
+        "A code that tells the kit where the stores are now. Print one after they have changed.",
         run("Print…", "Signpost", { Signpost: { folder } }),
       ),
     ),
@@ -53,7 +54,7 @@ export const settings = (folder) => [
         "clock",
         "Go back in time",
         "Every file becomes what it was then, for everyone.",
-        button("Go back…", () => rewind(folder)),
+        button("Go back…", () => rewind(folder), { class: "for-writers" }),
       ),
     ),
     watch(
@@ -78,6 +79,7 @@ export const settings = (folder) => [
       (vault) => vault && list(lending(folder, vault)),
     ),
   ),
+  attachment(folder),
   section(
     "On this device",
     null,
@@ -141,15 +143,15 @@ const lending = (folder, { after, lenders, vaulted_bytes, common_bytes }) =>
   row(
     "shield",
     lenders.length > 0 ? `${size(vaulted_bytes)} of older files are lent by ${lenders.join(", ")}` : "Lend older files",
-    `Each revocation moves ${size(common_bytes)}. A lender keeps that small, and must stay online.`,
+    `Each revocation moves ${size(common_bytes)}. A keeper, which is an admin’s computer that stays on and hands older files out when asked, keeps that small.`,
     after
       ? run("Stop lending", "Giving up lending", { LenderOff: { folder } })
-      : button("Lend…", () =>
-          withKit("Make this device a lender", "Continue", {
-            LenderOn: { folder, kit_file: "-", after: duration(3600) },
-          }),
-        ),
+      : button("Lend…", () => becomeKeeper(folder)),
   );
+
+/** @type {(folder: string) => void} */
+export const becomeKeeper = (folder) =>
+  withKit("Make this device a keeper", "Continue", { LenderOn: { folder, kit_file: "-", after: duration(120) } });
 
 /** @type {(folder: string) => void} */
 const rewind = (folder) => {

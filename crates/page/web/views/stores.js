@@ -8,7 +8,7 @@ import { field, input, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { credentialFields, storeFields } from "../parts/store-fields.js";
 import { task } from "../parts/task.js";
-import { whileShown } from "../service/live.js";
+import { hasDirectories, whileShown } from "../service/live.js";
 import { usage } from "./usage.js";
 
 /** @import * as api from "#api" */
@@ -32,7 +32,14 @@ export const stores = (folder) => {
   whileShown(listing.element, listing.freshen);
   const test = () => task("Testing the stores", { CheckStores: { urls: [], folders: [folder], staleness: null } });
   return [
-    section("Stores", [button("Test them", test), button("Add a store…", () => add(folder))], listing.element),
+    section(
+      "Stores",
+      hasDirectories() && [
+        button("Test them", test),
+        button("Add a store…", () => add(folder), { class: "for-admins" }),
+      ],
+      listing.element,
+    ),
     usage(folder),
   ];
 };
@@ -71,7 +78,9 @@ const storeRow = (folder, it) => {
     "store",
     [it.url, it.trouble && badge("Failing", "bad")],
     it.trouble ? prose(sentence(it.trouble)) : facts.filter(Boolean).join(" · "),
-    it.job !== "Destroyed" && button("Manage…", () => manage({ folder, url: it.url }, it.has_own_credential)),
+    hasDirectories() &&
+      it.job !== "Destroyed" &&
+      button("Manage…", () => manage({ folder, url: it.url }, it.has_own_credential)),
   );
 };
 

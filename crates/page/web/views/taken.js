@@ -7,7 +7,8 @@ import { aside, badge, longList, section, stack } from "../parts/blocks.js";
 import { field, folded, form, input, momentField, tick } from "../parts/form.js";
 import { query } from "../parts/query.js";
 import { detailsOf, live, spaces, watch, whileShown } from "../service/live.js";
-import { lastSeen } from "../words/people.js";
+import { OPTIONS } from "../words/advice.js";
+import { doubtOf, lastSeen } from "../words/people.js";
 import { showRemembered } from "../words/revoke.js";
 import { revocationCard, revoke } from "./revocation.js";
 
@@ -30,6 +31,7 @@ export const taken = () => {
     ),
     revocations("Now", isFollowed),
     h("div", { class: "card" }, lossForm()),
+    aside("Only an admin can cut off someone else’s device. So can whoever has its card, under Cards."),
     revocations("Finished", (it) => !isFollowed(it)),
   ];
 };
@@ -55,6 +57,7 @@ const lossForm = () => {
   let all = [];
   /** @type {Candidate | undefined} */
   let chosen;
+  let mayBeOld = false;
   /** @type {(it: Candidate) => boolean} */
   const isChosen = (it) => JSON.stringify(chosen?.picks) === JSON.stringify(it.picks);
   const choices = h("div", { class: "options", role: "group", "aria-label": "Devices" });
@@ -64,7 +67,7 @@ const lossForm = () => {
       chosen = it;
       typed.value = it.name;
     };
-    const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last seen ${lastSeen(it.latest)}`);
+    const about = h("small", { class: "muted" }, `${count(it.spaces, "space")} · last wrote ${lastSeen(it.latest)}`);
     return tick([it.name, it.isMine && badge("Yours", "good"), about], {
       type: "radio",
       name: "device",
@@ -87,12 +90,13 @@ const lossForm = () => {
   };
   const typed = input({ placeholder: "Choose below, or type its name", input: retype });
   const rosters = query(
-    () => ({ Devices: { folder: null, checked: false, shown: null } }),
+    () => ({ Devices: { folder: null, checked: false, shown: null, is_hasty: true } }),
     (replies) => {
-      all = candidates(only(only(replies, "People"), "Roster"));
+      const found = only(only(replies, "People"), "Roster");
+      [all, mayBeOld] = [candidates(found), found.some((it) => it.may_be_old)];
       if (chosen && !all.some(isChosen)) [chosen, typed.value] = [undefined, ""];
       draw();
-      return choices;
+      return [doubtOf(found), choices];
     },
   );
   const revoked = () => `${spaces().flatMap((it) => detailsOf(it)?.revocations.map(({ id }) => id) ?? [])}`;
@@ -100,17 +104,14 @@ const lossForm = () => {
   whileShown(rosters.element, () => {
     if (revokedThen !== revoked()) rosters.reload();
     // The stores may have been out.
-    else if (all.length === 0) rosters.freshen();
+    else if (all.length === 0 || mayBeOld) rosters.freshen();
     revokedThen = revoked();
   });
   const since = momentField(
     "When did it go missing?",
     "Devices that it has let in since then go too. If in doubt, choose earlier.",
   );
-  const lastAdmin = tick([
-    "Go ahead even if it is the last admin. Only the recovery kit can then finish ",
-    h("code", {}, "--last-admin"),
-  ]);
+  const lastAdmin = tick(`${OPTIONS["--last-admin"]}. Only the recovery kit can then finish`);
   const submit = async () => {
     const { name = "", picks } = chosen ?? {};
     const whom = picks ? { picked: picks.map((pick) => ({ name, pick })) } : { devices: namesIn(typed.value.trim()) };
@@ -134,15 +135,21 @@ const lossForm = () => {
 const namesIn = (typed) => (/^[\da-f]{8,}( +[\da-f]{8,})+$/.test(typed) ? typed.split(/ +/) : [typed]);
 
 /**
- * The other devices, the user's own first, each once however often it has joined.
+ * The other devices that this one may revoke, the user's own first, each once however often it has joined.
  * @type {(rosters: people.Roster[]) => Candidate[]}
  */
 const candidates = (rosters) => {
   const entries = rosters.flatMap(({ folder, devices }) => {
-    const me = devices.find((it) => it.is_this_device)?.device.person;
+    const me = devices.find((it) => it.is_this_device)?.device;
     return devices
       .filter((it) => !it.stage)
-      .map(({ device, is_this_device }) => ({ ...device, folder, is_this_device, isMine: device.person === me }));
+      .map(({ device, is_this_device }) => ({
+        ...device,
+        folder,
+        is_this_device,
+        isMine: device.person === me?.person,
+        isAdminThere: me?.role === "Admin",
+      }));
   });
   const others = entries.filter((it) => !it.is_this_device);
   const byTag = Map.groupBy(entries, (it) => it.tag);
@@ -150,18 +157,20 @@ const candidates = (rosters) => {
   const byName = Map.groupBy(devices, ([first]) => deviceName(first).normalize("NFKC").toLowerCase());
   return [...byName.values()]
     .flatMap((namesakes) =>
-      namesakes.map((own) => {
-        const [first] = own;
-        // A device states its own tag, so one that another device has too stands for neither.
-        const isTagShared = byTag.get(first.tag)?.length !== own.length;
-        return {
-          name: deviceName(first) + (namesakes.length > 1 ? ` (${first.id.slice(0, 8)})` : ""),
-          picks: isTagShared ? own.map((it) => ({ Entry: it.id })) : [{ Device: first.tag }],
-          isMine: own.some((it) => it.isMine),
-          latest: own.toSorted(latestFirst)[0],
-          spaces: new Set(own.map((it) => it.folder)).size,
-        };
-      }),
+      namesakes
+        .filter((own) => own.some((it) => it.isMine || it.isAdminThere))
+        .map((own) => {
+          const [first] = own;
+          // A device states its own tag, so one that another device has too stands for neither.
+          const isTagShared = byTag.get(first.tag)?.length !== own.length;
+          return {
+            name: deviceName(first) + (namesakes.length > 1 ? ` (${first.id.slice(0, 8)})` : ""),
+            picks: isTagShared ? own.map((it) => ({ Entry: it.id })) : [{ Device: first.tag }],
+            isMine: own.some((it) => it.isMine),
+            latest: own.toSorted(latestFirst)[0],
+            spaces: new Set(own.map((it) => it.folder)).size,
+          };
+        }),
     )
     .sort((a, b) => Number(b.isMine) - Number(a.isMine) || latestFirst(a.latest, b.latest));
 };

@@ -6,17 +6,14 @@ import { aside, badge, empty, warning } from "../parts/blocks.js";
 import { shortPath } from "../parts/folder-field.js";
 import { folded, form, tick } from "../parts/form.js";
 import { task } from "../parts/task.js";
-import { spaces, thisDevice, watch } from "../service/live.js";
+import { hasDirectories, isBackUnlocked, linkBreaks, spaces, thisDevice, watch } from "../service/live.js";
+import { OPTIONS } from "../words/advice.js";
 
-/**
- * The service's refusals name these by their options.
- * @type {(label: string, option: string) => ReturnType<typeof tick>}
- */
-const override = (label, option) => tick([`${label} `, h("code", {}, option)]);
+/** The program does not start afresh while another space is mounted, so the page waits no longer than this for it. */
+const RESTART_MS_MAX = 20_000;
 
 /** @type {() => ReturnType<typeof tick>} */
-export const revokedTick = () =>
-  override("This device has been revoked from each space that it left earlier", "--revoked");
+export const revokedTick = () => tick(`${OPTIONS["--revoked"]} from each space that it left earlier`);
 
 /** @type {() => HTMLElement} */
 export const travel = () =>
@@ -39,7 +36,7 @@ const keysForm = () => {
   return form(revoked.element, "Note that", () => task("Noting that", { Travel }));
 };
 
-/** @type {(all: string[]) => HTMLElement | HTMLElement[]} */
+/** @type {(all: string[]) => HTMLElement | Array<HTMLElement | false>} */
 const journeyForm = (all) => {
   if (all.length === 0)
     return empty("suitcase", "No space is on this device", "To get yours back, choose “Add a space”.");
@@ -49,15 +46,15 @@ const journeyForm = (all) => {
       [
         baseName(folder),
         !spaces().includes(folder) && badge("Files are left", "warn"),
-        h("small", { class: "muted" }, shortPath(folder)),
+        hasDirectories() && h("small", { class: "muted" }, shortPath(folder)),
       ],
       { checked: true },
     ),
   }));
   const overrides = [
-    override("No store can be reached. I will revoke this device from another", "--offline"),
-    override("Also delete the files that were never synced", "--delete-unsynced"),
-    override("Go ahead despite any risk, even with no way back but the recovery kit", "--force"),
+    tick(`${OPTIONS["--offline"]}. I will revoke this device from another`),
+    tick(OPTIONS["--delete-unsynced"]),
+    tick(`${OPTIONS["--force"]}, even with no way back but the recovery kit`),
     revokedTick(),
   ];
   const submit = async () => {
@@ -66,9 +63,13 @@ const journeyForm = (all) => {
     const [offline, delete_unsynced, force, revoked] = overrides.map((it) => it.box.checked);
     // Naming none also clears what is left of earlier spaces.
     const folders = picked.length === chosen.length ? [] : picked;
+    const restart = hasDirectories() && picked.some((it) => spaces().includes(it)) ? linkBreaks() : null;
     const hasLeft = await task("Removing spaces", { Travel: { folders, offline, delete_unsynced, force, revoked } });
-    // This page's memory has names too.
-    if (hasLeft) location.reload();
+    if (!hasLeft) return;
+    // This page's memory has names too. A load that the program's restart cuts short would leave it blank.
+    await Promise.race([restart, new Promise((wake) => setTimeout(wake, RESTART_MS_MAX))]);
+    await isBackUnlocked();
+    location.reload();
   };
   const change = () =>
     chosen[0].box.setCustomValidity(chosen.some((it) => it.box.checked) ? "" : "Choose at least one space.");
@@ -88,6 +89,7 @@ const journeyForm = (all) => {
     aside(
       "Before a border, remove spaces from this device: their files, their names and their keys. Cranny first checks that everything is stored, and that you can get back in.",
     ),
+    !hasDirectories() && aside("This does not remove what you have downloaded, or the browser’s history of this site."),
     h("div", { class: "card" }, form(fields, "Remove from this device…", submit, "danger")),
   ];
 };

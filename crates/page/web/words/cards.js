@@ -6,6 +6,7 @@ import { match } from "../lib/variants.js";
 import { aside, bullets, note, p, prose, warning } from "../parts/blocks.js";
 import { codeToKeep, named } from "../parts/code.js";
 import { tick } from "../parts/form.js";
+import { advice } from "./advice.js";
 import { cardUse } from "./card-use.js";
 
 /** @import * as api from "#api" */
@@ -15,7 +16,7 @@ export const healthWords = (health) =>
   match(health, {
     Works: () => "This device’s card works.",
     Used: () => "This device’s card has been used.",
-    Broken: (why) => `This device’s card no longer works: ${why}. Make a new one.`,
+    Broken: (why) => `This device’s card no longer works: ${advice(why)}. Make a new one.`,
     Unknown: () => "This device’s card may not work: its stores do not answer.",
   });
 

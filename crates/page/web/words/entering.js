@@ -2,8 +2,8 @@
 
 import { h } from "../lib/dom.js";
 import { count, roleName, span } from "../lib/format.js";
-import { aside, p, stack, warning } from "../parts/blocks.js";
-import { codeToKeep, codeToSend } from "../parts/code.js";
+import { aside, p, prose, stack, warning } from "../parts/blocks.js";
+import { codeToKeep, codeToSend, linkToScan } from "../parts/code.js";
 
 /** @import * as api from "#api" */
 /** @import { Words } from "./replies.js" */
@@ -23,9 +23,10 @@ export const device = {
 
 /** @type {Words<api.spaces.Reply>} */
 export const spaces = {
-  AdminsNotCutOff: (why) => warning(`They are not cut off: ${why.message}. Revoke each of them.`),
+  AdminsNotCutOff: (why) => warning(prose(`They are not cut off: ${why.message}. Revoke each of them.`)),
   Attached: (folder) => `${folder} is in step again.`,
-  CarryingOnRevocation: () => "A revocation was waiting, and this carries it on. You need not wait for that.",
+  CarryingOnRevocation: () =>
+    "This device cannot call every revocation done yet, and carries on with that. You need not wait.",
   Created: (folder) => `${folder} is now a space.`,
   EarlierSignpost: () =>
     warning(
@@ -86,21 +87,27 @@ export const invites = {
   Invited: (it) =>
     stack(
       p(`This lets in one device (${roleName(it.role)}) within ${span(it.valid_for.secs)}. Send it privately.`),
-      codeToSend(it.code),
+      it.code.includes("#") ? linkToScan(it.code) : codeToSend(it.code),
       p(`Under People it is listed as ${it.id}.`),
       aside(
-        "They choose “Join with an invite”. This device must be online to let them in",
+        it.code.includes("#") ? "They open it, and press Join." : "They choose “Join with an invite”.",
+        " Cranny must be open and online here to let them in",
         it.needs_an_admin && ", and so must an admin’s",
         ".",
       ),
       it.is_admin_unasked && warning("Keep admin rights off a device that travels."),
     ),
+  ShutsBrowsersOut: ({ url, why }) =>
+    warning(prose(`A browser cannot use ${url}, so it may fail to open or save some files. ${why}`)),
   Unused: () => null,
 };
 
 /** @type {Words<api.pairing.Reply>} */
 export const pairing = {
-  Code: (code) => stack(p("On the new device, choose “Bring my spaces”, and enter this code."), codeToSend(code)),
+  Code: (code) =>
+    code.includes("#")
+      ? stack(p("Scan or open this on the new device."), linkToScan(code))
+      : stack(p("On the new device, choose “Bring my spaces”, and enter this code."), codeToSend(code)),
   Joined: ({ folder, role }) => `Joined ${folder} (${roleName(role)}).`,
   NoAdmin: (name) =>
     `It is no admin, which is safer for a device that travels. If ${name} is the one that stays behind, change its role under People.`,

@@ -62,7 +62,7 @@ export const past = {
       `${device} was revoked as lost since ${moment(lost)}. The later time that you chose leaves out ${count(missed, "change")} that it made.`,
     ),
   NotCovered: (folder) => warning(`${folder} could not be read, and is not covered.`),
-  NotRestored: ([path, why]) => warning(`Could not restore ${path}: ${why.text}.`),
+  NotRestored: ([path, why]) => warning(`Could not restore ${path}: `, prose(`${why.text}.`)),
   NotUndone: (folder) => warning(`Nothing was taken back in ${folder}.`),
   Removed: (path) => `Removed ${path}.`,
   Restored: (path) => `Restored ${path}.`,
@@ -108,7 +108,7 @@ export const links = {
         warning(
           `The link holds this space’s own key for ${credentials_for.join(", ")}. That opens no other file, but its holder can fill that store, even after the link has ended.`,
         ),
-      aside(prose("They open it with `cranny open LINK FILE`. You can end it under Links.")),
+      aside("They open it with the Cranny program. You can end it under Links."),
     ),
   SharedOnWeb: ({ link, path, files, expires, credential_for }) =>
     stack(
@@ -120,5 +120,7 @@ export const links = {
         warning(`The link holds this space’s own key for ${credential_for}, so its holder can fill that store.`),
       aside("It opens in any browser, and is not shown again. You can end it sooner under Links."),
     ),
+  SiteMatches: ({ url }) => `${url} has this release’s site.`,
+  SiteServed: (url) => `The site is at ${url}`,
   Updated: ({ sharer }) => `${sharer} made this link earlier, and all who hold it now get this version.`,
 };

@@ -2,7 +2,7 @@
 
 import { ago, count, deviceName, roleName } from "../lib/format.js";
 import { match } from "../lib/variants.js";
-import { warning } from "../parts/blocks.js";
+import { prose, warning } from "../parts/blocks.js";
 
 /** @import * as api from "#api" */
 
@@ -16,8 +16,12 @@ export const people = {
     ),
   RoleSet: ({ device, role }) => `${device} is now ${roleName(role)}.`,
   Roster: () => null,
-  RosterUnknown: ([folder, why]) => warning(`Who is in ${folder} is not known: ${why.message}.`),
+  RosterUnknown: ([folder, why]) => warning(prose(`Who is in ${folder} is not known: ${why.message}.`)),
 };
+
+/** @type {(rosters: api.people.Roster[]) => HTMLElement | false} */
+export const doubtOf = (rosters) =>
+  rosters.some((it) => it.may_be_old) && warning("The stores have not answered, so this list may be out of date.");
 
 /**
  * When a device was let in. A thief can choose the claimed time, so it never stands alone.
@@ -58,7 +62,10 @@ export const CHORES = {
     "You may have no recovery kit",
     "Its showing was broken off. Test your copy. With none, stop syncing this folder and make the space anew.",
   ],
-  Signpost: ["The recovery kit may no longer work", "Print a new signpost, and keep it with the kit."],
+  Signpost: [
+    "The recovery kit may no longer work",
+    "The stores have changed. Print a new signpost, which tells the kit where they are, and keep the two together.",
+  ],
   OldCopies: [
     "This disk can still open the space without the passphrase",
     "A sync with every store up ends that, once any earlier entry of this device is revoked.",

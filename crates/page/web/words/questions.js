@@ -3,6 +3,7 @@
 import { count, deviceName, roleName, sentence, size } from "../lib/format.js";
 import { match } from "../lib/variants.js";
 import { bullets, warning } from "../parts/blocks.js";
+import { KEEPER_PRICE } from "./keeper.js";
 import { lastSeen } from "./people.js";
 import { showGoing } from "./revoke.js";
 
@@ -39,7 +40,7 @@ export const confirmation = (what) =>
       ...grave("Delete them", `These are left in ${folder}, and may be nowhere else:`, bullets(left)),
       no: "Keep them",
     }),
-    EmptyVault: ({ bytes }) => plain("Move it", `This is the last lender. Move ${size(bytes)} out of the vault?`),
+    EmptyVault: ({ bytes }) => plain("Move it", `This is the last keeper. Move ${size(bytes)} out of the vault?`),
     FetchAll: () => ({
       ...plain(
         "Download everything",
@@ -73,8 +74,8 @@ export const confirmation = (what) =>
     }),
     Lend: () =>
       grave(
-        "Make it a lender",
-        "Other devices will then open older files that they do not hold only while a lender runs, and revocations will need one to finish. If every lender and the recovery kit are lost, so are those files.",
+        "Make it a keeper",
+        `${KEEPER_PRICE} Other devices open older files that they do not hold only while a keeper runs. If every keeper and the recovery kit are lost, so are those files.`,
       ),
     ListsNoMore: (url) =>
       grave(
@@ -104,7 +105,17 @@ export const confirmation = (what) =>
         refuses ? `${url} refuses this device. It may only need another key.` : `${url} does not answer.`,
         "To go on without it cannot be undone. Is everything on it gone for good?",
       ),
+    Remove: ({ files, first }) =>
+      grave(
+        "Delete them",
+        `This deletes ${count(files, "file")} for everyone. They can be restored under Deleted.`,
+        bullets(files > first.length ? [...first, `and ${count(files - first.length, "other")}`] : first),
+      ),
     RemoveStore: (url) => grave("Move everything off it", `This space can never use ${url} again.`),
+    Replace: ({ paths }) => ({
+      ...grave("Replace", "The space has these already. History keeps what you replace.", bullets(paths)),
+      no: "Keep what is there",
+    }),
     ReplaceDevice: ({ damage }) =>
       grave("Replace it", sentence(damage), "If you replace it, your files stay, and you join each space again."),
     Revoke: (going) => grave("Revoke for good", showGoing(going)),
@@ -131,6 +142,11 @@ export const confirmation = (what) =>
       ),
     Undo: ({ changes, device, folder }) =>
       grave("Take them back", `Take back ${count(changes, "change")} that ${device} made in ${folder}?`),
+    OrderOut: ({ who, is_person }) =>
+      grave(
+        "Revoke for good",
+        `This asks every attached space to revoke ${who}${is_person ? ", with every device," : ""} and cannot be undone.`,
+      ),
     UseCards: (devices) =>
       grave("Revoke for good", "This revokes in every space, and cannot be undone:", bullets(devices)),
   });

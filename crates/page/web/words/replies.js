@@ -3,9 +3,11 @@
 
 import { match } from "../lib/variants.js";
 import { cards } from "./cards.js";
+import { edits } from "./edits.js";
 import { device, invites, pairing, spaces } from "./entering.js";
 import { files, links, past } from "./files.js";
 import { mount } from "./mount.js";
+import { org } from "./org.js";
 import { people } from "./people.js";
 import { revoke } from "./revoke.js";
 import { status, upkeep } from "./status.js";
@@ -25,11 +27,13 @@ export const showReply = (reply) =>
     Cards: (it) => match(it, cards),
     Desktop: () => null,
     Device: (it) => match(it, device),
+    Edits: (it) => match(it, edits),
     Events: () => null,
     Files: (it) => match(it, files),
     Invites: (it) => match(it, invites),
     Links: (it) => match(it, links),
     Mount: (it) => match(it, mount),
+    Org: (it) => match(it, org),
     Pairing: (it) => match(it, pairing),
     Past: (it) => match(it, past),
     People: (it) => match(it, people),

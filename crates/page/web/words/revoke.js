@@ -14,25 +14,25 @@ export const revoke = {
   EntryStays: ([folder, it]) =>
     warning(`${deviceName(it)} has another entry, which stays in ${folder}: ${it.id.slice(0, 8)}.`),
   Going: (going) => showGoing(going),
-  HeldUp: ({ folder, why }) => warning(`Held up in ${folder}: ${why}.`),
+  HeldUp: ({ folder, why }) => warning(prose(`Held up in ${folder}: ${why}.`)),
   Moved: ({ who }) => `${who} can no longer fetch again, or delete, what it had.`,
   NoSuchWitness: (name) => warning(`No device or invite is called ${name}.`),
   Reached: ({ who, stage }) => `${who}: ${STAGES[stage].name.toLowerCase()}. ${STAGES[stage].means}`,
   Refused: (it) => showRemembered(it),
   SavesStop: (folder) =>
     warning(
-      `Nobody can save in ${folder} until an admin’s device is online to change the keys. Their changes wait, and none is lost.`,
+      `Saves in ${folder} wait until an admin’s device has changed the keys, which takes seconds if one is online. None is lost.`,
     ),
   SignpostOwed: (folder) => warning(`${folder}: ${CHORES.Signpost.join(". ")}`),
   SpaceReached: ([folder, stage]) => `${folder}: ${STAGES[stage].name.toLowerCase()}.`,
   Step: (step) => showStep(step),
-  StillAwaited: ({ witness, why }) => warning(`Not done without ${witness}: ${why}.`),
+  StillAwaited: ({ witness, why }) => warning(prose(`Not done without ${witness}: ${why}.`)),
   Uneven: () => null,
 };
 
 /** @type {Record<api.revoke.Matter, string>} */
 export const MATTERS = {
-  loans: "A thief may still get older files that only this lender remembers having lent.",
+  loans: "A thief may still get older files that only this keeper remembers having lent.",
   keys: "A thief may hide the new keys from that device, and read its new work.",
   "erased-saves": "A thief may still read saves whose records are gone.",
   invite: "A thief may answer that invite, and get the folder of whoever uses it.",
@@ -42,7 +42,7 @@ export const MATTERS = {
 export const showRemembered = ({ who, refusal }) =>
   warning(
     refusal
-      ? `${who} was not revoked: ${refusal}.`
+      ? prose(`${who} was not revoked: ${refusal}.`)
       : `Revoking ${who}: pending. It goes on when the stores can be reached.`,
   );
 

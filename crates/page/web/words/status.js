@@ -18,8 +18,9 @@ const showReport = (report) => {
 
 /** @type {Words<api.status.Reply>} */
 export const status = {
+  Glanced: () => null,
   LinkOutgrown: (path) => warning(`The link to ${path} keeps its last version. Share it again to show the new one.`),
-  MaySwap: () => "Keys in memory may be swapped to this computer’s disk. Encrypt its swap.",
+  MaySwap: () => "Keys in memory may be swapped to this device’s disk. Encrypt that, and its swap.",
   NoSpaces: () => null,
   Notices: ([folder, it]) =>
     note(
@@ -33,6 +34,7 @@ export const status = {
   SleepUnguarded: ({ why }) => `Keys stay in memory while this computer sleeps: ${why}.`,
   Status: showReport,
   Synced: showReport,
+  Usage: () => null,
 };
 
 /** @type {(it: api.upkeep.HeldGarbage) => string} */
@@ -50,7 +52,7 @@ export const upkeep = {
         `Checked ${count(it.objects, "object")}: ${count(it.bad_copies, "bad copy", "bad copies")}, ${it.repaired} repaired.`,
       ),
       it.unchecked > 0 && warning(`${count(it.unchecked, "copy", "copies")} could not be checked.`),
-      it.in_vault > 0 && p(`Only a lender can check ${count(it.in_vault, "more object")}.`),
+      it.in_vault > 0 && p(`Only a keeper can check ${count(it.in_vault, "more object")}.`),
       it.records_lost > 0 && warning(`The stores have lost ${count(it.records_lost, "record")}.`),
       it.lapsed > 0 && p(`The content of ${count(it.lapsed, "version")} past the history period is gone.`),
       it.damaged.length > 0 && note("bad", p("These have no good copy:"), bullets(it.damaged)),

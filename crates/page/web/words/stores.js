@@ -1,9 +1,22 @@
 // Trying and changing stores.
 
+import { h } from "../lib/dom.js";
 import { span } from "../lib/format.js";
 import { bullets, note, p, prose, stack, warning } from "../parts/blocks.js";
+import { folded } from "../parts/form.js";
 import { showFailure } from "./failure.js";
 import { cancellationWords, showStep } from "./revoke.js";
+
+/**
+ * A policy or a rule for the provider is folded away.
+ * @type {(summary: string[]) => HTMLElement[]}
+ */
+const findings = (summary) =>
+  summary
+    .flatMap((it) => it.split("\n"))
+    .map((line) =>
+      /^\s*[[{]/.test(line) ? folded("For whoever runs the store", h("pre", { class: "code" }, line)) : p(prose(line)),
+    );
 
 /** @type {import("./replies.js").Words<import("#api").stores.Reply>} */
 export const stores = {
@@ -35,24 +48,16 @@ export const stores = {
       p(`These devices have not moved their keys off ${url} yet, and are shut out if it goes first:`),
       bullets(devices),
     ),
-  NeedsAttention: ({ summary }) =>
-    note(
-      "warn",
-      summary.map((line) => p(prose(line))),
-    ),
+  NeedsAttention: ({ summary }) => note("warn", findings(summary)),
   OthersUntold: showFailure,
   Removed: (url) => `${url} holds none of the space’s documents now.`,
   Restored: (url) => `${url} is swept, and has all that belongs on it.`,
   RevocationWaits: ({ device, what }) => warning(`The revocation of ${device} waits for ${what}.`),
   SettingsChanged: () => "The space now uses these settings.",
   SlowsSpace: ({ staleness }) =>
-    `Its answers may be the oldest, so every sync and cut-off now waits ${span(staleness.secs)}.`,
+    `A store’s answers may be ${span(staleness.secs)} old, so every sync and cut-off waits that long.`,
   Step: showStep,
   StillUsed: ({ folder, url }) => warning(`${folder} still uses ${url}.`),
-  Tried: ({ summary }) =>
-    note(
-      "plain",
-      summary.map((line) => p(prose(line))),
-    ),
+  Tried: ({ summary }) => note("plain", findings(summary)),
   Vacated: () => "Nothing needs it any more, so it can be switched off. Unused invites still name it: make new ones.",
 };

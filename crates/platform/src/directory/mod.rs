@@ -3,6 +3,7 @@
 //! A path can come to mean something else between two calls. An open directory cannot, and if its
 //! drive goes away, calls fail: they never reach the bare mount point.
 
+mod below;
 mod mapping;
 mod names;
 mod node;

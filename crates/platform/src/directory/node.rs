@@ -25,6 +25,8 @@ pub struct Node {
     pub changed_ns: i64,
     /// Whether it has more names than one.
     pub is_linked: bool,
+    /// The account that owns it.
+    pub owner: u32,
     /// The nine permission bits.
     pub mode: u16,
 }
@@ -76,6 +78,7 @@ pub(super) fn stat(directory: impl AsFd, name: &OsStr) -> io::Result<Node> {
         modified_ns: time(found.stx_mtime),
         changed_ns: time(found.stx_ctime),
         is_linked: found.stx_nlink > 1,
+        owner: found.stx_uid,
         mode: found.stx_mode & 0o777,
     })
 }

@@ -142,7 +142,7 @@ pub trait Revoker: Sync {
         stores: BTreeSet<StoreId>,
     ) -> Result<BTreeSet<StoreId>, Self::Error>;
 
-    /// Has the verdict wait for each of these stores that is in use and may be another place.
+    /// Has the verdict wait for each of these stores that is not yet emptied and may be another place.
     async fn look_at_places(&self, stores: &BTreeSet<StoreId>) -> Result<(), Self::Error>;
 
     /// Fails if one of these stores was removed, and may be another place.
@@ -216,8 +216,12 @@ pub async fn cut_on_quorum<R: Revoker>(
         let former = revoker.try_former_homes(pickups.former_homes());
         tokio::try_join!(biased; revoker.confirm_no_undelete(&homes), former)
     };
-    let (lapsed, for_good, places) =
-        tokio::join!(biased; lapsed, for_good, revoker.look_at_places(&homes));
+    // A disk may have been unmounted since the look that came before the deletions.
+    let places = async {
+        revoker.look_at_places(&homes).await?;
+        revoker.require_removed_homes(&homes).await
+    };
+    let (lapsed, for_good, places) = tokio::join!(biased; lapsed, for_good, places);
     let ((), untried) = for_good?;
     lapsed.and(places)?;
 

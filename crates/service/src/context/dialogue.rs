@@ -1,6 +1,6 @@
 //! Sending replies, and asking the client.
 
-use std::{path::Path, pin::pin, str::FromStr, time::Duration};
+use std::{convert::Infallible, path::Path, pin::pin, str::FromStr, time::Duration};
 
 use anyhow::{Result, bail};
 use cranny_api::{
@@ -8,11 +8,11 @@ use cranny_api::{
     events::{self, Event},
 };
 use cranny_format::FormatError;
-use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::{sync::mpsc::UnboundedReceiver, time::Instant};
 use zeroize::Zeroizing;
 
 use super::Context;
-use crate::codes;
+use crate::{codes, passes};
 
 /// Work that ends sooner than this shows no progress at all.
 const PROGRESS_EVERY: Duration = Duration::from_millis(400);
@@ -52,7 +52,21 @@ impl Context {
 
     /// Says what the workflow is doing.
     pub fn progress(&self, progress: Progress) {
+        *self.progressed.lock() = Instant::now();
         self.send(Message::Progress(progress));
+    }
+
+    /// Says so whenever a space waits out its stores' staleness, and nothing else is being said.
+    pub(super) async fn explain_waits(&self) -> Infallible {
+        loop {
+            tokio::time::sleep(PROGRESS_EVERY).await;
+            if self.progressed.lock().elapsed() >= 2 * PROGRESS_EVERY {
+                let sessions = self.device().open_sessions().into_iter();
+                let waiting = sessions.filter(|it| it.space.waits_out_staleness());
+                let longest = waiting.map(|it| it.staleness()).max();
+                longest.into_iter().for_each(|it| self.progress(passes::stale_stores(it)));
+            }
+        }
     }
 
     /// Shows progress for as long as `work` takes.

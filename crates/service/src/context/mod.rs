@@ -16,6 +16,7 @@ use std::{
 use anyhow::Result;
 use cranny_api::{Answer, Caller, Cure, Manner, Message, Reply, Request, Secret};
 use cranny_device::{Device, Error};
+use cranny_engine::Source;
 #[cfg(unix)]
 use cranny_platform::{memory::Swap, secrets};
 use jiff::{fmt::temporal::DateTimeParser, tz::TimeZone};
@@ -44,18 +45,32 @@ pub struct Context {
     answers: tokio::sync::Mutex<Answers>,
     passphrase: OnceLock<Zeroizing<String>>,
     told: parking_lot::Mutex<Vec<Reply>>,
+    /// When it last sent progress.
+    progressed: parking_lot::Mutex<Instant>,
+    files: Vec<Arc<dyn Source>>,
 }
 
 impl Context {
     pub fn new(
         shared: Arc<Shared>,
         caller: Caller,
+        files: Vec<Arc<dyn Source>>,
         messages: UnboundedSender<Message>,
         answers: UnboundedReceiver<Answer>,
     ) -> Self {
         let deadline = caller.timeout.map(|timeout| Instant::now() + timeout.min(TIMEOUT_MAX));
         let (answers, passphrase) = (Answers::from(answers).into(), OnceLock::new());
-        Self { shared, caller, deadline, messages, answers, passphrase, told: Default::default() }
+        Self {
+            shared,
+            caller,
+            deadline,
+            messages,
+            answers,
+            passphrase,
+            told: Default::default(),
+            progressed: Instant::now().into(),
+            files,
+        }
     }
 
     /// Carries out a request, first asking for the passphrase if it needs one.
@@ -94,10 +109,23 @@ impl Context {
         self.shared.daemon.available_permits() == 0
     }
 
-    /// Whether this process's keys may be swapped out.
-    #[cfg(unix)]
+    /// Whether there is a `cranny run` to keep locked. Its process serves commands before it has begun.
+    pub fn has_daemon(&self) -> bool {
+        self.shared.settings.is_daemon || self.is_running()
+    }
+
+    /// Whether this process's keys may be swapped out. A browser's always may.
     pub fn may_swap(&self) -> bool {
-        self.shared.settings.swap == Swap::Possible
+        #[cfg(unix)]
+        if self.shared.settings.swap != Swap::Possible {
+            return false;
+        }
+        true
+    }
+
+    /// One of the files that came with the call. Only a client in the same process can hand any in.
+    pub fn attached_file(&self, position: usize) -> Option<Arc<dyn Source>> {
+        self.files.get(position).cloned()
     }
 
     /// A path as the user meant it.
@@ -168,9 +196,13 @@ impl Context {
         };
         if home.has_passphrase()? && self.is_locked() {
             let given = self.passphrase(Secret::ToUnlock).await?;
+            let hint = match self.shared.settings.is_daemon {
+                true => "Run `cranny unlock` in a terminal, or with CRANNY_PASSPHRASE set.",
+                false => "Run this in a terminal, or set CRANNY_PASSPHRASE.",
+            };
             passphrase = Some(given.ok_or_else(|| {
                 Failure::error("this device needs its passphrase")
-                    .hint("Run this in a terminal, or set CRANNY_PASSPHRASE.")
+                    .hint(hint)
                     .and_hint(if_forgotten())
             })?);
         }

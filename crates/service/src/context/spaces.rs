@@ -203,11 +203,11 @@ impl Context {
         one_file(self.locate(typed).await?)
     }
 
-    /// [`Self::locate_file`] with [`Self::save_mounted`].
-    #[cfg(unix)]
+    /// [`Self::locate_file`], once a mount's changes to that file are saved.
     pub async fn locate_saved_file(&self, typed: &Path) -> Result<(Session, DocPath)> {
         let (session, path) = self.locate_unsaved_file(typed).await?;
         // A database's latest changes are in its log.
+        #[cfg(unix)]
         for part in logs_of(&path).chain([path.clone()]) {
             self.save_mounted(&session, typed, &Some(part)).await?;
         }

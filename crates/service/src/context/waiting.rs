@@ -41,6 +41,7 @@ impl Context {
             silent = self.silent_home(slot), if self.deadline.is_none() => {
                 Err((&unanswered(silent)).into())
             }
+            never = self.explain_waits() => match never {},
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cranny_api::{Answer, Caller, Message, Request};
 use cranny_device::{Device, Home, HomeFiles, Options};
-use cranny_engine::Runtime;
+use cranny_engine::{Runtime, Source};
 use cranny_store::Connector;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 
@@ -29,15 +29,24 @@ impl Embedded {
         Ok(Self(Arc::new(Shared::new(device, connector, settings))))
     }
 
-    /// Runs one request, to its last message. Dropping it hangs up.
+    /// Runs one request, to its last message. `files` has the bytes of an upload. Dropping it hangs up.
     pub async fn serve(
         self,
         caller: Caller,
         request: Request,
+        files: Vec<Arc<dyn Source>>,
         messages: UnboundedSender<Message>,
         answers: UnboundedReceiver<Answer>,
     ) {
         let _ = messages.send(Message::Started);
-        self.0.serve(Ok((caller, request)), messages, answers).await;
+        let _unfinished = (!request.manner().resumes()).then(|| self.0.unfinished.subscribe());
+        self.0.serve(Ok((caller, request)), files, messages, answers).await;
+    }
+}
+
+impl Shared {
+    /// Waits until the worker can end without cutting a request short that must not be repeated.
+    pub async fn until_free(&self) {
+        self.unfinished.closed().await
     }
 }

@@ -15,6 +15,7 @@ use std::{
 
 use cranny_api::{Answer, Caller, Message, Request};
 use cranny_device::{Device, Error};
+use cranny_engine::Source;
 use cranny_store::Connector;
 use tokio::sync::{
     Semaphore,
@@ -70,6 +71,9 @@ pub struct Shared {
     has_held_secrets: AtomicBool,
     #[cfg(unix)]
     door: tokio::sync::watch::Sender<socket::Door>,
+    /// Each request that must not be cut short holds one of its receivers.
+    #[cfg(target_family = "wasm")]
+    unfinished: tokio::sync::watch::Sender<()>,
 }
 
 impl Shared {
@@ -94,6 +98,8 @@ impl Shared {
             sleep_trouble: OnceLock::new(),
             #[cfg(unix)]
             door: Default::default(),
+            #[cfg(target_family = "wasm")]
+            unfinished: Default::default(),
         }
     }
 
@@ -101,12 +107,13 @@ impl Shared {
     async fn serve(
         self: Arc<Self>,
         call: Result<(Caller, Request), Failure>,
+        files: Vec<Arc<dyn Source>>,
         messages: UnboundedSender<Message>,
         answers: UnboundedReceiver<Answer>,
     ) {
         let outcome = match call {
             Ok((caller, request)) => {
-                Context::new(self, caller, messages.clone(), answers).run(request).await
+                Context::new(self, caller, files, messages.clone(), answers).run(request).await
             }
             Err(failure) => Err(failure),
         };

@@ -230,7 +230,12 @@ async fn serve(
     to_client.flush().await?;
     // The command has a task of its own, so its output flows while it is busy.
     let mut running = JoinSet::new();
-    running.spawn(shared.serve(call.map(|it| (it.caller, it.request)), messages, answers));
+    running.spawn(shared.serve(
+        call.map(|it| (it.caller, it.request)),
+        Vec::new(),
+        messages,
+        answers,
+    ));
     let speak = async {
         while let Some(message) = outbox.recv().await {
             send(&mut to_client, &message).await?;

@@ -5,10 +5,10 @@ use std::{
 
 use anyhow::{Context as _, Result};
 use cranny_api::{
-    Progress,
+    Progress, org,
     spaces::{Create, LEASE_MIN, Reply},
 };
-use cranny_device::resolve;
+use cranny_device::{Device, resolve};
 use cranny_engine::NewSpace;
 use cranny_format::{code::Kit, epoch::StoreSpec, limits::LEASE_MAX};
 use cranny_platform::files;
@@ -20,10 +20,26 @@ use crate::{
     context::Context,
     describe,
     failure::{Failure, Kind},
-    words,
+    passes, words,
 };
 
+/// What a new space is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    Files,
+    Office,
+}
+
 pub async fn run(args: Create, cx: &Context) -> Result<()> {
+    make(args, Purpose::Files, cx).await?;
+    if !cx.is_running() {
+        cx.reply(Reply::NothingSavesYet);
+    }
+    Ok(())
+}
+
+/// Returns once the user has the kit.
+pub async fn make(args: Create, purpose: Purpose, cx: &Context) -> Result<()> {
     if args.lease.is_some_and(|lease| !(LEASE_MIN..=LEASE_MAX).contains(&lease)) {
         return Err(Failure::new(
             Kind::Usage,
@@ -48,15 +64,36 @@ pub async fn run(args: Create, cx: &Context) -> Result<()> {
         cx.reply(cranny_api::stores::Reply::NeedsAttention(describe::trial(report)));
     }
     let lease = args.lease.unwrap_or_else(|| probe::lease_for(&reports));
-    let stores = reports.into_iter().map(|report| report.spec).collect();
+    let staleness = reports.iter().map(|report| report.spec.staleness).max().unwrap_or_default();
+    let stores = Vec::from_iter(reports.into_iter().map(|report| report.spec));
+    if purpose == Purpose::Office {
+        Device::check_suit_an_organisation(&stores)?;
+    }
     let new = NewSpace { stores, lease, history: args.history };
-    let (session, kit) = cx.retry(|| cx.device().create(&folder, new.clone())).await?;
+    let creating = cx.retry(|| cx.device().create(&folder, new.clone()));
+    let (session, kit) = match staleness.is_zero() {
+        true => creating.await?,
+        false => cx.showing(|| passes::stale_stores(staleness), creating).await?,
+    };
     // This may be dropped or killed while it waits for the user.
     session.note_kit(false)?;
+    if purpose == Purpose::Office
+        && let Err(failure) = cx.retry(|| cx.device().found_office(&session, &kit)).await
+    {
+        cx.device().forget(session.slot).await?;
+        return Err(failure.hint("No office was created.").into());
+    }
     cx.reply(Reply::Created(session.root().into()));
+    let shown = kit_file.is_none().then(|| kit.to_string());
+    match (purpose, shown) {
+        (Purpose::Office, kit) => {
+            cx.reply(org::Reply::Founded { org: session.space.id().to_string(), kit })
+        }
+        (Purpose::Files, kit) => kit.into_iter().for_each(|kit| cx.reply(Reply::Kit(kit))),
+    }
     let handed = match kit_file {
         Some(file) => file.write(&kit, cx),
-        None => show(&kit, cx).await,
+        None => cx.let_output_drain().await,
     };
     if let Err(error) = handed {
         // The kit cannot be shown later, and a space without one is a trap.
@@ -69,15 +106,10 @@ pub async fn run(args: Create, cx: &Context) -> Result<()> {
     declared.into_iter().try_for_each(|store| session.space.declare_undelete(store))?;
     super::store::warn_unless_told(&session, cx).await;
     super::card::own::cover(&session, cx).await;
-    if !cx.is_running() {
-        cx.reply(Reply::NothingSavesYet);
+    if args.staleness.is_none() && !staleness.is_zero() {
+        cx.reply(cranny_api::stores::Reply::SlowsSpace { staleness });
     }
     Ok(())
-}
-
-async fn show(kit: &Kit, cx: &Context) -> Result<()> {
-    cx.reply(Reply::Kit(kit.to_string()));
-    cx.let_output_drain().await
 }
 
 /// A file that is to hold the kit. It has a temporary name until it does.

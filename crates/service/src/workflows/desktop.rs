@@ -4,10 +4,12 @@ use cranny_api::{
     desktop::{About, LocalFolder, Reply, Standing, Ui},
 };
 use cranny_device::{Error, Session};
+#[cfg(unix)]
 use cranny_platform::desktop;
 
 use crate::{context::Context, failure::Failure, words};
 
+#[cfg(unix)]
 pub async fn ui(Ui { off }: Ui, cx: &Context) -> Result<()> {
     let switch = cx.shared().settings.page.as_ref().ok_or_else(|| {
         Failure::unfinished(
@@ -41,24 +43,31 @@ pub async fn about(cx: &Context) -> Result<()> {
         },
     };
     let has_unsaved = |session: &Session| {
-        let files = session.mount.add_to(session.folder.status());
+        let files = session.with_unsaved(session.folder.status());
         files.queued > files.unsaved_deletions()
     };
     let slots =
         if matches!(standing, Standing::Ready { .. }) { cx.slots(None)? } else { Vec::new() };
     let unsaved = slots.iter().filter_map(|it| cx.device().open_session(it.id)).filter(has_unsaved);
+    #[cfg(unix)]
+    let proxies = cranny_store::proxy_settings().into_iter().collect();
+    // The browser chooses its proxy.
+    #[cfg(target_family = "wasm")]
+    let proxies = Vec::new();
     cx.reply(Reply::About(Box::new(About {
         unsaved: unsaved.map(|session| session.root().into()).collect(),
         has_passphrase: standing != Standing::Unnamed && cx.device().home().has_passphrase()?,
+        has_directories: cx.device().home().has_directories(),
         standing,
         is_running: cx.is_running(),
         user_home: cx.env("HOME").map(|home| cx.path(home.as_ref()).into()),
         release: env!("CARGO_PKG_VERSION").into(),
-        proxies: cranny_store::proxy_settings().into_iter().collect(),
+        proxies,
     })));
     Ok(())
 }
 
+#[cfg(unix)]
 pub async fn subfolders(LocalFolder { folder }: LocalFolder, cx: &Context) -> Result<()> {
     let entries = cx.path(&folder).read_dir().with_context(|| format!("cannot list {folder}"))?;
     let folders = entries.flatten().map(|entry| entry.path()).filter(|path| path.is_dir());
@@ -68,6 +77,7 @@ pub async fn subfolders(LocalFolder { folder }: LocalFolder, cx: &Context) -> Re
     Ok(())
 }
 
+#[cfg(unix)]
 pub async fn reveal(LocalFolder { folder }: LocalFolder, cx: &Context) -> Result<()> {
     let folder = cx.path(&folder);
     // Opening a file would run whatever its author's choice of name calls for.

@@ -1,10 +1,16 @@
+use std::time::Duration;
+
 use anyhow::Result;
 use cranny_api::people::{Devices, Listed, Notice, Reply, Roster};
 use cranny_device::Session;
 use cranny_engine::Stage;
 use futures::future::join_all;
+use tokio::time::timeout;
 
 use crate::{context::Context, describe, failure::Failure, notices};
+
+/// How long a hasty request waits for the stores.
+const HASTE: Duration = Duration::from_secs(2);
 
 pub async fn run(args: Devices, cx: &Context) -> Result<()> {
     let slots = cx.slots(args.folder.as_deref())?;
@@ -20,13 +26,17 @@ pub async fn run(args: Devices, cx: &Context) -> Result<()> {
             });
             session.dismiss(&notices)?;
         }
+        if args.is_hasty && session.space.is_caught_up() {
+            let caught_up = timeout(HASTE, cx.catch_up(&session)).await;
+            return anyhow::Ok(roster(&session, caught_up.ok().transpose()?.is_none()));
+        }
         cx.catch_up(&session).await?;
-        anyhow::Ok(session)
+        Ok(roster(&session, false))
     }));
     let mut failures = Vec::new();
     for (slot, opened) in slots.iter().zip(opened.await) {
         match opened.map_err(Failure::from) {
-            Ok(session) => cx.reply(Reply::Roster(roster(&session))),
+            Ok(roster) => cx.reply(Reply::Roster(roster)),
             Err(failure) => {
                 cx.reply(Reply::RosterUnknown(slot.folder().into(), failure.0.clone()));
                 failures.push(failure);
@@ -36,7 +46,7 @@ pub async fn run(args: Devices, cx: &Context) -> Result<()> {
     Ok(Failure::worst(failures).map_or(Ok(()), Err)?)
 }
 
-fn roster(session: &Session) -> Roster {
+fn roster(session: &Session, may_be_old: bool) -> Roster {
     let roster = session.space.devices();
     let namesakes = cranny_device::namesakes(&roster);
     let devices = roster.iter().map(|device| {
@@ -55,5 +65,6 @@ fn roster(session: &Session) -> Roster {
         folder: session.root().into(),
         devices: devices.collect(),
         notices: notices::of(session),
+        may_be_old,
     }
 }

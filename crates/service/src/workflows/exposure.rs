@@ -43,7 +43,7 @@ pub async fn run(args: Exposure, cx: &Context) -> Result<()> {
                 .enrolled
                 .iter()
                 .chain([&device.id])
-                .any(|id| cranny_mount::has_mounted(&session.space, *id)),
+                .any(|id| cranny_folder::has_mounted(&session.space, *id)),
             has_lenders: !session.space.status().vault.lenders.is_empty(),
             lent: loans.map(|all| all.into_iter().map(loan).collect()),
             has_all_loans,

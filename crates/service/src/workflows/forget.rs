@@ -24,6 +24,7 @@ async fn leave(args: &Forget, cx: &Context) -> Result<()> {
     if slot.is_in_use() && !args.force {
         let session = cx.session(slot.folder()).await?;
         cx.catch_up(&session).await?;
+        #[cfg(unix)]
         super::mount::save(&slot, &session, cx).await?;
         super::travel::check_requests(&slot, false, cx)?;
         super::travel::check_can_leave(cx, &session).await?;
@@ -40,6 +41,7 @@ async fn leave(args: &Forget, cx: &Context) -> Result<()> {
     if slot.is_in_use() && !args.force {
         super::travel::check_duties(&slot, cx)?;
     }
+    #[cfg(unix)]
     let _withdrawal = match slot.is_in_use() && !args.force {
         true => super::mount::withdraw(&slot, false, cx).await?,
         false => None,

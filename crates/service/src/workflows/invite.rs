@@ -7,6 +7,7 @@ use cranny_device::{ID_DIGITS_MIN, Session, Target};
 use cranny_engine::{DeviceInfo, InviteId, InviteTerms};
 use cranny_format::{Format, MemberId, enrolment::Role};
 
+use super::site;
 use crate::{
     context::Context,
     describe,
@@ -19,24 +20,36 @@ pub async fn run(args: Invite, cx: &Context) -> Result<()> {
         let why = "an invite is for a device of your own or for a member's, and not for both";
         return Err(Failure::new(Kind::Usage, why).hint("Choose one. No invite was made.").into());
     }
+    if args.person.is_some() && (args.mine || args.member.is_some()) {
+        let why = "an invite for a person finds her member by itself";
+        return Err(Failure::new(Kind::Usage, why).hint("Choose one. No invite was made.").into());
+    }
     let session = cx.whole_session(&args.folder).await?;
     // An invite ends with any revocation of its user that this device does not know of by now.
     let read = cx.showing(|| Progress::CatchingUp, cx.within(cx.device().read_spaces(None))).await;
     let mut unread = read.unwrap_or_default().1;
     unread.retain(|(slot, error)| slot.id != session.slot && error.is_transient());
+    let site = match args.web {
+        true => Some(site::checked(std::slice::from_ref(&session), cx).await?),
+        false => None,
+    };
+    cx.device().check_may_sponsor(&session)?;
     let own_role = session.space.status().role;
     let member = args.member.map(|name| find_member(&name, &session, cx)).transpose()?;
     let usual = member.map_or(Role::Writer, |(_, role)| role.min(Role::Writer));
-    let role = args.role.map_or(if args.mine { own_role } else { usual }, describe::asked_role);
+    // Whoever can change the site has a browser's rights.
+    let own = if args.web { own_role.min(Role::Writer) } else { own_role };
+    let role = args.role.map_or(if args.mine { own } else { usual }, describe::asked_role);
     let terms = InviteTerms { role, mine: args.mine, valid_for: args.valid_for };
-    let invite = match member {
-        Some((member, _)) => session.space.invite_member(terms, member)?,
-        None => session.space.invite(terms)?,
+    let invite = match (member, &args.person) {
+        (Some((member, _)), _) => session.space.invite_member(terms, member)?,
+        (None, Some(name)) => cx.device().invite_person(&session, terms, name)?,
+        (None, None) => session.space.invite(terms)?,
     };
     let saving = cx.retry(|| session.space.announce_invite(&invite));
     cx.showing(|| Progress::SavingInvite, saving).await?;
     cx.reply(Reply::Invited {
-        code: invite.code_for(session.space.format()),
+        code: site::link(site.as_ref(), invite.code_for(session.space.format())),
         id: InviteId::of(&invite).to_string(),
         role: describe::role(role),
         expires: invite.expires,

@@ -1,8 +1,11 @@
+use std::path::Path;
+
 use anyhow::Result;
 use cranny_api::{
     Progress, Text,
     spaces::{Join, Keep, Reply},
 };
+use cranny_device::Session;
 use cranny_folder::Selection;
 use cranny_format::{DocPath, code::Invite};
 
@@ -14,10 +17,30 @@ use crate::{
 
 pub async fn run(args: Join, cx: &Context) -> Result<()> {
     let only = kept_paths(args.keep)?;
-    let chosen = only.clone().map(Selection::only);
+    let invite = cx.read_code(args.invite, "invite").await?;
+    let session = enter(invite, &args.folder, only.clone().map(Selection::only), cx).await?;
+    let role = describe::role(session.space.status().role);
+    cx.reply(Reply::Joined { folder: session.root().into(), role });
+    let namesakes = cranny_device::namesakes(&session.space.devices());
+    if let Some(me) = session.me().filter(|me| namesakes.contains(&me.member)) {
+        cx.reply(Reply::Namesake(Text(me.profile.member)));
+    }
+    only.iter().flatten().try_for_each(|path| super::ls::warn_if_empty(&session, path, cx))?;
+    if !cx.is_running() {
+        cx.reply(Reply::NothingFetchesYet);
+    }
+    super::store::shed_shared(cx).await
+}
+
+/// Returns once this device is in and has caught up. With no selection `chosen`, a new folder keeps everything.
+pub async fn enter(
+    invite: Invite,
+    folder: &Path,
+    chosen: Option<Selection>,
+    cx: &Context,
+) -> Result<Session> {
     let selection = chosen.clone().unwrap_or_else(Selection::all);
-    let invite: Invite = cx.read_code(args.invite, "invite").await?;
-    let (device, folder) = (cx.device(), cx.path(&args.folder));
+    let (device, folder) = (cx.device(), cx.path(folder));
     cx.check_proxy()?;
     super::store::check_folder_for(&folder, &invite.homes, cx)?;
     #[cfg(unix)]
@@ -59,17 +82,10 @@ pub async fn run(args: Join, cx: &Context) -> Result<()> {
     // Files are fetched only once this is saved. If it fails here, the first fetch does it.
     let _ = cx.within(session.space.publish_holdings()).await;
     super::card::own::cover(&session, cx).await;
-    let role = describe::role(session.space.status().role);
-    cx.reply(Reply::Joined { folder: session.root().into(), role });
-    let namesakes = cranny_device::namesakes(&session.space.devices());
-    if let Some(me) = session.me().filter(|me| namesakes.contains(&me.member)) {
-        cx.reply(Reply::Namesake(Text(me.profile.member)));
+    if !session.attached_to().is_empty() {
+        super::org::member::tend(cx).await;
     }
-    only.iter().flatten().try_for_each(|path| super::ls::warn_if_empty(&session, path, cx))?;
-    if !cx.is_running() {
-        cx.reply(Reply::NothingFetchesYet);
-    }
-    super::store::shed_shared(cx).await
+    Ok(session)
 }
 
 fn if_outdated(failure: Failure) -> Failure {

@@ -62,13 +62,17 @@ pub fn agreed(sessions: &[Session]) -> Option<Text> {
     pages.first()?.as_ref().filter(|_| pages.len() == 1).map(Text::of)
 }
 
-fn checked(text: &str, stores: &[StoreSpec]) -> Result<Url, Failure> {
-    let is_secure = |url: &Url| match (url.scheme(), url.host()) {
+/// Whether nobody on the way can change what comes from there.
+pub fn is_secure(url: &Url) -> bool {
+    match (url.scheme(), url.host()) {
         ("https", _) | ("http", Some(Host::Domain("localhost"))) => true,
         ("http", Some(Host::Ipv4(address))) => address.is_loopback(),
         ("http", Some(Host::Ipv6(address))) => address.is_loopback(),
         _ => false,
-    };
+    }
+}
+
+fn checked(text: &str, stores: &[StoreSpec]) -> Result<Url, Failure> {
     let is_plain = |url: &Url| {
         url.fragment().is_none()
             && !url.authority().contains('@')

@@ -14,6 +14,7 @@ use cranny_format::{DeviceTag, enrolment::Role};
 use futures::future::{join_all, select_all, try_join_all};
 use tokio::time::sleep;
 
+use super::site;
 use crate::{context::Context, describe, failure::Failure, passes::awaited_admin};
 
 /// Someone is watching both screens.
@@ -33,7 +34,7 @@ pub async fn run(args: Pair, cx: &Context) -> Result<()> {
     let paired = async {
         // The new device is the likelier to travel. What it founds needs an admin that stays behind.
         match args.code {
-            None => host(landing, role_or(Role::Writer), waits, cx).await,
+            None => host(landing, role_or(Role::Writer), args.web, waits, cx).await,
             Some(code) => {
                 let paired = call(cx.read_code(code, "pair").await?, landing, waits, cx).await?;
                 give_back(&paired, role_or(Role::Admin), cx).await
@@ -55,7 +56,7 @@ pub async fn run(args: Pair, cx: &Context) -> Result<()> {
     }
 }
 
-async fn host(landing: Landing, role: Role, waits: &Waits, cx: &Context) -> Result<()> {
+async fn host(landing: Landing, role: Role, web: bool, waits: &Waits, cx: &Context) -> Result<()> {
     let mut slots = cx.slots(None)?;
     slots.retain(|slot| slot.is_in_use());
     let sessions = try_join_all(slots.iter().map(|slot| cx.session(slot.folder()))).await?;
@@ -63,9 +64,11 @@ async fn host(landing: Landing, role: Role, waits: &Waits, cx: &Context) -> Resu
         Failure::error("this device has no space to bring")
             .hint("Run `cranny pair` on the device that has them.")
     })?;
+    sessions.iter().try_for_each(|session| cx.device().check_may_sponsor(session))?;
     cx.check_can_confirm(Confirmation::SameWords)?;
+    let site = if web { Some(site::checked(&sessions, cx).await?) } else { None };
     let meeting = cx.retry(|| Meeting::new(cx.device(), first)).await?;
-    cx.reply(Reply::Code(meeting.written_code()));
+    cx.reply(Reply::Code(site::link(site.as_ref(), meeting.written_code())));
     let caught_up = try_join_all(sessions.iter().map(|session| cx.catch_up(session)));
     let (caller, _) = futures::try_join!(
         poll(cx, || Progress::AwaitingNewDevice, || meeting.caller()),
@@ -156,6 +159,7 @@ async fn call(code: PairCode, landing: Landing, waits: &Waits, cx: &Context) -> 
         cx.reply(Reply::Joined { folder: session.root().into(), role });
     }
     join_all(paired.entered.iter().map(|session| super::card::own::cover(session, cx))).await;
+    super::org::member::tend(cx).await;
     Ok(paired)
 }
 

@@ -17,7 +17,7 @@ pub async fn run(args: Passphrase, cx: &Context) -> Result<()> {
     if home.has_passphrase()? {
         let present = cx.passphrase(Secret::Present).await?;
         let present = present.unwrap_or_default();
-        cranny_device::DeviceFile::read(home.dir(), Some(present))?;
+        home.check_passphrase(present)?;
     }
     if args.remove {
         home.set_passphrase(None)?;

@@ -21,10 +21,15 @@ pub async fn run(args: Restore, cx: &Context) -> Result<()> {
     let (session, scope) = cx.locate_unsaved(&args.path).await?;
     let (folder, working) = (&session.folder, || progress(&session));
     let prepare = async {
+        #[cfg(unix)]
         let mounted = session.mount.unsaved()?;
+        #[cfg(target_family = "wasm")]
+        let mounted = Vec::new();
         let outset = cx.retry(|| folder.outset(scope.as_ref(), &mounted));
         let outset = cx.showing(working, outset).await?;
-        cx.save_mounted(&session, &args.path, &scope).await.map(|()| outset)
+        #[cfg(unix)]
+        cx.save_mounted(&session, &args.path, &scope).await?;
+        anyhow::Ok(outset)
     };
     let done = match (args.at, scope.clone()) {
         (Some(at), scope) => {
@@ -43,6 +48,7 @@ pub async fn run(args: Restore, cx: &Context) -> Result<()> {
             return Err(Failure::new(Kind::Usage, "a whole space needs --at WHEN").into());
         }
     };
+    #[cfg(unix)]
     if let Some(path) = scope
         && !done.restored.is_empty()
         && folder.ignores(&path)?

@@ -7,17 +7,27 @@ use cranny_api::{
 };
 use cranny_device::{Error, Session, SlotId};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, unbounded_channel},
+    time::{Instant, sleep_until},
+};
 
 use crate::{
     context::{Context, timed_out},
     describe,
     failure::Failure,
+    happenings::Happenings,
     purge,
 };
 
 /// How often a device with nothing to run looks whether it has been named, or has joined a space.
 const IDLE_POLL: Duration = Duration::from_millis(500);
+
+/// The least time between two [`SpaceEvent::Changed`] of one space.
+const CHANGES_APART: Duration = Duration::from_millis(250);
+
+/// The least time between two looks at a space's stores and devices. A look reads the whole roster.
+const LOOKS_APART: Duration = Duration::from_secs(5);
 
 pub async fn run(stays: bool, cx: &Context) -> Result<()> {
     let _daemon = cx.shared().daemon.try_acquire().map_err(|_| {
@@ -86,6 +96,9 @@ struct Label(SlotId, LocalPath);
 /// A space's events. It holds no key, so it cannot keep one in memory after a lock.
 struct Feed {
     label: Label,
+    /// If not, no file is fetched that would tell of news.
+    has_directory: bool,
+    happenings: Happenings,
     files: UnboundedReceiver<cranny_folder::Event>,
     space: UnboundedReceiver<cranny_engine::Event>,
 }
@@ -97,7 +110,15 @@ impl News {
         match event {
             Running(session) => {
                 let (files, space) = (session.folder.subscribe(), session.space.subscribe());
-                Self::Running(Feed { label: label(session), files, space })
+                let has_directory = session.folder.has_directory();
+                let happenings = Happenings::since_now(&session.space);
+                Self::Running(Feed {
+                    label: label(session),
+                    has_directory,
+                    happenings,
+                    files,
+                    space,
+                })
             }
             Noticed(session, notice) => {
                 let notice = describe::notice(notice, &session.space.devices());
@@ -126,18 +147,43 @@ impl Feed {
     async fn follow(mut self, cx: &Context) {
         let publish = |event| cx.publish(self.label.on(event));
         publish(SpaceEvent::Opened);
+        let (mut has_changed, mut rest_until) = (false, Instant::now());
+        let (mut is_look_due, mut look_at) = (true, Instant::now() + LOOKS_APART);
         loop {
             tokio::select! {
                 Some(event) = self.files.recv() => of_folder(event).into_iter().for_each(publish),
-                Some(event) = self.space.recv() => {
-                    if let cranny_engine::Event::Tampering(what) = event {
+                Some(event) = self.space.recv() => match event {
+                    cranny_engine::Event::Tampering(what) => {
                         publish(SpaceEvent::Tampering { what: Text(what) });
                     }
+                    event => {
+                        has_changed |= !self.has_directory && shows(&event);
+                        is_look_due |= event == cranny_engine::Event::StatusChanged;
+                    }
+                },
+                () = sleep_until(look_at), if is_look_due => {
+                    let session = cx.device().open_session(self.label.0);
+                    let session = session.filter(|_| !self.space.is_closed());
+                    let events = session.as_ref().map(|it| self.happenings.look(&it.space));
+                    events.into_iter().flatten().for_each(publish);
+                    is_look_due = session.is_some() && self.happenings.has_doubts();
+                    look_at = Instant::now() + LOOKS_APART;
+                }
+                () = sleep_until(rest_until), if has_changed => {
+                    publish(SpaceEvent::Changed);
+                    (has_changed, rest_until) = (false, Instant::now() + CHANGES_APART);
                 }
                 else => break,
             }
         }
     }
+}
+
+/// Whether an event may change a list of files, or a status.
+fn shows(event: &cranny_engine::Event) -> bool {
+    use cranny_engine::Event::{Accepted, Saved, StatusChanged};
+    matches!(event, Saved(_) | StatusChanged)
+        || matches!(event, Accepted { versions, .. } if !versions.is_empty())
 }
 
 fn stop(error: &Error) -> SpaceEvent {

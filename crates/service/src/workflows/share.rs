@@ -13,7 +13,7 @@ use crate::{context::Context, describe, failure::Failure};
 
 pub async fn run(args: Share, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_saved_file(&args.file).await?;
-    if cx.path(&args.file).is_dir() {
+    if is_folder(&session, &args.file, &path, cx)? {
         let failure = Failure::error(format!("{path} is a folder, and a link shows one file"));
         return Err(failure
             .hint("Name a file in it, or add --web to share it as a ZIP file.")
@@ -66,6 +66,12 @@ pub async fn run(args: Share, cx: &Context) -> Result<()> {
     Ok(())
 }
 
+/// Whether a path is a folder, on this device's disk or else in the space.
+pub fn is_folder(session: &Session, typed: &Path, path: &DocPath, cx: &Context) -> Result<bool> {
+    Ok(session.folder.has_directory() && cx.path(typed).is_dir()
+        || session.space.has_below(path)?)
+}
+
 /// Fails if a colleague's version has taken the place of the one that a client has `shown`.
 pub fn require_shown(
     session: &Session,
@@ -102,7 +108,10 @@ pub async fn saved_version(
     cx.showing(|| Progress::SavingChanges, cx.retry(|| session.folder.sync_file(path))).await?;
     cx.retry(|| session.folder.set_apart(path)).await?;
     // The stored version may hold the very words that the user has just taken out.
-    if session.folder.has_unsaved_file(path)? || session.mount.keeps_back(path)? {
+    let is_unsaved = session.folder.has_unsaved_file(path)?;
+    #[cfg(unix)]
+    let is_unsaved = is_unsaved || session.mount.keeps_back(path)?;
+    if is_unsaved {
         let failure = Failure::error(format!(
             "this device's {path} is not saved, and the space's may be older"
         ));
@@ -144,7 +153,23 @@ pub struct Known {
 }
 
 /// What the user knows of `path`, in the folder or the mount that `typed` is in. It reads no news.
+#[cfg_attr(target_family = "wasm", expect(unused_variables))]
 pub async fn known_at(
+    session: &Session,
+    typed: &Path,
+    path: &DocPath,
+    cx: &Context,
+) -> Result<Known> {
+    #[cfg(unix)]
+    if session.folder.has_directory() {
+        return known_on_disk(session, typed, path, cx).await;
+    }
+    let listed = session.space.entry(path)?.and_then(|it| it.file);
+    Ok(Known { has_bytes: false, hash: listed.map(|file| file.hash) })
+}
+
+#[cfg(unix)]
+async fn known_on_disk(
     session: &Session,
     typed: &Path,
     path: &DocPath,

@@ -4,7 +4,7 @@ use anyhow::Result;
 use cranny_api::{
     Progress, Text,
     revoke::Remembered,
-    status::{Reply, Report, Status},
+    status::{Reply, Report, State, Status},
 };
 use cranny_device::{Request, Session, Slot};
 use cranny_engine::Warning;
@@ -23,6 +23,30 @@ use crate::{
 const UNASKED_LOOK_FILES_MAX: u64 = 100_000;
 
 pub async fn run(args: Status, cx: &Context) -> Result<()> {
+    tell(args, cx).await.map(drop)
+}
+
+pub async fn check(args: Status, cx: &Context) -> Result<()> {
+    let states = tell(Status { look: true, ..args.clone() }, cx).await?;
+    let slots = cx.slots(args.folder.as_deref())?;
+    let is_late =
+        |slot: &Slot| cx.device().open_session(slot.id).is_none_or(|it| report::is_late(&it));
+    let failure = if states.is_empty() {
+        Failure::error("this device has no spaces")
+    } else if !cx.is_running() {
+        Failure::error("`cranny run` is not running").hint("Start it, or its service.")
+    } else if states.iter().any(|it| matches!(it, State::NeedsAttention | State::Stopped)) {
+        Failure::error("a space needs attention").hint("Its status says what to do.")
+    } else if states.iter().any(|it| *it != State::InSync) || slots.iter().any(is_late) {
+        Failure::unfinished("not everything is saved and up to date")
+    } else {
+        return Ok(());
+    };
+    Err(failure.into())
+}
+
+/// Reports on each space, and returns their states.
+async fn tell(args: Status, cx: &Context) -> Result<Vec<State>> {
     let slots = cx.slots(args.folder.as_deref())?;
     if slots.is_empty() {
         cx.reply(Reply::NoSpaces);
@@ -34,14 +58,14 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
     let mut opened = BTreeMap::from_iter(opened);
     cx.device().compare_rosters();
     let looks = slots.iter().filter_map(|it| Some(look(cx, it, opened.remove(&it.id)?, args.look)));
-    let (reports, failures): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().unzip();
-    for mut report in reports {
-        for store in report.open.iter_mut().flat_map(|open| &mut open.stores) {
-            store.usage =
-                cx.is_running().then(|| cost::of(cx.shared().connector.usage(&store.url.0)));
-        }
-        cx.reply(Reply::Status(report));
+    let (mut reports, failures): (Vec<_>, Vec<_>) = join_all(looks).await.into_iter().unzip();
+    let states = Vec::from_iter(reports.iter().map(|report| report.state));
+    let usage = cost::fill_in(reports.iter_mut(), cx);
+    reports.into_iter().for_each(|report| cx.reply(Reply::Status(report)));
+    if let Some(usage) = usage {
+        cx.reply(Reply::Usage(usage));
     }
+    #[cfg(unix)]
     super::mount::report(&slots, cx)?;
     for session in slots.iter().filter_map(|slot| cx.device().open_session(slot.id)) {
         super::unshare::name_lost(&session, &session.space.links_lost_lately(), cx);
@@ -64,7 +88,7 @@ pub async fn run(args: Status, cx: &Context) -> Result<()> {
     }
     // An outage is an answer, not a failure to give one.
     let revoked = failures.into_iter().flatten().find(|failure| failure.kind == Kind::Revoked);
-    Ok(revoked.map_or(Ok(()), Err)?)
+    Ok(revoked.map_or(Ok(states), Err)?)
 }
 
 async fn open(cx: &Context, slot: &Slot) -> Result<Session, Failure> {

@@ -51,6 +51,7 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
     let (mut outcomes, tended, health) =
         futures::join!(passes.clone(), ties, card::own::health(cx));
     outcomes.push(tended);
+    super::org::member::tend(cx).await;
     if args.folder.is_none() {
         for new in cx.slots(None)?.iter().filter(|new| slots.iter().all(|slot| slot.id != new.id)) {
             cx.reply(Reply::Offered(new.folder().into()));
@@ -71,9 +72,11 @@ pub async fn run(args: SyncOnce, cx: &Context) -> Result<()> {
     Ok(Failure::unless_all(outcomes)?)
 }
 
+#[cfg_attr(target_family = "wasm", expect(unused_variables))]
 async fn sync(cx: &Context, slot: &Slot, verify: bool) -> Result<(), Failure> {
     let synced = async {
         let session = cx.open(slot).await?;
+        #[cfg(unix)]
         if verify {
             session.folder.distrust_stamps();
         }

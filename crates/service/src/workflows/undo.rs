@@ -19,6 +19,7 @@ pub async fn run(args: Undo, cx: &Context) -> Result<()> {
         let (name, folder) = (describe::name(&device), LocalPath::from(session.root()));
         let undone = async {
             // Work in the mount may build on a change, which then stays.
+            #[cfg(unix)]
             if session.mount.has_unsaved(&None)? {
                 cx.retry(|| session.mount.sync()).await?;
             }

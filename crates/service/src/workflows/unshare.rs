@@ -59,13 +59,16 @@ async fn unshare(args: &Unshare, is_recorded: &mut bool, cx: &Context) -> Result
     let mut docs = BTreeSet::new();
     for path in &paths {
         docs.extend(linked(&session.folder, path)?);
-        let drafted = session.mount.drafted_document(path)?;
-        for link in unended(space).filter(|link| !link.follows && Some(link.doc) == drafted) {
-            docs.extend(requests_for(space, link.doc, path));
+        #[cfg(unix)]
+        if let Some(drafted) = session.mount.drafted_document(path)? {
+            for link in unended(space).filter(|link| !link.follows && link.doc == drafted) {
+                docs.extend(requests_for(space, link.doc, path));
+            }
         }
     }
     request(&docs)?;
     cx.retry(|| space.read_saved()).await?;
+    #[cfg(unix)]
     if docs.is_empty() && session.mount.has_unsaved(&Some(path.clone()))? {
         // In a mount it may be a shared file under a new name, which this saves.
         cx.locate_saved_file(&args.file).await?;

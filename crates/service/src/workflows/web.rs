@@ -18,7 +18,7 @@ use cranny_store::{Connector, Presigned, probe};
 
 use super::{
     page,
-    share::{known_at, require_shown, saved_version},
+    share::{is_folder, known_at, require_shown, saved_version},
 };
 use crate::{
     context::Context,
@@ -35,8 +35,11 @@ pub async fn run(args: ShareOnWeb, cx: &Context) -> Result<()> {
     let path = path.ok_or_else(|| {
         Failure::error("a link cannot show a whole space").hint("Name a file or a folder in it.")
     })?;
+    #[cfg(unix)]
     let came = save_mounted(&session, &args.path, &path, cx).await?;
-    let is_folder = cx.path(&args.path).is_dir() || has_entries_below(&session, &path)?;
+    #[cfg(target_family = "wasm")]
+    let came = BTreeSet::new();
+    let is_folder = is_folder(&session, &args.path, &path, cx)?;
     let selection = match is_folder {
         true => saved_folder(&session, &args.path, &path, &came, cx).await?,
         false => {
@@ -95,10 +98,6 @@ async fn require_in_time(signer: &Presigned) -> Result<(), Failure> {
     }
 }
 
-fn has_entries_below(session: &Session, path: &DocPath) -> Result<bool> {
-    Ok(!session.space.children(Some(path), None, 1)?.page.is_empty())
-}
-
 /// The space keeps an ignored file that the user has deleted, or has never been shown.
 fn refuse_if_ignored(session: &Session, path: &DocPath) -> Result<()> {
     if !session.folder.keeps_back(path, false)? {
@@ -110,6 +109,7 @@ fn refuse_if_ignored(session: &Session, path: &DocPath) -> Result<()> {
 }
 
 /// Saves a mount's changes at or below a path, and gives what colleagues have saved there meanwhile.
+#[cfg(unix)]
 async fn save_mounted(
     session: &Session,
     typed: &Path,
@@ -139,8 +139,13 @@ async fn saved_folder(
     let (space, folder) = (&session.space, &session.folder);
     let entries = || space.entries(Some(path)).collect::<Result<Vec<Entry>, _>>();
     let mut seen = BTreeSet::new();
-    let changed = folder.changed_within(path).await?;
-    for path in BTreeSet::from_iter(entries()?.into_iter().map(|it| it.path).chain(changed)) {
+    let mut paths = BTreeSet::new();
+    #[cfg(unix)]
+    if folder.has_directory() {
+        paths.extend(folder.changed_within(path).await?);
+    }
+    paths.extend(entries()?.into_iter().map(|it| it.path));
+    for path in paths {
         seen.insert((known_at(session, typed, &path, cx).await?.hash, path));
     }
     cx.showing(|| Progress::SavingChanges, cx.retry(|| folder.sync_within(Some(path)))).await?;

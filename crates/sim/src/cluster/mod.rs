@@ -54,6 +54,10 @@ pub struct Setup {
     pub format: Format,
     /// Whether a disk can tell that it was copied or restored. An image of a whole machine cannot.
     pub notices_copies: bool,
+    /// Whether every second device, but not the founder, runs in a browser.
+    pub browsers: bool,
+    /// Whether those may clear their storage.
+    pub evictions: bool,
     /// Limits the excuses to those of one threat. A script may meet any stated limit.
     pub threat: Option<Threat>,
     /// Prints what happens to standard error.
@@ -72,6 +76,8 @@ impl Default for Setup {
             history: Duration::from_secs(30 * 86_400),
             format: Format::LATEST,
             notices_copies: false,
+            browsers: false,
+            evictions: false,
             threat: None,
             narrate: false,
             adapt: Arc::new(|_| {}),
@@ -267,6 +273,9 @@ impl Cluster {
 
     fn add_node(&self) -> Node {
         let node = Node::new(self);
+        if self.setup.browsers && self.nodes.lock().len() % 2 == 1 {
+            node.machine().use_browser(crate::Browser { is_persistent: !self.setup.evictions });
+        }
         self.nodes.lock().push(node.clone());
         node
     }

@@ -162,6 +162,12 @@ impl Node {
         self.state().away = true;
     }
 
+    /// Clears its storage, as a browser may. Its entry stays in the space.
+    pub fn evict(&self) {
+        self.go_away();
+        self.0.machine.restore(Default::default());
+    }
+
     /// Stops a device that has lost its pickup. Its engine only warns, and keeps trying.
     pub(crate) fn give_up(&self, cause: LockOut) {
         self.0.machine.boot();

@@ -20,7 +20,7 @@ pub enum Threat {
 /// Why a promise could not be kept. Each is granted for one object or write, on the stores' evidence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Excuse {
-    /// The put was already on its way when its name was deleted, or its epoch closed.
+    /// The put was already on its way when its name was deleted or last asked for, or its epoch closed or forgotten.
     PutOnItsWay,
     /// A store's backup brought the object back, and it is not swept yet.
     BackupBroughtBack,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cranny_crack::{Kind, Served};
+use cranny_engine::Traffic;
 use cranny_format::{DeviceId, Name};
 
 use super::{
@@ -10,7 +11,11 @@ use super::{
     harm::NEVER,
     revocation::may_have_pickup_back,
 };
-use crate::{Mark, Node, SimStore, Verb, World, cluster::history::History, records::Claim};
+use crate::{
+    Exchange, Mark, Node, SimStore, Verb, World,
+    cluster::history::History,
+    records::{Claim, Records},
+};
 
 /// The longest epoch lease in these runs. A device may act on a look for grants that is this old.
 const EPOCH_LEASE_MAX: Duration = Duration::from_secs(8);
@@ -48,7 +53,7 @@ pub(super) fn excuse_for(
         marks.iter().find(|it| it.record.is_some() && it.record == put.record).unwrap_or(put);
     if history.is_thief(put.request.from) || history.is_thief(origin.request.from) {
         Some(ThiefTouched)
-    } else if copy.was_on_its_way(&history) {
+    } else if copy.was_on_its_way(&history) || copy.outlived_its_key(&history) {
         Some(PutOnItsWay)
     } else if copy.is_from_a_backup() {
         // A sweep finds only what is on record.
@@ -107,7 +112,42 @@ impl Leftover<'_> {
         at - sent_at > profile.latency_tail
             && !self.was_deleted()
             && (self.deletions.iter().any(|deleted_at| (sent_at..=at).contains(deleted_at))
-                || is_unknown && sent_at < done_at)
+                || is_unknown && sent_at < done_at
+                || self.crossed_the_last_look(history, done_at))
+    }
+
+    /// Whether the put was on its way for the last look at its name before `done`. A move deletes no reserved
+    /// name that it finds empty.
+    fn crossed_the_last_look(&self, history: &History, done_at: Duration) -> bool {
+        let put = &self.put.request;
+        let is_look = |it: &&Exchange| {
+            let look = &it.request;
+            (look.verb, look.name, look.store) == (Verb::Get, put.name, put.store)
+                && look.traffic == Traffic::Move
+                && it.at <= done_at
+                && !history.is_thief(look.from)
+        };
+        let last = self.world.with_log(|log| log.iter().rfind(is_look).map(|it| it.at));
+        last.is_some_and(|at| (put.sent_at..self.put.at).contains(&at))
+    }
+
+    /// Whether every store went back while a record's put was on its way, to before an epoch that no other follows.
+    /// The stores then hold nothing from which its key could be found.
+    fn outlived_its_key(&self, history: &History) -> bool {
+        let flight = self.put.request.sent_at..=self.put.at;
+        let went_back =
+            |store: &SimStore| store.damage().restored_at.is_some_and(|at| flight.contains(&at));
+        let (stores, name) = (self.world.stores(), self.served.name);
+        if !stores.iter().all(went_back) {
+            return false;
+        }
+        let records = self.world.with_ledger(|ledger| Records::read(ledger, &history.sources()));
+        records.rotations.iter().any(|epoch| {
+            let is_entry = records.entries.iter().any(|it| (it.name, it.epoch) == (name, epoch.id));
+            (is_entry || epoch.is_fixture(name))
+                && (name == epoch.commit || stores.iter().all(|it| it.peek(epoch.commit).is_none()))
+                && !records.rotations.iter().any(|later| records.follows(later.id, epoch.id))
+        })
     }
 
     fn is_from_a_backup(&self) -> bool {

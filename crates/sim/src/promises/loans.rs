@@ -30,13 +30,17 @@ pub(super) fn add_luck(node: &Node, loot: &mut Loot) {
 
 /// Tells whether a device's thief may still be served a copy: a loan, before `moved`, of a blob
 /// that the stores' logs show it or a partner to have put or fetched by `done`.
-pub(super) fn may_keep<'a>(
+pub(super) fn may_keep(
     node: &Node,
     device: DeviceId,
-    loot: &'a Loot,
-) -> impl Fn(&Served) -> bool + use<'a> {
+    loot: &Loot,
+) -> impl Fn(&Served) -> bool + use<> {
     let history = node.history();
     let case = &history.cases[&device];
+    // A partner fetched at places of its own, which this thief was never told.
+    let mut loot = loot.clone();
+    let partners = case.partners.iter().filter_map(|id| history.cases[id].loot.as_ref());
+    partners.for_each(|theirs| loot.add_loans(theirs));
     let is_ours = |id: &DeviceId| *id == device || case.partners.contains(id);
     let devices = history.devices.iter().filter(|(_, id)| is_ours(id)).map(|(machine, _)| *machine);
     let thieves = history.strikes.iter().filter(|it| is_ours(&it.keys_of)).map(|it| it.from);

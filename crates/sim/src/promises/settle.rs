@@ -31,6 +31,9 @@ impl Cluster {
         let mut swept = false;
         let members = loop {
             self.world().sleep(LOOK_EVERY).await;
+            if self.setup().evictions {
+                self.keep_browsers_storage();
+            }
             match self.attend().await {
                 Ok(members) if !swept && self.needs_sweep() => {
                     swept = sweep(&members).await;
@@ -90,6 +93,13 @@ impl Cluster {
             if is_stopped && !node.state().away {
                 node.start();
             }
+        }
+    }
+
+    /// Has each browser promise to keep its storage, as the user of one that is the last admin is told to.
+    fn keep_browsers_storage(&self) {
+        for node in self.nodes().iter().filter(|it| it.machine().may_be_evicted()) {
+            node.machine().use_browser(crate::Browser { is_persistent: true });
         }
     }
 

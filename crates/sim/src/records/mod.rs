@@ -27,7 +27,7 @@ use cranny_format::{
     link::LinkId,
     manifest::{Fact, LogEntry, Manifest, Vector},
     names::EpochKey,
-    news::{DIGEST_SLOTS, LANES, ROUND_UP_SLOTS},
+    news::{DIGEST_SLOTS, LANES, ROUND_UP_SLOTS, VOLUME_SLOTS},
     pickup::{Anchor, Share},
     vault::{self, VaultKey},
 };
@@ -306,6 +306,7 @@ impl Rotation {
             .into_iter()
             .chain(hints)
             .chain(lanes)
+            .chain((0..VOLUME_SLOTS).map(|slot| key.volume(slot)))
             .chain((0..=u8::MAX).map(|group| key.group_bell(group)));
         places.any(|place| place.name == name)
     }

@@ -15,6 +15,8 @@ pub(super) enum Fault {
     /// Backs a device up or, if it has a backup, restores it.
     RestoreDevice,
     CloneDevice,
+    /// A browser clears the storage that it has not promised to keep.
+    Evict,
     Outage,
     /// A store answers nothing, so that its senders time out.
     Silence,
@@ -57,6 +59,12 @@ impl Run {
             Fault::CloneDevice => {
                 let node = self.pick(is_member).filter(|_| self.has_room())?;
                 Some(format!("{node} to {}", self.cluster.clone_from(node.snapshot())))
+            }
+            Fault::Evict => {
+                let node = self.pick(|node| is_member(node) && node.machine().may_be_evicted())?;
+                node.evict();
+                node.history().count("a browser's storage was evicted");
+                Some(node.to_string())
             }
             Fault::Outage => self.start_outage(),
             Fault::Silence => {

@@ -8,7 +8,7 @@ use rand::RngExt;
 use super::{
     Run, is_ready,
     membership::Change,
-    plan::{Step, one_of},
+    plan::{Plan, Step, one_of},
     workload::Work,
 };
 use crate::{Node, Setup, SimRng, Threat};
@@ -22,6 +22,8 @@ pub(super) enum Lending {
     Tend,
     /// A thief borrows all that it can, before and after the revocation is asked for.
     Borrow,
+    /// A writer makes many small saves in a row.
+    Burst,
 }
 
 /// What lenders add to every run, as in the plan's own menus.
@@ -39,6 +41,10 @@ const THIEF_MENU: &[(Step, f64, u32)] = &[(Step::Lending(Lending::Borrow), 0.8, 
 /// The most files that are in the vault before the first step.
 const OLD_FILES_MAX: usize = 6;
 
+/// The saves in a burst, and the paths that they share.
+const BURST: std::ops::Range<usize> = 4..12;
+const NOTES: usize = 30;
+
 const ROUNDS_MAX: usize = 4;
 
 /// Room for one or two of the workload's files.
@@ -53,6 +59,17 @@ pub(super) fn draw_window(setup: &mut Setup, rng: &mut SimRng) {
             adapt(env);
         });
     }
+}
+
+/// Has keepers bundle after a few saves, in a run that is long enough for their routine moves.
+pub(super) fn draw_routine(plan: &mut Plan, rng: &mut SimRng) {
+    let (adapt, loose_max) = (plan.setup.adapt.clone(), one_of(rng, &[6, 10, 16]));
+    plan.setup.adapt = Arc::new(move |env| {
+        env.loose_max = loose_max;
+        adapt(env);
+    });
+    plan.add_steps([(Step::Lending(Lending::Burst), 1.0, 8)].iter(), rng);
+    plan.gap = Duration::from_secs(one_of(rng, &[3, 6, 10]));
 }
 
 impl Run {
@@ -82,6 +99,7 @@ impl Run {
             Lending::Start => self.pick_honest(Role::Admin)?,
             Lending::Stop | Lending::Tend => self.pick(lends)?,
             Lending::Borrow => return self.rob(),
+            Lending::Burst => return self.burst(),
         };
         let (detail, after) = (node.to_string(), self.draw_age());
         self.attempt(async move {
@@ -90,6 +108,21 @@ impl Run {
                 Lending::Stop => node.resign().await,
                 _ => node.tend_vault().await,
             }
+        });
+        Some(detail)
+    }
+
+    fn burst(&mut self) -> Option<String> {
+        let node = self.pick_ready(Role::Writer)?;
+        let files = Vec::from_iter((0..self.rng.random_range(BURST)).map(|_| {
+            (format!("notes/{}.txt", self.rng.random_range(0..NOTES)), self.draw_bytes(false))
+        }));
+        let detail = format!("{node} saves {}", files.len());
+        self.attempt(async move {
+            for (path, bytes) in files {
+                node.write(&path, bytes).await?;
+            }
+            Ok(())
         });
         Some(detail)
     }

@@ -56,8 +56,12 @@ pub struct Options {
     pub threat: Option<Threat>,
     /// Gives the space lenders, and a thief the wish to borrow.
     pub lenders: bool,
+    /// The same, with bursts of small saves and limits so low that keepers bundle and move by routine.
+    pub keepers: bool,
     /// Gives every space stores for content only, and not just a few.
     pub drives: bool,
+    /// As [`crate::Setup::browsers`], with evictions in half of all runs.
+    pub browsers: bool,
     /// Draws more kinds of step into each run, and the uncommon ones more often.
     pub dense: bool,
     /// Draws another kind of run, in which devices sleep across whole operations. It meets no threat,
@@ -89,18 +93,25 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         let mut rng = world.fork_rng();
         let mut plan = Plan::draw(options.threat_of(seed), options.dense, &mut rng);
         plan.setup.narrate = options.narrate;
+        if options.browsers {
+            plan.draw_browsers(seed);
+        }
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
-        if options.lenders {
+        let has_lenders = options.lenders || options.keepers;
+        if has_lenders {
             lending::draw_window(&mut plan.setup, &mut rng);
         }
-        plan.draw_bundling(seed);
+        match options.keepers {
+            true => lending::draw_routine(&mut plan, &mut rng),
+            false => plan.draw_bundling(seed),
+        }
         plan.draw_drives(seed, options.drives);
         let cluster = Cluster::create(&world, plan.setup.clone()).await;
         cluster.tell(format_args!("{plan}"));
         let _at_the_end = Finally(|| cluster.tell_records());
         let mut run = Run::new(cluster.clone(), plan, rng);
         run.populate().await;
-        if options.lenders {
+        if has_lenders {
             run.open_vault(options.threat_of(seed)).await;
         }
         run.play().await;
@@ -108,7 +119,7 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         run.await_forgers().await;
         cluster.await_clones().await;
         let members = cluster.settle().await;
-        if options.lenders && !members.is_empty() && run.rng.random_ratio(1, 4) {
+        if has_lenders && !members.is_empty() && run.rng.random_ratio(1, 4) {
             cluster.tell(format_args!("turning the vault off"));
             cluster.turn_vault_off(&members).await;
         }

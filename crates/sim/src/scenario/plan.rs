@@ -79,6 +79,9 @@ const SHARDED_SHARE: f64 = 0.02;
 /// The weight of [`Work::WriteHuge`] in those.
 const HUGE_WEIGHT: u32 = 4;
 
+/// The weight of [`Fault::Evict`] in the runs that have it.
+const EVICTION_WEIGHT: u32 = 2;
+
 pub(super) struct Plan {
     pub setup: Setup,
     pub devices: usize,
@@ -92,7 +95,7 @@ pub(super) struct Plan {
     pub fragile_store: usize,
     /// How the stores for content only behave, if the run has any.
     pub drive: StoreProfile,
-    gap: Duration,
+    pub gap: Duration,
     menu: Vec<(Step, u32)>,
 }
 
@@ -176,6 +179,15 @@ impl Plan {
         let additions = if self.setup.drives.is_empty() { 5 } else { one_of(rng, &[0, 0, 2]) };
         self.menu.push((Step::Membership(Change::AddDrive), additions));
         self.menu.push((Step::Work(Work::WriteHuge), 2 * HUGE_WEIGHT));
+    }
+
+    /// Puts every second device in a browser. In half of all runs, those may clear their storage.
+    pub fn draw_browsers(&mut self, seed: u64) {
+        self.setup.browsers = true;
+        self.setup.evictions = SimRng::seed_from_u64(seed.swap_bytes()).random();
+        if self.setup.evictions {
+            self.menu.push((Step::Fault(Fault::Evict), EVICTION_WEIGHT));
+        }
     }
 
     /// Switches on a subset of one more menu.

@@ -25,6 +25,8 @@ pub struct DiskImage {
     pub rows: BTreeMap<Vec<u8>, Vec<u8>>,
     /// The files in which a mover keeps blobs.
     pub deposits: BTreeMap<Name, Vec<u8>>,
+    /// How many rows have been set or removed in the database.
+    pub rows_written: usize,
     /// For each batch since the last durable one, the batch that undoes it.
     undo: Vec<Batch>,
 }
@@ -69,6 +71,10 @@ impl Process {
 }
 
 impl Disk for Process {
+    fn may_be_evicted(&self) -> bool {
+        self.machine().may_be_evicted()
+    }
+
     fn save_anchor(&self, anchor: &Anchor) -> Result<(), DiskError> {
         self.step();
         self.disk(|disk| disk.anchor = Some(anchor.clone()))
@@ -141,6 +147,7 @@ impl Db for Process {
     fn write(&self, batch: Batch, durable: bool) -> Result<(), DiskError> {
         self.step();
         self.disk(|disk| {
+            disk.rows_written += batch.len();
             let undo = disk.apply(batch);
             if durable { disk.undo.clear() } else { disk.undo.push(undo) }
         })

@@ -35,6 +35,13 @@ pub enum Fault {
     Pause,
 }
 
+/// A browser on a machine. It may send any put or deletion twice, and does not say so.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Browser {
+    /// Whether it has promised to keep its storage.
+    pub is_persistent: bool,
+}
+
 /// A computer with a disk, a clock and a network link, which runs one process at a time.
 #[derive(Clone)]
 pub struct Machine(Arc<Hardware>);
@@ -57,6 +64,7 @@ struct State {
     polls: (Duration, u32),
     /// When it last started, resumed or came online.
     steady_since: Duration,
+    browser: Option<Browser>,
 }
 
 /// One run of a program on a machine. It is the engine's runtime, connector, disk and database.
@@ -95,6 +103,7 @@ impl Machine {
             fuse: None,
             polls: (Duration::ZERO, 0),
             steady_since: Duration::ZERO,
+            browser: None,
         };
         let world = world.clone();
         Self(Arc::new(Hardware { world, id, disk: Mutex::default(), state: Mutex::new(state) }))
@@ -168,6 +177,20 @@ impl Machine {
     /// Since when it has been running and online, if it is.
     pub fn steady_since(&self) -> Option<Duration> {
         (self.is_running() && self.is_online()).then(|| self.0.state.lock().steady_since)
+    }
+
+    /// Has its processes run in a browser from now on.
+    pub fn use_browser(&self, browser: Browser) {
+        self.0.state.lock().browser = Some(browser);
+    }
+
+    /// Whether it has a browser that has not promised to keep its storage.
+    pub fn may_be_evicted(&self) -> bool {
+        self.browser().is_some_and(|it| !it.is_persistent)
+    }
+
+    pub(super) fn browser(&self) -> Option<Browser> {
+        self.0.state.lock().browser
     }
 
     /// Sets the wall clock this many seconds ahead of true time.
@@ -295,6 +318,14 @@ impl Runtime for Process {
 
     fn clock_origin(&self) -> Option<Duration> {
         Some(self.wall() - self.world().now())
+    }
+
+    fn is_fleeting(&self) -> bool {
+        self.machine.browser().is_some()
+    }
+
+    fn unseen_suspend_max(&self) -> Duration {
+        Duration::from_millis(if self.is_fleeting() { 250 } else { 0 })
     }
 
     fn sleep(&self, duration: Duration) -> BoxFuture<'static, ()> {

@@ -19,7 +19,7 @@ use std::{
 pub use disk::DiskImage;
 use futures::FutureExt;
 pub use ledger::{Ledger, Mark};
-pub use machine::{Fault, Machine, MachineId, Process};
+pub use machine::{Browser, Fault, Machine, MachineId, Process};
 pub use network::{Exchange, Request, Verb};
 use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};

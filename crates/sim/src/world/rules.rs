@@ -16,7 +16,8 @@ pub enum Action {
     Hold,
     /// The store acts at once, and the reply waits for the release. Its sender times out meanwhile.
     HoldReply,
-    /// The sender sees a failure at once, and the request still reaches the store on release.
+    /// The sender sees a failure at once, and the request still reaches the store on release. A
+    /// [browser](super::Browser) sees the answer to a second copy instead.
     Late,
     /// The request fails and has no effect.
     Fail(StoreErrorKind),

@@ -2,11 +2,8 @@
 
 use std::time::Duration;
 
-use cranny_engine::{Event, Stage};
-use cranny_format::{
-    enrolment::Role::Writer,
-    news::{DIGEST_SLOTS, ROUND_UP_SLOTS},
-};
+use cranny_engine::Stage;
+use cranny_format::{enrolment::Role::Writer, news::ROUND_UP_SLOTS};
 use cranny_sim::{Action, Cluster, Exchange, Node, Verb, World, simulate};
 use futures::future::join_all;
 
@@ -21,14 +18,14 @@ async fn idle_space(world: &World, writers: usize) -> (Cluster, Vec<Node>) {
     (cluster.clone(), cluster.nodes())
 }
 
-async fn keep_saving(world: &World, writer: &Node, count: u32, pause: Duration) {
+pub async fn keep_saving(world: &World, writer: &Node, count: u32, pause: Duration) {
     for _ in 0..count {
         writer.write(&format!("note-{}", world.now().as_millis()), "news").await.unwrap();
         world.sleep(pause).await;
     }
 }
 
-async fn all_see(world: &World, readers: &[Node], path: &str, within: Duration) {
+pub async fn all_see(world: &World, readers: &[Node], path: &str, within: Duration) {
     let sees = |node: &Node| !node.machine().is_running() || node.entry(path).is_some();
     assert!(world.until(within, || readers.iter().all(sees)).await, "{path} was late");
 }
@@ -46,7 +43,11 @@ async fn cost_of(world: &World, nodes: &[Node], work: impl Future<Output = ()>) 
     counts[counts.len() / 2] as f64 / (world.now() - began).as_secs_f64()
 }
 
-fn relays(nodes: &[Node]) -> impl Iterator<Item = &Node> {
+pub fn bystanders(nodes: &[Node]) -> Vec<Node> {
+    nodes.iter().filter(|it| !it.space().is_attentive()).cloned().collect()
+}
+
+pub fn relays(nodes: &[Node]) -> impl Iterator<Item = &Node> {
     nodes.iter().filter(|node| node.try_space().is_some_and(|space| space.is_relaying()))
 }
 
@@ -258,97 +259,5 @@ fn the_admin_of_a_crowd_leaves_relaying_to_others() {
             keep_saving(&world, writer, 1, secs(1)).await;
         }
         assert_eq!((founder.is_relaying(), relays(writers).count()), (false, 2));
-    });
-}
-
-/// An admin and twelve writers, among enough absent devices to make a crowd.
-async fn crowd(world: &World) -> (Cluster, Vec<Node>) {
-    let (cluster, nodes) = idle_space(world, 12).await;
-    let founder = nodes[0].space();
-    let join =
-        |number: usize| cranny_sim::envelope::ask_to_join(world, &founder, 100 + number, Writer);
-    join_all((0..150).map(join)).await;
-    until(&cluster, "all are in", || founder.devices().len() > 162).await;
-    keep_busy(world, &nodes, 100).await;
-    (cluster, nodes)
-}
-
-/// Has the first four writers each save once a second.
-async fn keep_busy(world: &World, nodes: &[Node], seconds: u32) {
-    join_all(nodes[1..5].iter().map(|it| keep_saving(world, it, seconds, secs(1)))).await;
-}
-
-fn bystanders(nodes: &[Node]) -> Vec<Node> {
-    nodes.iter().filter(|it| !it.space().is_attentive()).cloned().collect()
-}
-
-/// Readers that fell behind once stopped resting, and their requests kept a whole crowd behind.
-#[test]
-fn a_starved_reader_in_a_crowd_asks_for_no_bulletin() {
-    simulate(1, async |world| {
-        let (cluster, nodes) = crowd(&world).await;
-        let (reader, key) = (bystanders(&nodes).remove(0), epoch_key(&nodes[0]));
-        let slots = (0..DIGEST_SLOTS).flat_map(|slot| [0, 1].map(|it| key.digest(it, slot).name));
-        let gets = on(&cluster, Action::Watch, (&reader, Verb::Get), named(Vec::from_iter(slots)));
-        // Whatever it accepts takes it eight seconds.
-        let starve = async {
-            let mut events = reader.space().subscribe();
-            while let Some(event) = events.recv().await {
-                if matches!(event, Event::Accepted { .. }) {
-                    reader.machine().pause();
-                    world.sleep(secs(8)).await;
-                    events = reader.space().subscribe();
-                    reader.machine().resume();
-                }
-            }
-        };
-        tokio::select! { biased; () = keep_busy(&world, &nodes, 90) => {}, () = starve => {} }
-        reader.machine().pause();
-        keep_busy(&world, &nodes, 45).await;
-        reader.machine().resume();
-        nodes[1].write("latest", "").await.unwrap();
-        let sees = all_see(&world, std::slice::from_ref(&reader), "latest", secs(30));
-        tokio::join!(biased; sees, keep_busy(&world, &nodes, 25));
-        assert_eq!(gets.caught().len(), 0);
-    });
-}
-
-#[test]
-fn a_resting_crowd_replaces_one_dead_relay_or_both_in_time() {
-    for (seed, dead) in [(1, 0..1), (2, 1..2), (3, 0..2), (4, 0..2)] {
-        simulate(seed, async |world| {
-            let (_cluster, nodes) = crowd(&world).await;
-            let relays = Vec::from_iter(relays(&nodes).cloned());
-            let writer = nodes[1..5].iter().find(|it| !it.space().is_relaying()).unwrap();
-            relays[dead.clone()].iter().for_each(Node::crash);
-            writer.write("last words", "").await.unwrap();
-            let is_awake = |it: &&Node| {
-                it.try_space().is_some_and(|space| space.is_attentive() && !space.is_relaying())
-            };
-            nodes.iter().filter(is_awake).for_each(Node::crash);
-            all_see(&world, &nodes, "last words", secs(30)).await;
-        });
-    }
-}
-
-/// Reading a closing's pages once took a third of a crowd's processor time.
-#[test]
-fn a_reader_that_rests_through_a_closing_needs_none_of_its_pages() {
-    simulate(1, async |world| {
-        let (cluster, nodes) = crowd(&world).await;
-        let reader = bystanders(&nodes).remove(0);
-        let lost = bystanders(&nodes).remove(1);
-        reader.machine().pause();
-        lost.write("last words", "").await.unwrap();
-        let pages =
-            on(&cluster, Action::Watch, (&reader, Verb::Get), |it| is_content(it) || is_move(it));
-        let story = async {
-            revoke(&nodes[0], &lost).await;
-            reader.machine().resume();
-            all_see(&world, std::slice::from_ref(&reader), "last words", secs(5)).await;
-            world.sleep(secs(30)).await;
-        };
-        tokio::join!(biased; story, keep_busy(&world, &nodes, 50));
-        assert_eq!(pages.caught().len(), 0);
     });
 }

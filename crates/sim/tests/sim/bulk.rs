@@ -177,6 +177,21 @@ fn move_downloads_only_what_local_files_no_longer_hold() {
 }
 
 #[test]
+fn stale_answers_do_not_make_a_mover_fetch_the_same_shards_again_and_again() {
+    // A copy that is made ahead shows by the time that it is read.
+    let adapt = Arc::new(|env: &mut cranny_engine::Env| env.bulk_bytes = 1 << 30);
+    crate::script::play(Setup { stores: 8, adapt, ..crate::script::setup() }, async |cluster| {
+        let (admin, [lost]) = team(cluster, [Role::Writer]).await;
+        admin.write(FILM, noise(47 * MIB, 1)).await.unwrap();
+        cluster.world().sleep(secs(10)).await;
+        crate::script::revoke(&admin, &lost).await;
+        // It reads the old copy, and the new one before and after the deletion.
+        let fetched = bytes(&carried(cluster.world(), Verb::Get, Traffic::Move));
+        assert!(fetched < 10 * 48 * MIB / 3, "{} MiB", fetched / MIB);
+    });
+}
+
+#[test]
 fn outage_does_not_make_a_move_send_local_files_again_and_again() {
     simulate(7, async |world| {
         let (cluster, admin, lost) = with_film(&world, 8).await;

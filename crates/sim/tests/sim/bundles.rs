@@ -16,7 +16,7 @@ pub fn bundling() -> Setup {
 }
 
 /// Every note's content is its path.
-struct Notes;
+pub struct Notes;
 
 impl LocalFiles for Notes {
     fn has(&self, _: &DocPath, _: u64) -> bool {
@@ -391,5 +391,30 @@ fn a_slow_repair_puts_no_member_back() {
         let repair = writer.insist(async |space| space.check(true).await);
         tokio::join!(biased; repair, meanwhile).0.unwrap();
         assert!(puts.caught().is_empty());
+    });
+}
+
+#[test]
+fn a_keeper_vaults_bundles_and_leaves_small_saves_to_them() {
+    play(bundling(), async |cluster| {
+        let (keeper, [writer, lost]) = team(cluster, [Writer; 2]).await;
+        keeper.lend(secs(0)).await.unwrap();
+        for path in paths("first").take(2) {
+            writer.write(&path, path.clone()).await.unwrap();
+        }
+        until(cluster, "the first few are vaulted", || keeper.vault().vaulted_bytes > 0).await;
+        cluster.world().sleep(secs(120)).await;
+        let (few, before) = (keeper.vault().vaulted_bytes, epoch(&keeper));
+        writer.write("loose", "a note").await.unwrap();
+        skip_a_day(cluster).await;
+        cluster.world().sleep(secs(600)).await;
+        assert_eq!((keeper.vault().vaulted_bytes, epoch(&keeper)), (few, before));
+
+        let names = save_notes(cluster, &writer, "notes").await;
+        bundled(cluster, &names).await;
+        cluster.world().sleep(secs(20 * 60)).await;
+        assert!(keeper.vault().vaulted_bytes > few);
+        assert_eq!(revoke_and_count(cluster, &keeper, &lost, &names).await, 0);
+        assert_reads(&cluster.join(&keeper, ReadOnly).await, "notes").await;
     });
 }

@@ -1,8 +1,10 @@
 //! What a closing waits for, and what must wait for a closing.
 
+use std::sync::Arc;
+
 use cranny_engine::{Stage, StoreErrorKind::Unreachable};
 use cranny_format::enrolment::Role::*;
-use cranny_sim::{Action, Rule, Verb};
+use cranny_sim::{Action, Request, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -112,5 +114,84 @@ fn a_rewrite_that_a_later_closing_overtook_is_done_again() {
         let joiner = cluster.begin_join(&ben, ReadOnly, false).await.unwrap();
         until(cluster, "it catches up", || joiner.try_space().is_some_and(|it| it.is_caught_up()))
             .await;
+    });
+}
+
+/// A manifest is carried from the second epoch to the third, and the closing of the first archives it.
+/// Only then does its own entry land.
+#[test]
+fn an_entry_that_was_carried_and_archived_is_no_fork_when_its_own_log_shows_it() {
+    play(setup(), async |cluster| {
+        let (admin, [writer, sleeper, other]) = team(cluster, [Writer, Writer, Writer]).await;
+        writer.write("plan", "").await.unwrap();
+        sleeper.crash();
+        // Only the last look before a closing asks for the flags of the epochs that it closes.
+        let defer_closing = || {
+            let flag = named([epoch_key(&admin).slow_flag().name]);
+            on(cluster, Action::Defer, (&admin, Verb::Get), flag)
+        };
+        let rotate = async |role| {
+            let old = epoch(&admin);
+            admin.space().set_role(other.id(), role).unwrap();
+            until(cluster, "a rotation", || epoch(&admin) != old).await;
+            agree(cluster, &admin, &writer).await;
+        };
+        let first_closing = defer_closing();
+        rotate(ReadOnly).await;
+        let entry = on(cluster, Action::Late, (&writer, Verb::Put), named(log_of(&writer)));
+        writer.delete("plan").await.unwrap_err();
+        caught(cluster, &first_closing, 1).await;
+        let second_closing = defer_closing();
+        rotate(Writer).await;
+        until(cluster, "the admin reads the carrier", || admin.entry("plan").is_none()).await;
+        first_closing.release();
+        caught(cluster, &second_closing, 1).await;
+        entry.release();
+        sleeper.start();
+        sleeper.opened().await.unwrap();
+        for reader in [&admin, &other, &sleeper] {
+            reader.insist(async |space| space.read_saved().await).await.unwrap();
+        }
+        second_closing.release();
+        cluster.world().sleep(secs(90)).await;
+        assert!(!took(cluster, "two manifests had one sequence number"));
+        assert!(!took(cluster, "a manifest was forwarded"));
+    });
+}
+
+/// The admin's entries of the new epoch wait for the pages, which bring them too.
+#[test]
+fn an_entry_that_a_page_has_brought_is_no_fork_while_later_pages_are_unread() {
+    let setup = Setup { adapt: Arc::new(|env| env.bulk_bytes = 64), ..setup() };
+    play(setup, async |cluster| {
+        let (admin, [sleeper, other]) = team(cluster, [Writer, Writer]).await;
+        sleeper.crash();
+        let first = epoch(&admin);
+        admin.write("before", "").await.unwrap();
+        admin.space().set_role(other.id(), ReadOnly).unwrap();
+        until(cluster, "a rotation", || epoch(&admin) != first).await;
+        for path in ["one", "two"] {
+            admin.write(path, "").await.unwrap();
+        }
+        admin
+            .write_together((0..400).map(|no| (no.to_string(), Vec::new())).collect())
+            .await
+            .unwrap();
+        let pages = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
+        cluster.world().sleep(secs(60)).await;
+        let size = |put: &Request| cluster.store(put.store).peek(put.name).map(|it| it.len());
+        let largest = named(pages.caught().into_iter().max_by_key(size).map(|put| put.name));
+        let unread = on(cluster, Action::Fail(Unreachable), (&sleeper, Verb::Get), largest);
+        sleeper.start();
+        sees(cluster, &sleeper, "two").await;
+        admin.write("after", "").await.unwrap();
+        cluster.world().sleep(STALENESS).await;
+        assert!(!sleeper.space().is_caught_up());
+        sleeper.crash();
+        sleeper.start();
+        cluster.world().sleep(secs(20)).await;
+        unread.release();
+        sees(cluster, &sleeper, "after").await;
+        assert!(!took(cluster, "two manifests had one sequence number"));
     });
 }

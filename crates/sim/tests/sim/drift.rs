@@ -8,11 +8,11 @@ use cranny_format::{
     epoch::{StoreSpec, StoreState},
     limits::SLOW_LEASE,
 };
-use cranny_sim::{Cluster, Node, simulate};
+use cranny_sim::{Action, Cluster, Node, Verb, simulate};
 
 use crate::script::{
-    STALENESS, anchor, grants, is_stored, log_end, log_of, play, revoke, secs, sees, setup, team,
-    took, until,
+    STALENESS, anchor, caught, epoch_key, grants, is_stored, log_end, log_of, named, on, play,
+    revoke, secs, sees, setup, team, took, until,
 };
 
 /// Longer than both the read lease and the epoch lease of a small space.
@@ -149,5 +149,27 @@ fn a_thiefs_garbage_and_a_dead_store_hold_up_neither_a_cut_off_nor_the_news_of_i
         admin.reach(&stolen, Stage::Done).await;
         admin.write("afterwards", "").await.unwrap();
         sees(cluster, &writer, "afterwards").await;
+    });
+}
+
+#[test]
+fn a_device_that_is_short_of_processor_time_for_a_while_puts_no_slow_flag() {
+    play(setup(), async |cluster| {
+        let (admin, [laptop]) = team(cluster, [Writer]).await;
+        let (world, flag) = (cluster.world(), epoch_key(&admin).slow_flag().name);
+        let grants = named(grants(&admin, &laptop));
+        let starve = async {
+            // Each look is sent, and its answer is read only once the lease that it gives is over.
+            let looks = on(cluster, Action::Watch, (&laptop, Verb::Get), grants);
+            for _ in 0..4 {
+                caught(cluster, &looks, looks.caught().len() + 1).await;
+                laptop.machine().pause();
+                world.sleep(secs(5)).await;
+                laptop.machine().resume();
+            }
+        };
+        let flags = on(cluster, Action::Watch, (&laptop, Verb::Put), named([flag]));
+        tokio::join!(biased; starve, laptop.write("note", "late")).1.unwrap();
+        assert_eq!(flags.caught().len(), 0);
     });
 }

@@ -53,6 +53,23 @@ fn devices_do_not_wait_for_a_takeover_that_would_be_late() {
     }
 }
 
+/// A device that had claimed a lane once read nothing for S, even if its own sweep was due.
+#[test]
+fn a_claim_to_a_lane_does_not_put_off_a_sweep() {
+    let latency = Duration::from_millis(60);
+    let profile = StoreProfile {
+        latency,
+        latency_tail: 5 * latency,
+        staleness: secs(7),
+        ..Default::default()
+    };
+    for seed in 0..4 {
+        let wait =
+            longest_wait(seed, Conditions { devices: 30, profile, weather: Weather::RelaysDie });
+        assert!(wait.is_some_and(|wait| wait <= secs(28)), "{wait:?} with seed {seed}");
+    }
+}
+
 /// Each rotation once made the relays sweep every open epoch again. With 10,000 devices and a few
 /// rotations in a row, one sweep took longer than the promise.
 #[test]

@@ -21,8 +21,13 @@ fn second_name(admin: &Node, to: &Node) -> Name {
 
 #[test]
 fn a_write_that_lands_after_the_commit_is_not_called_saved_before_an_early_closing() {
-    play_needing_times(12, Safeguard::Hold, Promise::Revocation, setup(), async |cluster| {
-        let (_, [admin, lost, writer]) = scene(cluster).await;
+    play_needing_times(12, Safeguard::Hold, Promise::Delivery, setup(), async |cluster| {
+        let ([founder, _], [admin, lost, writer]) = scene(cluster).await;
+        // It has not waived its lead. After a single wait, the lost device's last saves would hold the closing up.
+        cluster.join(&founder, Role::ReadOnly).await;
+        // Any reader could find the write, and carry it.
+        let is_bystander = |it: &&Node| it.id() != admin.id() && it.id() != writer.id();
+        cluster.nodes().iter().filter(is_bystander).for_each(Node::crash);
         writer.write("first", "").await.unwrap();
         let old = epoch(&admin);
         let entry = on(cluster, Action::Defer, (&writer, Verb::Put), named(log_of(&writer)));
@@ -37,7 +42,8 @@ fn a_write_that_lands_after_the_commit_is_not_called_saved_before_an_early_closi
                 cluster.world().rule(Action::Stale, |it| it.verb == Verb::Get && !is_move(it));
             admin.revoke(&lost).await.unwrap();
             until(cluster, "the commit", || epoch(&admin) != old).await;
-            cluster.world().sleep(STALENESS - secs(1) / 2).await;
+            // The look that would confirm it misses the commit, and the last look misses the write.
+            cluster.world().sleep(STALENESS - secs(1)).await;
             entry.release();
             admin.reach(&lost, Stage::CutOff).await;
             cluster.world().sleep(2 * STALENESS).await;
@@ -164,5 +170,61 @@ fn an_admin_takes_no_hold_for_a_forged_grant() {
         revoke(&admin, &lost).await;
         assert!(took(cluster, EARLY));
         assert!(!took(cluster, "tampering reported"));
+    });
+}
+
+#[test]
+fn each_admin_in_turn_changes_the_keys_within_a_single_wait() {
+    play(setup(), async |cluster| {
+        let (admins, writers) = large_team(cluster, 14).await;
+        cluster.world().sleep(PAST_THE_PROMISE).await;
+        for (admin, lost) in admins.iter().rev().zip(&writers) {
+            let (old, asked) = (epoch(admin), cluster.world().now());
+            admin.revoke(lost).await.unwrap();
+            until(cluster, "the commit", || epoch(admin) != old).await;
+            let wait = cluster.world().now() - asked;
+            assert!((STALENESS..2 * STALENESS).contains(&wait), "{wait:?}");
+            admin.reach(lost, Stage::Done).await;
+            cluster.settle().await;
+        }
+    });
+}
+
+#[test]
+fn two_admins_that_ask_within_a_wait_of_each_other_fork_nothing() {
+    play(setup(), async |cluster| {
+        let (admins, writers) = large_team(cluster, 14).await;
+        for (turn, writers) in writers.chunks(2).take(6).enumerate() {
+            cluster.world().sleep(PAST_THE_PROMISE).await;
+            let stale = all_stale(cluster);
+            for (admin, writer) in admins.iter().cycle().skip(turn).zip(writers) {
+                admin.space().set_role(writer.id(), Role::ReadOnly).unwrap();
+                cluster.world().sleep(STALENESS * turn as u32 / 5).await;
+            }
+            let is_demoted = |it: &Node| it.space().role() == Role::ReadOnly;
+            until(cluster, "both demotions", || writers.iter().all(is_demoted)).await;
+            stale.release();
+        }
+        assert!(!took(cluster, "the chain of admins forked"));
+    });
+}
+
+#[test]
+fn an_admin_puts_holds_while_an_earlier_move_has_only_its_look_left() {
+    play(setup(), async |cluster| {
+        let ([first, second, _], writers) = large_team(cluster, 14).await;
+        let marker = named([epoch_key(&first).marker().name]);
+        let last_step = on(cluster, Action::Defer, (&first, Verb::Delete), marker);
+        first.revoke(&writers[0]).await.unwrap();
+        caught(cluster, &last_step, 1).await;
+        cluster.world().sleep(2 * STALENESS).await;
+        let old = epoch(&second);
+        second.revoke(&writers[1]).await.unwrap();
+        until(cluster, "the commit", || epoch(&second) != old).await;
+        assert!(first.stage(&writers[0]) < Some(Stage::Done));
+        assert!(is_stored(cluster, second_name(&second, &writers[2])));
+        last_step.release();
+        first.reach(&writers[0], Stage::Done).await;
+        second.reach(&writers[1], Stage::Done).await;
     });
 }

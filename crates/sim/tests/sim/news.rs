@@ -55,7 +55,7 @@ fn relays(nodes: &[Node]) -> Vec<Node> {
 
 /// A board that claims to be fresh and brings nothing.
 fn empty_board(relay: &Node, term: Hash, number: u32) -> Board {
-    let digest = Digest { term, number, entries: Vec::new(), logs: Vec::new(), complete: true };
+    let digest = Digest { term, number, complete: true, ..Digest::default() };
     let (time, lag) = (relay.space().runtime().wall().as_secs(), Some(secs(1)));
     Board { relay: relay.id(), first: 0, time, lag, rang_ago: None, finished: None, digest }
 }

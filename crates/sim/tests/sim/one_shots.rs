@@ -75,16 +75,34 @@ async fn cost_of_a_revocation(cluster: &Cluster, admin: &Node) -> usize {
     all.iter().filter(|it| it.verb != Verb::Get || !is_copy(it)).count()
 }
 
-/// Each revocation asks again for the names of the epochs in which a late put may have landed.
 #[test]
-#[should_panic(expected = "the cost grows")]
-fn limit_revoked_devices_add_to_the_cost_of_the_next_revocation() {
+fn revoked_devices_add_little_to_the_cost_of_the_next_revocation() {
     simulate(0, async |world| {
         let cluster = Cluster::create(&world, setup()).await;
         let mut costs = Vec::new();
         for _ in 0..24 {
             costs.push(cost_of_a_revocation(&cluster, &cluster.node(0)).await);
+            // Until then a late put could land in its epoch, and each revocation looks for that. An admin that
+            // was not running makes the last look twice, since its clock may have been set forward.
+            world.sleep(secs(17 * 60)).await;
+            cluster.node(0).start_idle();
+            cluster.node(0).opened().await.unwrap();
+            cluster.node(0).insist(async |space| space.look_for_restores().await).await.unwrap();
+            world.sleep(secs(17 * 60)).await;
         }
         assert!(costs[23] < 2 * costs[0], "the cost grows: {costs:?}");
+    });
+}
+
+/// Each asks again for the names of every epoch in which a late put could still land.
+#[test]
+fn each_recent_revocation_adds_under_a_fifth_to_the_cost_of_the_next() {
+    simulate(0, async |world| {
+        let cluster = Cluster::create(&world, setup()).await;
+        let mut costs = Vec::new();
+        for _ in 0..11 {
+            costs.push(cost_of_a_revocation(&cluster, &cluster.node(0)).await);
+        }
+        assert!(costs[10] < 3 * costs[0], "the cost grows: {costs:?}");
     });
 }

@@ -308,6 +308,36 @@ fn a_sweeper_that_goes_after_a_limit_is_lifted_makes_no_news_late() {
     }
 }
 
+/// Its reports hold the log, and must not wait for turns among its own blobs.
+#[test]
+fn a_mover_goes_on_saving_while_a_short_store_slows_its_move() {
+    let mean_wait = |seed| {
+        simulate(seed, async |world| {
+            let (cluster, limit) = on_one_store(&world, Duration::ZERO).await;
+            let (admin, [lost]) = team(&cluster, [Writer]).await;
+            for index in 0..400 {
+                admin.write(&format!("old/{index}"), format!("{index}")).await.unwrap();
+            }
+            lost.go_away();
+            admin.space().revoke(&[lost.id()], Some(0)).unwrap();
+            admin.reach(&lost, Stage::CutOff).await;
+            limit.per_second.store(60, Relaxed);
+            limit.refused_percent.store(15, Relaxed);
+            until(&cluster, "the move", || admin.space().status().moving.is_some()).await;
+            let mut waited = Duration::ZERO;
+            for index in 0..30 {
+                world.sleep(secs(4)).await;
+                let asked = world.now();
+                admin.write(&format!("new/{index}"), "text").await.unwrap();
+                waited += world.now() - asked;
+            }
+            waited / 30
+        })
+    };
+    let waits = Vec::from_iter((0..6).map(mean_wait));
+    assert!(waits.iter().sum::<Duration>() / 6 < secs(7), "{waits:.1?}");
+}
+
 #[test]
 fn a_status_says_when_the_limit_is_too_low() {
     simulate(1, async |world| {

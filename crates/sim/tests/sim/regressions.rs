@@ -8,7 +8,7 @@ use cranny_format::{
     enrolment::Role::*,
     epoch::{StoreSpec, StoreState},
 };
-use cranny_sim::{Action, Cluster, NOW, Node, Rule, Verb};
+use cranny_sim::{Action, Cluster, NOW, Node, Rule, Setup, Verb};
 
 use crate::script::*;
 
@@ -437,5 +437,29 @@ fn a_run_is_not_judged_while_an_admin_has_a_late_commit_to_delete() {
         commit.release();
         cluster.settle().await;
         assert!(!is_stored(cluster, name));
+    });
+}
+
+#[test]
+fn a_link_is_mended_after_a_failed_deletion_lands_on_a_later_edition() {
+    play(Setup { stores: 1, ..setup() }, async |cluster| {
+        let sharer = cluster.node(0);
+        sharer.write("plan", "first draft").await.unwrap();
+        let link = sharer.share_following("plan").await.unwrap();
+        // The sets of parts alternate, so the third edition uses the first one's names.
+        let part = link.key.part(1, 0).name;
+        let (is_part, mut is_first) = (named([part]), true);
+        let late = on(cluster, Action::Late, (&sharer, Verb::Delete), move |request| {
+            is_part(request) && std::mem::take(&mut is_first)
+        });
+        for text in ["second draft", "third draft"] {
+            sharer.write("plan", text).await.unwrap();
+            cluster.world().sleep(secs(15)).await;
+            assert_eq!(cluster.open_link(&link).await.unwrap(), text.as_bytes());
+        }
+        late.release();
+        until(cluster, "the deletion lands", || !is_stored(cluster, part)).await;
+        cluster.world().sleep(secs(120)).await;
+        assert_eq!(cluster.open_link(&link).await.unwrap(), b"third draft");
     });
 }

@@ -51,6 +51,17 @@ fn the_first_seeds_keep_every_promise_with_lenders() {
 }
 
 #[test]
+fn the_first_seeds_keep_every_promise_through_keepers_routine_moves() {
+    let options = Options { keepers: true, ..Options::default() };
+    for (threat, totals) in sweep(0..18, THREADS, &options, |_, _| {}) {
+        assert_eq!(totals.failed, [].into(), "against {threat}");
+        for path in ["a bundle was vaulted", "a lender asked for a routine move"] {
+            assert!(totals.rare.contains_key(path), "against {threat}, never: {path}");
+        }
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let runs = || (64..70).map(|seed| run_seed(seed, &Options::default())).collect::<Vec<_>>();
     // Another thread has other hash keys, addresses and thread-local generators.

@@ -296,3 +296,23 @@ fn limit_files_are_late_while_one_home_is_refilled_and_another_is_out() {
         assert!(is_prompt, "a file is late");
     });
 }
+
+/// A known issue. The renewal that failed goes on to ask the first store for a notice and then for a
+/// forward, and each waits out a time-out.
+#[test]
+#[should_panic(expected = "Delivery is broken")]
+fn limit_files_are_late_if_the_home_that_lost_a_share_falls_silent_as_another_returns() {
+    play(setup(), async |cluster| {
+        let (admin, [reader]) = team(cluster, [Writer]).await;
+        cluster.store(2).go_silent();
+        cluster.store(0).poke(shares(&reader)[0], None);
+        cluster.world().sleep(secs(8)).await;
+        admin.write("note", "").await.unwrap();
+        admin.crash();
+        cluster.world().sleep(secs(7)).await;
+        cluster.store(0).go_silent();
+        cluster.world().sleep(secs(14)).await;
+        cluster.store(2).start();
+        sees(cluster, &reader, "note").await;
+    });
+}

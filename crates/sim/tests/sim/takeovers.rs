@@ -1,7 +1,7 @@
 //! Few devices become relays at a time, and a relay outlasts an outage.
 
-use cranny_format::enrolment::Role::Writer;
-use cranny_sim::{Cluster, Exchange, Node, Setup, StoreProfile, simulate};
+use cranny_format::{enrolment::Role::Writer, news::DIGEST_SLOTS};
+use cranny_sim::{Action, Cluster, Exchange, Node, Request, Setup, StoreProfile, Verb, simulate};
 use futures::future::join_all;
 
 use crate::script::*;
@@ -88,5 +88,28 @@ fn on_staler_stores_devices_follow_the_relays_and_sweep_only_when_those_die() {
         cluster.world().sleep(secs(7)).await;
         dead.iter().for_each(Node::crash);
         all_see(cluster, &nodes[..22], "news", 23).await;
+    });
+}
+
+/// The sweep once waited for the poll, and so for the slowest of its requests.
+#[test]
+fn on_staler_stores_a_poll_that_is_stuck_does_not_put_off_the_sweep() {
+    let profile = StoreProfile { staleness: secs(7), ..StoreProfile::default() };
+    play(Setup { profile, ..setup() }, async |cluster| {
+        let (_, nodes) = team(cluster, [Writer; 24]).await;
+        keep_busy(cluster, &nodes[0], 40).await;
+        let follower = nodes[1..].iter().find(|node| !node.space().status().relaying).unwrap();
+        follower.machine().pause();
+        nodes[0].write("news", "").await.unwrap();
+        keep_busy(cluster, &nodes[0], 30).await;
+        let key = epoch_key(follower);
+        let is_board = named([key.board(0).name, key.board(1).name]);
+        let slots = (0..2).flat_map(|lane| (0..DIGEST_SLOTS).map(move |slot| (lane, slot)));
+        let is_slot = named(Vec::from_iter(slots.map(|(lane, slot)| key.digest(lane, slot).name)));
+        let is_hint = move |it: &Request| is_board(it) || is_slot(it);
+        let hints = on(cluster, Action::Hold, (follower, Verb::Get), is_hint);
+        follower.machine().resume();
+        all_see(cluster, std::slice::from_ref(follower), "news", 6).await;
+        hints.release();
     });
 }

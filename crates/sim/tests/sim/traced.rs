@@ -521,3 +521,21 @@ fn undo_takes_back_an_edit_beside_a_deleted_side_whose_name_a_colleagues_file_ha
     let setup = Setup { history: secs(86_400), ..setup() };
     play(setup, async |cluster| undo_beside_a_successor(cluster, true).await);
 }
+
+/// A known issue. The look waits for the user's word on the writer, which only Ben's revocation asks for.
+#[test]
+#[should_panic(expected = "no sync makes that look")]
+fn limit_a_revocation_names_a_look_while_one_that_goes_with_it_awaits_an_answer() {
+    play(setup(), async |cluster| {
+        let (ana, [deputy, ben]) = team(cluster, [Admin, Admin]).await;
+        let writer = cluster.join(&ben, Writer).await;
+        deputy.sync().await.unwrap();
+        deputy.revoke_all(&[ana.clone(), ben.clone()], None).await.unwrap();
+        cluster.world().sleep(secs(300)).await;
+        deputy.sync().await.unwrap();
+        let report = |node: &Node| deputy.space().revocation(node.id()).unwrap();
+        assert_eq!(report(&ben).undecided, [writer.id()]);
+        let blocker = report(&ana).waiting_for.map(|it| it.blocker);
+        assert!(blocker != Some(Blocker::AnotherLook), "no sync makes that look");
+    });
+}

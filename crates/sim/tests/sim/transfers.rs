@@ -131,21 +131,27 @@ fn a_resumed_upload_puts_again_what_the_store_has_lost_meanwhile() {
 
 #[test]
 fn an_upload_is_not_saved_over_a_loss_behind_a_put_that_was_repeated() {
+    lose_blobs_behind_a_repeated_put(false);
+}
+
+#[test]
+fn an_upload_is_not_saved_over_a_loss_that_a_cache_hides_for_as_long_as_it_may() {
+    lose_blobs_behind_a_repeated_put(true);
+}
+
+fn lose_blobs_behind_a_repeated_put(is_all_stale: bool) {
     unchecked(async |cluster| {
         let admin = cluster.node(0);
         admin.start_idle();
         admin.opened().await.unwrap();
+        let _stale = is_all_stale.then(|| all_stale(cluster));
         let last = after_blobs(cluster, Action::Defer, &admin, BLOBS as i32 - 1);
         let earlier = on(cluster, Action::Watch, (&admin, Verb::Put), is_content);
         let restart_with_a_backup = async {
             caught(cluster, &last, 1).await;
             cluster.world().sleep(secs(1)).await;
             earlier.disarm();
-            for put in earlier.caught() {
-                // A store that is back with a backup has no later state to serve.
-                cluster.store(0).poke(put.name, None);
-                cluster.store(0).age(put.name);
-            }
+            earlier.caught().iter().for_each(|it| cluster.store(0).poke(it.name, None));
             let (failure, mut is_first) = (Action::Fail(StoreErrorKind::Unreachable), true);
             on(cluster, failure, (&admin, Verb::Put), move |it| {
                 is_content(it) && std::mem::take(&mut is_first)

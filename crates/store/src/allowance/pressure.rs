@@ -9,7 +9,7 @@ use cranny_env::{Traffic, Urgency};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::Instant;
 
-use super::BRIEF_PAUSE_MAX;
+use super::{BRIEF_PAUSE_MAX, served::Served};
 
 /// The longest `Retry-After` that is obeyed. A wrong one must not silence a store for good.
 const PAUSE_MAX: Duration = Duration::from_secs(600);
@@ -37,6 +37,13 @@ const STEP_SPREAD: Duration = Duration::from_millis(800);
 
 /// The time that each request of a move costs once a store runs short: at first, and at most.
 const SPACINGS: [Duration; 2] = [Duration::from_millis(20), Duration::from_secs(8)];
+/// Once it has faded below this, it is over.
+const SPACING_MIN: Duration = Duration::from_micros(2500);
+/// What [`SPACINGS`] are on a [large](Served) account, in times what a request took at this device's peak. A crowd that fills
+/// such an account does not give way, and a revocation's thousands of requests must still get through.
+const LARGE_SPACINGS: [u32; 2] = [2, 6];
+/// There a burst is what that allows in this time, since no timer is fine enough for less.
+const LARGE_BURST_TIME: Duration = Duration::from_millis(40);
 /// The most that it costs to read a control object for such work, which may hold up a save.
 const CONTROL_SPACING_MAX: Duration = Duration::from_secs(3);
 /// It doubles at most this often, so that the requests that were on their way count as one shortage.
@@ -72,6 +79,7 @@ pub(crate) struct Pressure {
     bursts: [Option<(Instant, u32)>; 2],
     /// When the store last showed a limit, by refusing requests while it served others.
     limited_at: Option<Instant>,
+    served: Served,
 }
 
 /// A run of refusals, with the answers between them.
@@ -132,6 +140,7 @@ impl Pressure {
             spacing,
             bursts: [None; 2],
             limited_at: None,
+            served: Served::default(),
         }
     }
 
@@ -156,8 +165,11 @@ impl Pressure {
     }
 
     /// Whether that goes for its latest refusal too. A few that came close by chance must not slow all that follows.
+    /// A large account is only asked more slowly.
     pub fn is_pressed(&self) -> bool {
-        self.is_rationed() && self.refused_at == self.episode.as_ref().map(|it| it.refused_at)
+        self.is_rationed()
+            && self.served.spacing_if_large().is_none()
+            && self.refused_at == self.episode.as_ref().map(|it| it.refused_at)
     }
 
     /// Whether the store has served a request lately. One that refuses them all is out.
@@ -168,6 +180,7 @@ impl Pressure {
     /// Notes that the store carried out a request.
     pub fn note_answer(&mut self) {
         let now = *self.answered_at.insert(Instant::now());
+        self.served.note(false, now);
         let Some(episode) = &mut self.episode else { return };
         episode.note(false);
         if matches!(episode.kind, Kind::RefusingSince(at) if now >= at + CROSSING_TIME) {
@@ -178,6 +191,7 @@ impl Pressure {
     /// Notes that the store asked for fewer requests, and perhaps for a `pause`.
     pub fn note_refusal(&mut self, pause: Option<Duration>) {
         let now = Instant::now();
+        self.served.note(true, now);
         self.episode.take_if(|it| now > it.refused_at + EPISODE_GAP);
         let kind = Kind::RefusingSince(now);
         let episode =
@@ -198,7 +212,12 @@ impl Pressure {
             self.limited_at = Some(now);
         }
         if !episode.is_chance() {
-            if episode.kind == Kind::Rationing {
+            // A pause holds up leases and saves too, so no move may go on causing them.
+            if pause.is_some() {
+                self.served = Served::default();
+            }
+            // A burst must slow down within the second in which it meets a large account's limit.
+            if episode.kind == Kind::Rationing || self.served.spacing_if_large().is_some() {
                 self.note_shortage();
             }
             self.refused_at = Some(now);
@@ -207,10 +226,12 @@ impl Pressure {
 
     /// Slows down what can wait. A store that refuses everything is out, which slows nothing afterwards.
     pub fn note_shortage(&mut self) {
-        self.shortages += 1;
+        let large = self.served.spacing_if_large().map(|it| LARGE_SPACINGS.map(|times| it * times));
+        let [least, most] = large.unwrap_or(SPACINGS);
+        self.shortages += u64::from(large.is_none());
         let is_due = self.spacing.is_none_or(|(_, at)| at.elapsed() >= DOUBLING_PAUSE);
         if is_due && self.answered_at > self.spacing.map(|(_, at)| at) {
-            let spacing = (2 * self.spacing()).clamp(SPACINGS[0], SPACINGS[1]);
+            let spacing = (2 * self.spacing()).clamp(least, most);
             self.spacing = Some((spacing, Instant::now()));
         }
     }
@@ -259,7 +280,7 @@ impl Pressure {
             Traffic::Move | Traffic::Repair => self.trickle(false, self.spacing()),
             Traffic::Control if Urgency::current() >= Urgency::Move => {
                 let since = self.limited_at.filter(|_| Urgency::current() == Urgency::Upkeep);
-                let least = since.map(|at| faded(CHECK_SPACING, at, CHECK_HALF_LIFE));
+                let least = since.map(|at| faded(CHECK_SPACING, at, CHECK_HALF_LIFE, SPACING_MIN));
                 let spacing = self.spacing().max(least.unwrap_or_default());
                 self.trickle(since.is_some(), spacing.min(CONTROL_SPACING_MAX))
             }
@@ -268,12 +289,18 @@ impl Pressure {
     }
 
     fn trickle(&mut self, is_check: bool, spacing: Duration) -> Option<Duration> {
+        let most = match self.served.spacing_if_large() {
+            Some(_) if !spacing.is_zero() => {
+                BURST.max(LARGE_BURST_TIME.div_duration_f64(spacing) as u32)
+            }
+            _ => BURST,
+        };
         let (now, burst) = (Instant::now(), &mut self.bursts[usize::from(is_check)]);
         let (began, count) = burst.unwrap_or((now, 0));
         let left = time_until(began + spacing * count);
         *burst = Some(match left.is_zero() {
             true => (now, 1),
-            false if count < BURST => (began, count + 1),
+            false if count < most => (began, count + 1),
             // The spacing falls meanwhile.
             false => return Some(left.min(HALF_LIFE)),
         });
@@ -281,14 +308,16 @@ impl Pressure {
     }
 
     fn spacing(&self) -> Duration {
-        self.spacing.map(|(spacing, at)| faded(spacing, at, HALF_LIFE)).unwrap_or_default()
+        let least =
+            self.served.spacing_if_large().map_or(SPACING_MIN, |it| SPACING_MIN.min(it / 2));
+        self.spacing.map(|(spacing, at)| faded(spacing, at, HALF_LIFE, least)).unwrap_or_default()
     }
 }
 
-/// What is left of a spacing that has been halving `since` some moment.
-fn faded(spacing: Duration, since: Instant, half_life: Duration) -> Duration {
+/// What is left of a spacing that has been halving `since` some moment, unless that is below the `least`.
+fn faded(spacing: Duration, since: Instant, half_life: Duration, least: Duration) -> Duration {
     let left = spacing.mul_f64(0.5f64.powf(since.elapsed().div_duration_f64(half_life)));
-    if left >= SPACINGS[0] / 8 { left } else { Duration::ZERO }
+    if left >= least { left } else { Duration::ZERO }
 }
 
 fn time_until(moment: Instant) -> Duration {
@@ -329,6 +358,29 @@ mod tests {
         assert_eq!(turns(&mut pressure), 0);
         advance(78 * SECOND).await;
         assert_eq!(turns(&mut pressure), 100);
+    }
+
+    /// How many of a move's requests are sent in the last of 30 s, if the store refuses all beyond so many in each.
+    async fn sent_after_a_peak(limit: u32) -> u32 {
+        let (mut pressure, mut sent) = (Pressure::default(), 0);
+        (0..3000).for_each(|_| pressure.note_answer());
+        for _ in 0..30 {
+            sent = 0;
+            for _ in 0..100 {
+                advance(SECOND / 100).await;
+                for _ in 0..turns(&mut pressure) {
+                    sent += 1;
+                    if sent <= limit { pressure.note_answer() } else { pressure.note_refusal(None) }
+                }
+            }
+        }
+        sent
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_large_account_that_others_fill_leaves_a_move_its_share_until_its_limit_falls() {
+        let sent = (sent_after_a_peak(400).await, sent_after_a_peak(2).await);
+        assert!((400..700).contains(&sent.0) && sent.1 < 10, "{sent:?}");
     }
 
     #[tokio::test(start_paused = true)]

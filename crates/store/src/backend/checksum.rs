@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use cranny_env::StoreErrorKind;
+use cranny_env::{StoreError, StoreErrorKind};
 use data_encoding::BASE64;
 use hyper::{StatusCode, header::HeaderName};
 use md5::{Digest, Md5};
 
 use super::{Failure, Retry, Verb};
+use crate::http::{Client, Reply};
 
 /// The only checksum that every S3 store takes.
 pub(super) const MD5_HEADER: HeaderName = HeaderName::from_static("content-md5");
@@ -38,13 +39,20 @@ pub(crate) async fn of(bytes: &bytes::Bytes, sum: fn(&[u8]) -> String) -> String
     tokio::task::spawn_blocking(move || sum(&shared)).await.unwrap_or_else(|_| sum(bytes))
 }
 
-/// The checksum to send with a request, if it is a put. A web page sends none: it saves no files, and
-/// a store's CORS rule would have to allow the header.
-pub(super) async fn of_put(verb: &Verb, sum: fn(&[u8]) -> String) -> Option<String> {
+/// Has a client `send` a request, with its checksum if it is a put.
+#[cfg_attr(not(target_family = "wasm"), expect(unused_variables))]
+pub(super) async fn send_with<F: Future<Output = Result<Reply, StoreError>>>(
+    client: &Client,
+    verb: &Verb,
+    sum: fn(&[u8]) -> String,
+    send: impl Fn(Option<String>) -> F,
+) -> Result<Reply, StoreError> {
     match verb {
+        #[cfg(target_family = "wasm")]
+        Verb::Put(bytes, _) => client.send_checked(async { sum(bytes) }, send).await,
         #[cfg(not(target_family = "wasm"))]
-        Verb::Put(bytes, _) => Some(of(bytes, sum).await),
-        _ => None,
+        Verb::Put(bytes, _) => send(Some(of(bytes, sum).await)).await,
+        _ => send(None).await,
     }
 }
 

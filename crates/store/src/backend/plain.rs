@@ -1,5 +1,7 @@
 //! The plain store protocol.
 
+use std::sync::OnceLock;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_env::{StoreError, StoreErrorKind, Traffic};
@@ -19,6 +21,7 @@ use super::{
 };
 use crate::{
     http::{Client, Reply, Request, Terms, is_page},
+    usage::wall,
     witness::Witness,
 };
 
@@ -33,6 +36,9 @@ pub(crate) const FRESH_HEADER: HeaderName = HeaderName::from_static("cranny-fres
 const SERVED_MAX: usize = 4;
 const SMALL_BYTES: usize = 64 << 10;
 
+/// How long the signature of a browser's own get lasts, in seconds.
+const SIGNATURE_LIFE: u64 = 3600;
+
 pub(super) struct Plain {
     endpoint: Endpoint,
     token: String,
@@ -41,6 +47,8 @@ pub(super) struct Plain {
     /// The small objects that it has served last, newest first.
     served: Mutex<Vec<String>>,
     labels: [Option<HeaderValue>; 5],
+    /// Whether it takes a signature in place of the token, once an object has shown that.
+    takes_signatures: OnceLock<bool>,
 }
 
 impl Plain {
@@ -54,6 +62,7 @@ impl Plain {
             witness: Witness::default(),
             served: Mutex::default(),
             labels,
+            takes_signatures: OnceLock::new(),
         }
     }
 
@@ -63,14 +72,45 @@ impl Plain {
         verb: &Verb,
         traffic: Traffic,
     ) -> Result<Reply, StoreError> {
-        let mut request = self.endpoint.request_for(key, verb)?;
-        if let Some(label) = &self.labels[traffic as usize] {
-            request.headers_mut().insert(LABEL_HEADER, label.clone());
+        let client = &self.endpoint.client;
+        let send = |digest: Option<String>| async {
+            let mut request = self.endpoint.request_for(key, verb)?;
+            if let Some(label) = &self.labels[traffic as usize] {
+                request.headers_mut().insert(LABEL_HEADER, label.clone());
+            }
+            let digest = digest.and_then(|digest| HeaderValue::try_from(digest).ok());
+            request.headers_mut().extend(digest.map(|digest| (DIGEST_HEADER, digest)));
+            client.send(request, verb.terms()).await
+        };
+        checksum::send_with(client, verb, checksum::digest, send)
+            .await
+            .inspect(|it| self.accent.note(it))
+    }
+
+    /// A browser asks leave before each request that has a token, so it signs its gets where it can.
+    async fn exchange_in_browser(
+        &self,
+        key: &str,
+        verb: &Verb,
+        traffic: Traffic,
+    ) -> Result<Reply, StoreError> {
+        let known = self.takes_signatures.get().copied();
+        if !matches!(verb, Verb::Get { .. }) || self.token.is_empty() || known == Some(false) {
+            return self.exchange(key, verb, traffic).await;
         }
-        let digest = checksum::of_put(verb, checksum::digest).await;
-        let digest = digest.and_then(|digest| HeaderValue::try_from(digest).ok());
-        request.headers_mut().extend(digest.map(|digest| (DIGEST_HEADER, digest)));
-        self.endpoint.client.send(request, verb.terms()).await.inspect(|it| self.accent.note(it))
+        let target = self.presign(key, (wall().as_secs() + SIGNATURE_LIFE).saturating_sub(WEEK));
+        let request = crate::http::request(Method::GET, &target, Bytes::new())?;
+        let signed = self.endpoint.client.send(request, verb.terms()).await;
+        let is_object = |reply: &Reply| reply.status.as_u16() == 200 && !is_page(&reply.headers);
+        // The clocks may be too far apart.
+        if known == Some(true) && !signed.as_ref().is_ok_and(|it| it.status.as_u16() == 401) {
+            return signed.inspect(|it| self.accent.note(it));
+        }
+        let reply = self.exchange(key, verb, traffic).await?;
+        if is_object(&reply) {
+            let _ = self.takes_signatures.set(signed.is_ok_and(|it| it.body == reply.body));
+        }
+        Ok(reply)
     }
 
     /// Fails unless a bare "not found" was the store's. A gateway with no route says the same to a
@@ -144,7 +184,10 @@ impl Plain {
 #[async_trait]
 impl Backend for Plain {
     async fn send(&self, key: &str, verb: &Verb, traffic: Traffic) -> Result<Answer, Failure> {
-        let mut reply = self.exchange(key, verb, traffic).await?;
+        let mut reply = match cfg!(target_family = "wasm") {
+            true => Box::pin(self.exchange_in_browser(key, verb, traffic)).await?,
+            false => self.exchange(key, verb, traffic).await?,
+        };
         if matches!(verb, Verb::Get { .. }) && is_bare_absence(&reply) {
             Box::pin(self.confirm_absence(&reply, traffic)).await?;
             // The route may have come back in between.

@@ -10,4 +10,10 @@ pub(crate) struct Signs {
     pub keeps_versions: AtomicBool,
     /// It has named a day on which it will delete an object.
     pub expires_objects: AtomicBool,
+    /// How many bytes it has been sent in large objects.
+    #[cfg(not(target_family = "wasm"))]
+    pub large_put_bytes: std::sync::atomic::AtomicU64,
+    /// It has refused a put for a wrong CRC32.
+    #[cfg(not(target_family = "wasm"))]
+    pub checks_crc: AtomicBool,
 }

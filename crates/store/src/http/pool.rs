@@ -64,6 +64,10 @@ struct State {
     /// Oldest first.
     idle: VecDeque<(Idling, Box<Connection>)>,
     is_watched: bool,
+    /// When a connection was last asked for.
+    asked_at: Option<Instant>,
+    /// Whether the latest pause between requests outlasted [`BRIEF_IDLE_MAX`]. The next is likely to as well.
+    is_seldom_used: bool,
 }
 
 /// Since when a connection is idle. It is in the tally for as long as this lives.
@@ -83,6 +87,7 @@ impl Pool {
         self: &Arc<Self>,
         dial: impl FnOnce() -> Dial,
     ) -> Result<Box<Connection>, StoreError> {
+        self.state.lock().note_request(Instant::now());
         if let Some(connection) = self.take() {
             return Ok(connection);
         }
@@ -152,6 +157,27 @@ impl Pool {
     }
 }
 
+impl State {
+    fn note_request(&mut self, now: Instant) {
+        let pause = self.asked_at.replace(now).map_or(Duration::ZERO, |at| now - at);
+        if pause > SURPLUS_IDLE_MAX {
+            self.is_seldom_used = pause > BRIEF_IDLE_MAX;
+        }
+    }
+
+    /// How long the oldest idle connection is kept, if the device has `all`.
+    fn idle_limit(&self, all: usize, dial_time: Duration) -> Duration {
+        let least = match self.idle.len() {
+            // Thousands of devices in the background would each pin several of a store's descriptors.
+            idle if idle > 1 && self.is_seldom_used => SURPLUS_IDLE_MAX,
+            ..=KEPT if all <= KEPT_BY_DEVICE => IDLE_MAX,
+            ..=KEPT_BRIEFLY => BRIEF_IDLE_MAX,
+            _ => SURPLUS_IDLE_MAX,
+        };
+        (dial_time * IDLE_PER_DIAL).clamp(least, IDLE_MAX)
+    }
+}
+
 impl Drop for Idling {
     fn drop(&mut self) {
         self.all.0.fetch_sub(1, Relaxed);
@@ -173,24 +199,13 @@ async fn close_idle(pool: Weak<Pool>) {
         let Some(pool) = pool.upgrade() else { return };
         let mut state = pool.state.lock();
         while let Some((Idling { since, all, .. }, connection)) = state.idle.front()
-            && since.elapsed()
-                > idle_limit(state.idle.len(), all.0.load(Relaxed), connection.dial_time)
+            && since.elapsed() > state.idle_limit(all.0.load(Relaxed), connection.dial_time)
         {
             state.idle.pop_front();
         }
         if state.idle.is_empty() {
-            *state = State::default();
+            (state.idle, state.is_watched) = (VecDeque::new(), false);
             return;
         }
     }
-}
-
-/// How long the oldest of `idle` connections is kept, if the device has `all`.
-fn idle_limit(idle: usize, all: usize, dial_time: Duration) -> Duration {
-    let least = match idle {
-        _ if idle <= KEPT && all <= KEPT_BY_DEVICE => IDLE_MAX,
-        _ if idle <= KEPT_BRIEFLY => BRIEF_IDLE_MAX,
-        _ => SURPLUS_IDLE_MAX,
-    };
-    (dial_time * IDLE_PER_DIAL).clamp(least, IDLE_MAX)
 }

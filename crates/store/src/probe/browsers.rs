@@ -50,6 +50,10 @@ pub async fn try_browsers(
         // A store that is out, or refuses the credential, has said nothing about browsers.
         client.get(Name(rand::random()), 0, Traffic::Control).await?;
         let (page, presigns) = (Page { web, origin }, presigns(connector, store).await?);
+        // A browser can speak only for its own origin, which has just been let in.
+        if cfg!(target_family = "wasm") {
+            return Ok(Browsers { presigns, reads: true, writes: true });
+        }
         let request = |verb| web.request_for(&random_key(), &verb);
         let got = page.send(request(Verb::Get { limit: 0 })?).await?;
         let gets = page.may_send(request(Verb::Get { limit: 0 })?).await?;
@@ -137,14 +141,14 @@ impl Browsers {
         };
         let key = (self.reads && !self.presigns)
             .then(|| "It does not presign, so such a link needs --with-key.".to_owned());
-        let cure =
-            Address::parse(url).ok().filter(|_| !self.writes).and_then(|it| cure(&it.location));
+        let cure = cure_for_browsers(url).filter(|_| !self.writes);
         Vec::from_iter([finding.to_owned()].into_iter().chain(key).chain(cure)).join(" ")
     }
 }
 
-fn cure(location: &Location) -> Option<String> {
-    Some(match location {
+/// What would let browsers use the store at `url`, if anything can.
+pub fn cure_for_browsers(url: &str) -> Option<String> {
+    Some(match Address::parse(url).ok()?.location {
         Location::Plain(_) => {
             "For that, run this release's `cranny serve`, with a token.".to_owned()
         }
@@ -152,6 +156,7 @@ fn cure(location: &Location) -> Option<String> {
             let rule = json!([{
                 "AllowedOrigins": ["*"],
                 "AllowedMethods": ["GET", "PUT", "DELETE"],
+                "AllowedHeaders": ["content-md5"],
                 "ExposeHeaders": cors::S3_HEADERS,
             }]);
             format!("For that, give the bucket this CORS rule:\n{rule}")

@@ -63,7 +63,7 @@ const REFUSED_HEADERS: [HeaderName; 7] = [
 /// The leave that a browser asks for before a page's request. A card's trial of undeleting is a POST.
 const LEAVE: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, PUT, DELETE, POST"),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization"),
+    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, cranny-digest"),
     (header::ACCESS_CONTROL_MAX_AGE, "600"),
 ];
 

@@ -3,7 +3,10 @@
 use std::{env, process::Command, time::Duration};
 
 use bytes::Bytes;
-use cranny_env::{Connector as _, StoreErrorKind, Traffic::*};
+use cranny_env::{
+    Connector as _, Store, StoreErrorKind,
+    Traffic::{self, *},
+};
 use cranny_format::{Name, epoch::StoreSpec, limits::BLOB_SHIFT_MAX};
 use cranny_store::{
     Connector,
@@ -30,6 +33,19 @@ type Powers = (bool, bool);
 const NARROW: Powers = (false, false);
 const LISTS: Powers = (true, false);
 
+/// A busy server may answer 503. The client leaves a put that may have landed to its caller to repeat.
+async fn put_when_taken(store: &dyn Store, name: Name, bytes: &Bytes, traffic: Traffic) {
+    for _ in 0..2 {
+        match store.put(name, bytes.clone(), traffic).await {
+            Err(error) if error.kind == StoreErrorKind::Throttled => {
+                tokio::time::sleep(Duration::from_secs(1)).await
+            }
+            outcome => return outcome.unwrap(),
+        }
+    }
+    store.put(name, bytes.clone(), traffic).await.unwrap()
+}
+
 async fn conforms(spec: StoreSpec, powers: Powers) {
     conforms_through(Connector::direct, spec, powers).await;
 }
@@ -45,7 +61,7 @@ async fn conforms_through(connector: impl Fn() -> Connector, spec: StoreSpec, po
     assert_eq!(writer.delete(NAME, Move).await, Ok(()), "deleting nothing succeeds");
     for size in [1, 0, 70_000, LIMIT, 5] {
         let bytes: Bytes = (0..size).map(|index| (index % 251 + size % 3) as u8).collect();
-        writer.put(NAME, bytes.clone(), Content).await.unwrap();
+        put_when_taken(&*writer, NAME, &bytes, Content).await;
         let read = reader.get(NAME, size, Content).await.unwrap();
         assert!(read == Some(bytes), "{size} bytes did not come back");
         if size > 0 {
@@ -57,7 +73,7 @@ async fn conforms_through(connector: impl Fn() -> Connector, spec: StoreSpec, po
     let (writer, reader) = (&writer, &reader);
     let life_of = |index: u8| async move {
         let (name, bytes) = (Name([index; 20]), Bytes::from(vec![index; 999]));
-        writer.put(name, bytes.clone(), Control).await.unwrap();
+        put_when_taken(&**writer, name, &bytes, Control).await;
         assert_eq!(reader.get(name, LIMIT, Control).await, Ok(Some(bytes)));
         writer.delete(name, Move).await.unwrap();
         assert_eq!(reader.get(name, 1, Control).await, Ok(None));

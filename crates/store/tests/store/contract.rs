@@ -377,6 +377,20 @@ async fn a_device_keeps_few_idle_connections_however_many_stores_it_has_asked() 
 }
 
 #[tokio::test]
+async fn a_device_that_polls_seldom_keeps_one_connection_to_a_store() {
+    let server = Scripted::start(|_, _| not_found()).await;
+    let store = server.client(PLAIN);
+    for _ in 0..2 {
+        futures::future::join_all((0..4).map(|_| store.get(NAME, 1, Control))).await;
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(40)).await;
+        tokio::time::resume();
+    }
+    let closed = until(async || server.connections() == 1);
+    tokio::time::timeout(Duration::from_secs(4), closed).await.expect("one is kept");
+}
+
+#[tokio::test]
 async fn a_stuck_get_is_hedged() {
     let script = |number, _: &str| if number == 1 { Say::Nothing } else { reply(200, "", "x") };
     let store = Scripted::start(script).await.client(PLAIN);

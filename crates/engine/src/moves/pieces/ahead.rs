@@ -11,7 +11,7 @@ use cranny_format::{document::BlobId, layout::SHARDED_SHIFT_MIN, manifest::Job};
 use futures::FutureExt;
 use parking_lot::Mutex;
 
-use super::{Leeway, Pass, Round, piece_of};
+use super::{Leeway, Pass, Round, Task, piece_of};
 use crate::{
     Result, Space,
     state::{State, epochs::must_leave, uploads},
@@ -50,7 +50,6 @@ impl State {
         let top = &self.standing.top.stratum;
         let is_coming = top.receives_moves
             && self.totals.bytes >= bytes_min
-            && !self.has_vault()
             && self.undrained().iter().any(|epoch| epoch.id() == top.id)
             && self.check_writable().is_ok();
         let stays = |old: &_| !must_leave(&self.epochs.strata[old], top);
@@ -73,11 +72,12 @@ impl Space {
         let (mut blobs, mut room) = (BTreeMap::new(), BYTES_MAX);
         for row in uploads::stored(&self.db) {
             let row = Arc::new(row?);
-            for blob in row.blobs().filter(|_| row.id.shift >= SHARDED_SHIFT_MIN) {
+            let is_due = row.id.shift >= SHARDED_SHIFT_MIN && !self.may_have_left_unheard(&row);
+            for blob in row.blobs().filter(|_| is_due) {
                 let size = row.blob_size(blob.index).filter(|_| row.is_wanted(blob.index));
                 if let Some(size) = size.filter(|size| *size <= room) {
                     room -= size;
-                    blobs.insert(blob, (row.clone(), size));
+                    blobs.insert(blob, row.clone());
                 }
             }
         }
@@ -85,10 +85,10 @@ impl Space {
             let wanted = Vec::from_iter(blobs.keys().copied());
             let recipes = self.recipes(move |it| wanted.binary_search(&it).ok().map(|_| 0)).await?;
             let leeway = ahead.leeway.lock().insert(Leeway::new(1, &self.reach).into()).clone();
-            let round = &Round::new(self, job, recipes, (Pass::Ahead, leeway), ahead.clone());
+            let round = &Round::new(self, job, recipes, (Pass::Ahead, leeway, 1), ahead.clone());
             let copied = &ahead.blobs;
-            let copies = blobs.into_iter().map(|(blob, (row, size))| async move {
-                let _room = round.admit(size).await;
+            let copies = blobs.into_iter().map(|(blob, row)| async move {
+                let _room = round.admit(&Task::Blob(row.clone(), blob)).await;
                 let (round, mut from) = (round.clone(), job.from.clone());
                 self.with(|state| from.retain(|epoch| state.may_hold(&row, *epoch)));
                 if is_coming() && !from.is_empty() {

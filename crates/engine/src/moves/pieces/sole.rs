@@ -45,6 +45,16 @@ impl Space {
         Size::ALL.into_iter().filter_map(last_store).collect()
     }
 
+    /// Releases the blobs in escrow that a job must not end without. A running admin of a crew may hold some of a
+    /// later job's, or of pieces that others have reported, and sees to those in its own time.
+    #[boxed]
+    pub(crate) async fn release_deposits_of(&self, job: &Job) -> Result<()> {
+        match job.helpers.len() > 1 && self.is_resident() && self.last_stores_of(job).is_empty() {
+            true => self.release_ripe_deposits().await,
+            false => self.release_deposits().await,
+        }
+    }
+
     /// Deletes what the helpers have spared, and notes each piece that is done. Each blob that the store
     /// which stays no longer shows is moved again first.
     #[boxed]
@@ -61,7 +71,7 @@ impl Space {
             self,
             job,
             Recipes::default(),
-            (Pass::Last, super::Leeway::new(1, &self.reach).into()),
+            (Pass::Last, super::Leeway::new(1, &self.reach).into(), 1),
             Arc::default(),
         );
         let pieces = self.tasks(job, &due)?.into_iter().map(|(piece, mut tasks)| async move {

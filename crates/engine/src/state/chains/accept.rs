@@ -1,16 +1,19 @@
 //! Taking log entries in: which are allowed, in what order they apply, and which show a fork.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use cranny_format::{
-    DeviceId, Signed,
-    checkpoint::Head,
+    DeviceId, Hash, Signed,
+    checkpoint::{Closing, Head},
     enrolment::{Enrolment, Role},
     epoch::EpochId,
     manifest::{Fact, Manifest, Vector},
 };
 
-use super::{ManifestId, ManifestRow, Verified};
+use super::{Chain, ManifestId, ManifestRow, Verified};
 use crate::{
     Result,
     logs::Seat,
@@ -49,7 +52,7 @@ impl State {
                 if self.reduced_role(&carried, epoch).is_none() {
                     self.note_closing(update, signed, &carried)?;
                 }
-                self.note_carried_log(update, &carried)?;
+                self.note_carried_log(update, &carried);
                 self.admit(
                     update,
                     signed,
@@ -68,14 +71,51 @@ impl State {
     }
 
     /// Whether a closing may hold an entry. It holds a twin's under that number, if it did not read so far.
-    fn may_be_archived(&self, update: &Update, it: &Verified) -> Result<bool> {
+    fn may_be_archived(&self, update: &mut Update, it: &Verified) -> Result<bool> {
         let Manifest { author, sequence, epoch, position, .. } = it.manifest;
         let chain = self.chains.get(author);
         if sequence > chain.archived {
             return Ok(false);
         }
+        update.record_log_lengths()?;
         let read: Vector = update.tx.get(&Table::ClosedLogs.key(epoch))?.unwrap_or_default();
-        Ok(read.get(&author) > Some(&position) || chain.head.hash == it.entry.manifest.hash())
+        let hash = it.entry.manifest.hash();
+        Ok(read.get(&author) > Some(&position)
+            || chain.head.hash == hash
+            || self.chains.carried.contains(&(epoch, hash)))
+    }
+
+    /// Whether a closer has read further than this device in a later log of a manifest's author, who may
+    /// have carried it there. The carrier then vouches for it. If none does, it is published again.
+    fn may_have_unread_carrier(&self, update: &Update, manifest: &Manifest) -> Result<bool> {
+        for epoch in self.standing.open.iter().filter(|epoch| **epoch > manifest.epoch) {
+            let read: Vector = update.tx.get(&Table::ClosedLogs.key(*epoch))?.unwrap_or_default();
+            if read.get(&manifest.author) > Some(&self.chains.cursor(*epoch, manifest.author)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether a manifest's number is taken only by the pages of a closing that is still being read. They
+    /// raise a head at once, and leave no row to know the manifest by.
+    fn may_be_on_applied_page(
+        &self,
+        update: &Update,
+        (manifest, hash): (&Manifest, Hash),
+        trust: Trust,
+    ) -> Result<bool> {
+        let Manifest { author, sequence, epoch, position, .. } = *manifest;
+        let Chain { head, archived, .. } = self.chains.get(author);
+        let has_read = |closing: &Arc<Closing>| {
+            let length = closing.logs.get(&epoch).and_then(|logs| logs.get(&author));
+            closing.heads.get(&author).is_some_and(|it| it.sequence >= sequence)
+                && (trust != Trust::Verified || length > Some(&position))
+        };
+        Ok(sequence > archived
+            && (sequence < head.sequence && self.archive.unread.values().any(has_read)
+                || Head { sequence, hash } == head)
+            && update.tx.values::<ManifestRow>(Table::Manifest.key((author, sequence)))?.len() == 1)
     }
 
     /// Notes what an entry shows of this device's chain, if it was written before this run in an epoch that
@@ -158,9 +198,11 @@ impl State {
     /// Applies a waiting manifest, whether or not its turn has come.
     pub(super) fn release(&mut self, update: &mut Update, id: ManifestId) -> Result<()> {
         self.chains.waiting.remove(&id);
+        let is_signed = self.chains.signed_waiting.remove(&id);
         update.tx.remove(Table::Waiting.key(id));
         if let Some(row) = update.tx.get::<ManifestRow>(&Table::Manifest.key(id))? {
-            self.link(update, &row, &row.signed.unverified()?, Trust::Carried(None))?;
+            let trust = if is_signed { Trust::Signed } else { Trust::Carried(None) };
+            self.link(update, (&row, id.2), &row.signed.unverified()?, trust)?;
         }
         Ok(())
     }
@@ -193,10 +235,13 @@ impl State {
         let row =
             ManifestRow { signed: signed.clone(), epoch, seen_at: update.wall, late, carrier };
         update.tx.put(key, &row);
+        // The id does not cover the signature.
+        self.chains.signed_waiting.remove(&id);
         if self.is_due(id.0, id.1, trust) {
-            return self.link(update, &row, manifest, trust);
+            return self.link(update, (&row, id.2), manifest, trust);
         }
         self.chains.waiting.insert(id);
+        self.chains.signed_waiting.extend((trust == Trust::Verified).then_some(id));
         update.tx.put(Table::Waiting.key(id), &id);
         Ok(())
     }
@@ -215,32 +260,38 @@ impl State {
     fn link(
         &mut self,
         update: &mut Update,
-        row: &ManifestRow,
+        (row, hash): (&ManifestRow, Hash),
         manifest: &Manifest,
         trust: Trust,
     ) -> Result<()> {
         let Manifest { author, sequence, .. } = *manifest;
-        let head = Head { sequence, hash: row.signed.hash() };
-        if matches!(trust, Trust::Carried(_)) {
-            let signed = row.signed.verify(self.space, &self.roster.devices[&author].identity);
-            if signed.is_err() || !self.is_allowed(manifest, manifest.epoch) {
+        let head = Head { sequence, hash };
+        let is_second_hand = matches!(trust, Trust::Signed | Trust::Carried(_));
+        if is_second_hand {
+            let identity = &self.roster.devices[&author].identity;
+            let is_signed =
+                trust == Trust::Signed || row.signed.verify(self.space, identity).is_ok();
+            if !is_signed || !self.is_allowed(manifest, manifest.epoch) {
                 update.tx.remove(Table::Manifest.key((author, sequence, head.hash)));
                 return Ok(());
             }
         }
         let chain = self.chains.get(author);
+        let is_on_page = self.may_be_on_applied_page(update, (manifest, hash), trust)?;
         if sequence > chain.head.sequence && manifest.previous != chain.head.hash {
             update.rare.push("a chain forked");
             self.chains.note_fork(update, author, sequence);
             let before = manifest.position.checked_sub(1);
             self.chains.reread.extend(before.map(|position| (manifest.epoch, author, position)));
         } else if sequence <= chain.head.sequence
-            && (trust == Trust::Verified || sequence > chain.archived)
+            && !is_on_page
+            && (sequence > chain.archived
+                || trust == Trust::Verified && !self.may_have_unread_carrier(update, manifest)?)
         {
             update.rare.push("two manifests had one sequence number");
             self.chains.note_fork(update, author, chain.head.sequence);
         }
-        if author == self.me && trust != Trust::Mine && sequence > chain.archived {
+        if author == self.me && trust != Trust::Mine && sequence > chain.archived && !is_on_page {
             self.note_foreign_self(update, sequence, Some(manifest.epoch));
         }
         if author != self.me && !row.late {
@@ -251,9 +302,14 @@ impl State {
             update.tx.put(Table::HeadDate.key(author), &(sequence, manifest.time));
         }
         let origin = Origin { author, sequence, time: manifest.time, seen_at: row.seen_at };
-        let withheld = self.withhold(update, row, manifest, matches!(trust, Trust::Carried(_)))?;
-        if matches!(trust, Trust::Carried(_)) && sequence > chain.archived {
-            self.note_carried_log(update, manifest)?;
+        let withheld = self.withhold(update, row, manifest, is_second_hand)?;
+        if is_second_hand && sequence > chain.archived {
+            if self.standing.open.contains(&manifest.epoch)
+                && manifest.position >= self.chains.cursor(manifest.epoch, author)
+            {
+                self.chains.note_carried(&mut update.tx, (manifest.epoch, hash));
+            }
+            self.note_carried_log(update, manifest);
             self.note_missed(update, manifest)?;
         }
         self.note_reader(update, manifest);
@@ -270,7 +326,7 @@ impl State {
             self.apply_signed(update, (origin, manifest.epoch), fact)?;
         }
         // An archive that had this manifest would have brought the same.
-        if sequence <= chain.archived && self.extent(update) != known {
+        if (sequence <= chain.archived || is_on_page) && self.extent(update) != known {
             self.chains.note_fork(update, author, sequence);
         }
         Ok(())
@@ -377,6 +433,8 @@ enum Trust {
     Mine,
     /// Its signature and role.
     Verified,
+    /// Its signature, before it began to wait.
+    Signed,
     /// Nothing yet. It comes in this author's manifest of this sequence, or has been waiting.
     Carried(Option<(DeviceId, u64)>),
 }

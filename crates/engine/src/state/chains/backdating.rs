@@ -32,6 +32,12 @@ impl Withheld {
         let withheld: Option<Self> = tables::get(db, &Table::Withheld.key(manifest))?;
         Ok(withheld.map(|it| it.facts).unwrap_or_default())
     }
+
+    /// The same, with what `update` has withheld so far.
+    pub(super) fn in_update(update: &Update, manifest: Hash) -> Result<Vec<Fact>> {
+        let withheld: Option<Self> = update.tx.get(&Table::Withheld.key(manifest))?;
+        Ok(withheld.map(|it| it.facts).unwrap_or_default())
+    }
 }
 
 impl State {

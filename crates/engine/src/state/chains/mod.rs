@@ -33,6 +33,9 @@ pub(crate) type ManifestId = (DeviceId, u64, Hash);
 /// The key of [`Chains::bridged`] among the rows of [`Table::Saved`].
 const BRIDGED: &str = "bridged";
 
+/// Begins the keys of [`Chains::carried`] among the rows of [`Table::Precautions`].
+const CARRIED: &str = "carried";
+
 /// The chains and logs of all devices.
 #[derive(Default)]
 pub(crate) struct Chains {
@@ -41,6 +44,11 @@ pub(crate) struct Chains {
     pub cursors: BTreeMap<EpochId, Vector>,
     /// Manifests that wait for a predecessor, or for their author's enrolment.
     pub waiting: BTreeSet<ManifestId>,
+    /// Those of them whose signatures this run has checked.
+    signed_waiting: BTreeSet<ManifestId>,
+    /// The manifests that were read as carried while their first log was open, by its epoch. That log may
+    /// yet show them, after a closing has archived them.
+    carried: BTreeSet<(EpochId, Hash)>,
     /// How much of this device's chain the stores have acknowledged.
     pub saved: u64,
     /// What `saved` was when manifests that this disk never wrote overtook its queued ones. Those may
@@ -100,6 +108,7 @@ impl Chains {
         let mut chains = Self {
             chains: tables::values(db, Table::Chain.key(())).collect::<Result<_>>()?,
             waiting: tables::values(db, Table::Waiting.key(())).collect::<Result<_>>()?,
+            carried: tables::values(db, Table::Precautions.key(CARRIED)).collect::<Result<_>>()?,
             saved: tables::get(&**db, &Table::Saved.key(()))?.unwrap_or(0),
             stranded_after: tables::get(&**db, &Table::Saved.key(true))?,
             bridged: tables::get(&**db, &Table::Saved.key(BRIDGED))?.unwrap_or(0),
@@ -209,7 +218,15 @@ impl Chains {
         self.stranded_after.take().inspect(|_| tx.remove(Table::Saved.key(true)));
     }
 
+    fn note_carried(&mut self, tx: &mut Tx, manifest: (EpochId, Hash)) {
+        self.carried.insert(manifest);
+        tx.put(Table::Precautions.key((CARRIED, manifest)), &manifest);
+    }
+
     pub fn forget_cursors(&mut self, tx: &mut Tx, open: &BTreeSet<EpochId>) {
+        for manifest in self.carried.extract_if(.., |(epoch, _)| !open.contains(epoch)) {
+            tx.remove(Table::Precautions.key((CARRIED, manifest)));
+        }
         for (epoch, logs) in self.cursors.extract_if(.., |epoch, _| !open.contains(epoch)) {
             logs.keys().for_each(|device| tx.remove(Table::Cursor.key((epoch, *device))));
         }

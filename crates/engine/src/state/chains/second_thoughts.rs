@@ -13,7 +13,7 @@ use cranny_format::{
     manifest::{Fact, Manifest},
 };
 
-use super::ManifestRow;
+use super::{ManifestRow, backdating::Withheld};
 use crate::{
     Db, Error, Result,
     state::{State, Update},
@@ -43,8 +43,12 @@ impl State {
                     .is_some_and(|it| it.sequence >= manifest.sequence)
             })
         {
+            // A bundle that was withheld from the start may be a copy of one that counts.
+            let never_applied = Withheld::in_update(update, row.signed.hash())?;
             self.withhold(update, row, manifest, true)?;
-            bundles(manifest).try_for_each(|bundle| self.retract_bundle(update, bundle))?;
+            bundles(manifest)
+                .filter(|bundle| !never_applied.contains(&Fact::Bundle((*bundle).clone())))
+                .try_for_each(|bundle| self.retract_bundle(update, bundle))?;
         }
         Ok(())
     }

@@ -5,7 +5,9 @@ use cranny_api::{
     Text,
     browse::{Preview, Previewed, Reply, Settle},
 };
-use cranny_engine::FileInfo;
+use cranny_device::Session;
+use cranny_engine::{FileInfo, Revision};
+use cranny_format::DocPath;
 
 use crate::{context::Context, describe, passes::progress};
 
@@ -15,22 +17,12 @@ const PREVIEW_BYTES_MAX: u64 = 256 << 10;
 pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_file(&args.file).await?;
     let space = &session.space;
-    let revision = match &args.version {
-        Some(id) => {
-            let history = session.folder.history(&path, true).await?;
-            history.into_iter().find(|it| it.version.id.to_string() == *id)
-        }
-        None => space.entry(&path)?.map(|it| space.revision(it.version)).transpose()?.flatten(),
-    };
-    let (FileInfo { size, attributes, .. }, revision) =
-        revision.and_then(|it| Some((it.file?, it))).with_context(|| match args.version {
-            Some(_) => format!("that version of {path} is not kept"),
-            None => format!("{path} is a folder, or has been moved or deleted"),
-        })?;
+    let (revision, FileInfo { size, attributes, .. }) =
+        kept_version(&session, &path, args.version.as_deref()).await?;
     let mut text = None;
     if size <= PREVIEW_BYTES_MAX {
         // Whoever takes the device now may find it on the screen, so it counts as exposed.
-        space.note_holding([Some(path.clone())])?;
+        cx.retry(|| space.declare_path(revision.path.clone())).await?;
         let bytes = cx.retry(|| space.read(revision.version)).await?;
         text = String::from_utf8(bytes).ok().filter(|text| !text.contains('\0')).map(Text);
     }
@@ -45,7 +37,26 @@ pub async fn preview(args: Preview, cx: &Context) -> Result<()> {
     Ok(())
 }
 
-#[cfg(unix)]
+/// The version of a file that has an id, or else the present one.
+pub async fn kept_version(
+    session: &Session,
+    path: &DocPath,
+    id: Option<&str>,
+) -> Result<(Revision, FileInfo)> {
+    let space = &session.space;
+    let revision = match id {
+        Some(id) => {
+            let history = session.folder.history(path, true).await?;
+            history.into_iter().find(|it| it.version.id.to_string() == id)
+        }
+        None => space.entry(path)?.map(|it| space.revision(it.version)).transpose()?.flatten(),
+    };
+    revision.and_then(|it| it.file.map(|file| (it, file))).with_context(|| match id {
+        Some(_) => format!("that version of {path} is not kept"),
+        None => format!("{path} is a folder, or has been moved or deleted"),
+    })
+}
+
 pub async fn settle(Settle { file, copy, keeps_copy }: Settle, cx: &Context) -> Result<()> {
     let (session, path) = cx.locate_saved_file(&file.path).await?;
     let (other, copy_path) = cx.locate_saved_file(&copy.path).await?;

@@ -16,6 +16,9 @@ use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
 
 use crate::{context::Context, describe};
 
+/// In a browser, asking whether to pause reads the clock, which takes longer than looking at a row.
+const ROWS_AT_ONCE: usize = 16;
+
 pub async fn children(args: Children, cx: &Context) -> Result<()> {
     let (session, folder) = cx.locate(&args.folder).await?;
     let after = args.after.as_ref().map(|after| &*after.0);
@@ -38,7 +41,7 @@ pub async fn children(args: Children, cx: &Context) -> Result<()> {
 pub async fn search(args: Search, cx: &Context) -> Result<()> {
     let (session, under) = cx.locate(&args.folder).await?;
     let mut room = 0..args.limit;
-    for found in session.space.search(under.as_ref(), has_all(&args.words)) {
+    for (row, found) in session.space.search(under.as_ref(), has_all(&args.words)).enumerate() {
         for entry in found?.into_iter().filter(|entry| entry.file.is_some()) {
             if room.next().is_none() {
                 cx.reply(Reply::More { after: None });
@@ -47,7 +50,9 @@ pub async fn search(args: Search, cx: &Context) -> Result<()> {
             cx.reply(Reply::Entry(describe_entry(&session, entry)?));
         }
         // The user's next letter ends this search.
-        consume_budget().await;
+        if row % ROWS_AT_ONCE == 0 {
+            consume_budget().await;
+        }
     }
     Ok(())
 }
@@ -97,6 +102,9 @@ fn has_all(words: &str) -> impl Fn(&str) -> bool + use<> {
 }
 
 fn bare(text: &str) -> String {
+    if text.is_ascii() {
+        return text.to_ascii_uppercase();
+    }
     // Capitals also bring "ı" and "i" together, and both forms of sigma.
     text.nfkd().filter(|it| !is_combining_mark(*it)).flat_map(char::to_uppercase).collect()
 }

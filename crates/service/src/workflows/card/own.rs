@@ -30,7 +30,6 @@ const LOOK_PATIENCE: Duration = Duration::from_secs(3);
 /// How long a command waits to add a record to its log.
 const TELLING_PATIENCE: Duration = Duration::from_secs(10);
 
-#[cfg(unix)]
 pub async fn new(args: NewCard, cx: &Context) -> Result<()> {
     let (device, owner) = (cx.device(), cx.device().profile()?);
     let sessions = current_sessions(cx).await?;
@@ -334,8 +333,8 @@ fn tell_of_gap(session: &Session, cx: &Context) {
             Text::of("this disk is a backup from before it was made; run `cranny card new`")
         }
         Ok(Some(CardGap::Predecessors)) => Text::of(
-            "it knows only an earlier entry of this device, and cannot cut this one off; run \
-             `cranny card new`, or `cranny card cancel`, and tell its holder",
+            "this device has none now, and that of an earlier entry, or of a device with the same name, \
+             cannot cut it off; run `cranny card new`, or `cranny card cancel`, and tell its holder",
         ),
         Ok(Some(CardGap::StoreRemoved)) => {
             Text::of("it is kept on a store that has been removed; run `cranny card new`")
@@ -415,7 +414,6 @@ pub fn check_ended(cx: &Context) -> Result<(), Failure> {
 }
 
 /// Ends a journey's preparation: offers a card for the spaces that stay, and says what became of others.
-#[cfg(unix)]
 pub async fn see_off(had_card: bool, cx: &Context) -> Result<()> {
     if let held @ 1.. = cx.device().held_cards()?.len() {
         cx.reply(Reply::StillHeld(held));

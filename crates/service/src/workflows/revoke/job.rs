@@ -174,7 +174,10 @@ impl<'a> Job<'a> {
                 return;
             }
             // The other spaces give their descriptors back as they finish.
+            #[cfg(unix)]
             let is_crowded_out = cranny_platform::process::is_out_of_files(&error);
+            #[cfg(target_family = "wasm")]
+            let is_crowded_out = false;
             self.known.lock().trouble = Some(match error.is_revoked() {
                 true => Failure::new(Kind::Revoked, OUT_OF_IT),
                 false if is_crowded_out => Failure::unfinished(&error),
@@ -336,6 +339,16 @@ impl Standing {
                 .clone()
                 .all(|it| matches!(it.blocker, Blocker::Undated | Blocker::Unchecked(_)));
         self.stuck |= awaits(Blocker::Authority);
+        let overdue = session.space.overdue_looks();
+        if overdue > 0
+            && self.hindrance.is_none()
+            && (awaits(Blocker::Move) || awaits(Blocker::OwnLook))
+        {
+            self.waiting_for = Some(format!(
+                "this device to check the old data of {}, which `cranny run` would have done beforehand",
+                words::count(overdue, "earlier key change"),
+            ));
+        }
         if let Some(moving) = status.moving.filter(|_| self.stage == Stage::CutOff) {
             self.bytes_left = Some(moving.bytes_left);
             if moving.bytes_left > 0 && self.hindrance.is_none() {

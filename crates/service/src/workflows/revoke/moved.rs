@@ -17,7 +17,7 @@ use crate::{context::Context, failure::Failure, words};
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 const HINT: &str = "It is done, and can fetch only what it had already. The rest needs `cranny run` \
-                    on a lender. To follow that, run this again.";
+                    on a keeper. To follow that, run this again.";
 
 /// Why `moved` does not hold in a space.
 struct Unmoved {
@@ -79,6 +79,6 @@ fn unmoved((session, lost): &Lost) -> Option<Unmoved> {
     let is_advancing = status.vault.after.is_some() && trouble.is_none();
     let (folder, trouble) = (words::path(session.root()), trouble.unwrap_or_default());
     let cause =
-        format!("a lender of {folder} has yet to move what the device had fetched{trouble}");
+        format!("a keeper of {folder} has yet to move what the device had fetched{trouble}");
     Some(Unmoved { failure: Failure::unfinished(cause).hint(HINT), is_advancing })
 }

@@ -1,6 +1,6 @@
 //! Settling whom to revoke, and where.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::Result;
 use cranny_api::{
@@ -10,7 +10,7 @@ use cranny_api::{
 };
 use cranny_device::{Name, Request, Session, Slot, Target};
 use cranny_engine::DeviceInfo;
-use cranny_format::enrolment::Role;
+use cranny_format::{DeviceTag, enrolment::Role};
 use futures::future::join_all;
 use tokio::time::Instant;
 
@@ -205,16 +205,38 @@ fn find_witnesses(
 
 /// The requests, each for whom its name stands for. One that no open space knows stays as typed.
 fn find(typed: &[Request], sessions: &[Session], cx: &Context) -> Result<Vec<Request>> {
-    let rosters = Vec::from_iter(sessions.iter().flat_map(Session::everyone));
     let (me, mut requests) = (cx.device().profile()?.tag, typed.to_vec());
+    let owners = Vec::from_iter(sessions.iter().filter_map(|it| Some(it.me()?.member)));
+    let mut rosters = Vec::from_iter(sessions.iter().flat_map(Session::everyone));
+    // A refusal lists the first few.
+    rosters.sort_by_key(|device| (!owners.contains(&device.member), device.revoked));
     for request in &mut requests {
-        if let Some(name) = request.target.name()
-            && let Some(target) = name.find(&rosters, me)?
-        {
-            request.target = target;
-        }
+        let Some(name) = request.target.name() else { continue };
+        let found = match name.find(&rosters, me) {
+            Err(several) if !name.is_member => {
+                let revocable = name.find(&those_in_reach(&rosters, sessions, me), me);
+                // One that is revoked already must not stand in for a namesake that is still in.
+                let is_in = |it: &Target| it.entries(&rosters).iter().any(|entry| !entry.revoked);
+                let other =
+                    revocable.ok().flatten().filter(|it| *it != Target::Device(me) && is_in(it));
+                Some(other.ok_or(several)?)
+            }
+            found => found?,
+        };
+        request.target = found.unwrap_or(request.target.clone());
     }
     Ok(requests)
+}
+
+/// The entries of this device, and of each that it may revoke in some space.
+fn those_in_reach(rosters: &[DeviceInfo], sessions: &[Session], me: DeviceTag) -> Vec<DeviceInfo> {
+    let mut tags = BTreeSet::from([me]);
+    for session in sessions {
+        let entries = session.everyone().into_iter();
+        let revocable = entries.filter(|it| session.space.check_revocable(it.id).is_ok());
+        tags.extend(revocable.map(|it| it.profile.tag));
+    }
+    rosters.iter().filter(|it| tags.contains(&it.profile.tag)).cloned().collect()
 }
 
 /// The first name that matches nobody.

@@ -12,8 +12,8 @@ use cranny_format::epoch::{StoreSpec, StoreState};
 use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store_for};
 use crate::{context::Context, describe, failure::Failure, words, workflows::check::save_again};
 
-const NOT_COPIED: &str = "a lender has yet to copy the older files to that store";
-const NOT_MOVED: &str = "a lender has yet to move the older files off that store";
+const NOT_COPIED: &str = "a keeper has yet to copy the older files to that store";
+const NOT_MOVED: &str = "a keeper has yet to move the older files off that store";
 
 pub async fn add(args: AddStore, cx: &Context) -> Result<()> {
     let session = cx.session(&args.folder).await?;

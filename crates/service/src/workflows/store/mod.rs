@@ -2,7 +2,6 @@
 //! their [`credentials`].
 
 pub mod credentials;
-#[cfg(unix)]
 pub mod inspect;
 #[cfg(unix)]
 pub mod membership;

@@ -21,7 +21,7 @@ use crate::script::{
 };
 
 /// Has the thief close the epoch with the claim that its pages hold all of a writer's log. It has none.
-async fn close_falsely(forger: &mut Forger<'_>, admin: &Node, writer: &Node) {
+pub async fn close_falsely(forger: &mut Forger<'_>, admin: &Node, writer: &Node) {
     let (cluster, old) = (forger.cluster, epoch(writer));
     let head = Head { sequence: writer.space().status().saved, hash: last(cluster, writer).hash() };
     let length = log_end(cluster, writer) as u64;

@@ -1,6 +1,7 @@
 //! A thief signs records with a stolen device's keys, which the stock client would never write.
 
 mod archives;
+mod bundles;
 mod cut_offs;
 mod demotions;
 mod epochs;

@@ -6,6 +6,7 @@ mod delivery;
 mod forgotten_revocations;
 mod forwarding;
 mod known_epochs;
+mod late_reports;
 pub mod lending;
 mod revocation;
 mod stolen_writer;

@@ -1,6 +1,8 @@
 //! Amazon S3 and compatible stores. Keys are always given, never looked up.
 
 mod answers;
+#[cfg(not(target_family = "wasm"))]
+mod crc;
 mod trials;
 
 use std::{
@@ -15,7 +17,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cranny_env::{StoreError, StoreErrorKind, Traffic};
 use cranny_format::snapshot::WEEK;
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderName, HeaderValue};
 use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Bucket, Method, UrlStyle};
 use url::{Position, Url};
@@ -61,8 +63,8 @@ struct Action<'a> {
     verb: &'a Verb,
     url: &'a Url,
     parameters: Parameters<'a>,
-    /// The checksum of a put's bytes.
-    md5: Option<&'a str>,
+    /// The checksums of a put's bytes, in the order of their headers.
+    sums: &'a [(HeaderName, String)],
 }
 
 impl S3 {
@@ -98,9 +100,20 @@ impl S3 {
         parameters: Parameters<'_>,
         terms: Terms,
     ) -> Result<Reply, StoreError> {
-        let md5 = checksum::of_put(verb, checksum::md5).await;
-        let action = Action { verb, url, parameters, md5: md5.as_deref() };
-        let send = async |lead| self.client.send(self.signed(action, lead)?, terms.clone()).await;
+        let terms = &terms;
+        #[cfg(not(target_family = "wasm"))]
+        if let (Verb::Put(bytes, _), put) = (verb, Action { verb, url, parameters, sums: &[] })
+            && let Some(reply) = self.put_with_crc(put, bytes, terms).await?
+        {
+            return Ok(reply);
+        }
+        let send = |lead| {
+            checksum::send_with(&self.client, verb, checksum::md5, move |md5| async move {
+                let md5 = md5.map(|md5| (MD5_HEADER, md5));
+                let action = Action { verb, url, parameters, sums: md5.as_slice() };
+                self.client.send(self.signed(action, lead)?, terms.clone()).await
+            })
+        };
         let lead = self.clock_lead.load(Relaxed);
         let mut reply = send(lead).await?;
         if matches!(reply.status.as_u16(), 400 | 403)
@@ -122,8 +135,10 @@ impl S3 {
         let time = Timestamp::now().checked_add(SignedDuration::from_secs(lead));
         let target = self.target(action, time.map_err(|error| explain(&error))?, SIGNATURE_LIFE);
         let mut request = http::request(action.verb.method(), &target, action.verb.body())?;
-        let md5 = action.md5.and_then(|md5| HeaderValue::try_from(md5).ok());
-        request.headers_mut().extend(md5.map(|md5| (MD5_HEADER, md5)));
+        let header = |(name, sum): &(HeaderName, String)| {
+            Some((name.clone(), HeaderValue::try_from(sum).ok()?))
+        };
+        request.headers_mut().extend(action.sums.iter().filter_map(header));
         Ok(request)
     }
 
@@ -134,7 +149,7 @@ impl S3 {
             Verb::Get { .. } => Method::Get,
             Verb::Delete => Method::Delete,
         };
-        let (mut parameters, header) = (action.parameters.to_vec(), MD5_HEADER);
+        let mut parameters = action.parameters.to_vec();
         parameters.sort();
         let url = rusty_s3::signing::sign(
             &time,
@@ -146,7 +161,7 @@ impl S3 {
             self.bucket.region(),
             life.as_secs(),
             parameters.iter().copied(),
-            action.md5.map(|md5| (header.as_str(), md5)).into_iter(),
+            action.sums.iter().map(|(name, sum)| (name.as_str(), sum.as_str())),
         );
         url[Position::BeforePath..].to_owned()
     }
@@ -220,7 +235,7 @@ impl Web for S3 {
     }
 
     fn request_for(&self, key: &str, verb: &Verb) -> Result<Request, StoreError> {
-        let action = Action { verb, url: &self.url_of(key), parameters: &[], md5: None };
+        let action = Action { verb, url: &self.url_of(key), parameters: &[], sums: &[] };
         self.signed(action, self.clock_lead.load(Relaxed))
     }
 
@@ -237,7 +252,7 @@ impl Presigning for S3 {
     fn presign(&self, key: &str, from: u64) -> String {
         let from = Timestamp::from_second(from.cast_signed()).unwrap_or_default();
         let (verb, url) = (&Verb::Get { limit: 0 }, &self.url_of(key));
-        let get = Action { verb, url, parameters: &[], md5: None };
+        let get = Action { verb, url, parameters: &[], sums: &[] };
         self.target(get, from, Duration::from_secs(WEEK))
     }
 

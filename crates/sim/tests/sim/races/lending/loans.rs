@@ -73,7 +73,7 @@ fn v01_a_lender_that_is_frozen_in_mid_loan_does_not_answer_after_the_recall() {
 
 #[test]
 fn v01_a_loan_by_a_lender_that_has_yet_to_see_the_new_keys_is_recalled() {
-    play_needing(Safeguard::RecallDrain, Promise::Revocation, setup(), async |cluster| {
+    play_needing_times(4, Safeguard::RecallDrain, Promise::Revocation, setup(), async |cluster| {
         let (admin, [lender, stolen]) = two_lenders(cluster, [Admin, ReadOnly]).await;
         stolen.go_away();
         deafen(cluster, &admin, &stolen);

@@ -4,6 +4,7 @@ mod copies;
 mod deeds;
 mod gone_back;
 mod loans;
+mod older_blobs;
 mod restores;
 mod sole_store;
 mod vaulting;
