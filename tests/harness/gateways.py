@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import SplitResult
 
 from hosted import pair, serve
-from rig import TOKEN, Answer, Headers, Rig, wait_until
+from rig import DICE, TOKEN, Answer, Headers, Rig, wait_until
 from servers import ENV, front
 
 FILES, SPELL = 190, 30
@@ -22,7 +22,7 @@ def count_lost(status: int) -> int:
             blobs.add(url.path)
         if armed and not until and url.path in blobs:
             until.append(time.monotonic() + SPELL)
-        return (status, b"") if until and time.monotonic() < until[0] and random.random() < 1 / 3 else None
+        return (status, b"") if until and time.monotonic() < until[0] and DICE.random() < 1 / 3 else None
 
     with Rig() as rig, serve(rig.root / "store") as url, front(url, gateways) as door:
         desk, laptop = pair(rig, [door + "/space"], ENV | {"CRANNY_STORE_TOKEN": TOKEN})

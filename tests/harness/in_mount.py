@@ -11,6 +11,7 @@ import sys
 from pathlib import Path
 from typing import Any
 
+import evidence
 import rig
 import world
 from mounts import error_of, is_mounted, need_fuse, shown
@@ -40,7 +41,8 @@ class Mount:
         error_of(lambda: shown(self.device.folder))
 
     def run(self) -> None:
-        self.daemon = subprocess.Popen([*self.argv, "run"], env=self.device.env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        with evidence.output(self.device.name) as log:
+            self.daemon = subprocess.Popen([*self.argv, "run"], env=self.device.env, stdout=log, stderr=log)
         MOUNTS[self.device] = self
 
     def succeeds(self, *args: Word) -> bool:

@@ -21,6 +21,8 @@ from pathlib import Path
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import urlsplit
 
+import evidence
+
 Word = str | int | Path  # of a command line
 Line = dict[str, Any]  # of JSON
 Answer = tuple[int, bytes]  # a status and a body
@@ -28,6 +30,7 @@ Headers = Message | dict[str, str]
 T = TypeVar("T")
 
 CONTROL = os.environ.get("CONTROL") == "1"  # leaves a case's trigger out
+DICE = random.Random(os.environ.get("SEED"))  # for the faults of stores
 SHORT, BROKEN, SKIPPED = 1, 2, 77  # how a case exits
 TOKEN = "test-token"
 NOT_FINISHED, REVOKED = 75, 77
@@ -171,7 +174,7 @@ class Store:
                 return 204, b""
             while len(states) > 1 and states[1][0] <= now - self.stale:
                 states.pop(0)
-            value = random.choice(states)[1]
+            value = DICE.choice(states)[1]
         return (404, b"") if value is None else (200, value)
 
     def objects(self) -> dict[str, bytes]:
@@ -242,7 +245,8 @@ class Device:
         return values[0]
 
     def start(self) -> None:
-        self.daemon = subprocess.Popen(self.argv("run"), env=self.env, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        with evidence.output(self.name) as log:
+            self.daemon = subprocess.Popen(self.argv("run"), env={"CRANNY_LOG": "1"} | self.env, stdout=log, stderr=log)
 
     def stop(self, how: int = signal.SIGTERM) -> None:
         if self.daemon:
@@ -271,9 +275,11 @@ class Rig:
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: object = None, *_: object) -> None:
         for device in self.devices:
             device.stop(signal.SIGKILL)
+        if failure:
+            evidence.keep("requests", self.store.log)
         shutil.rmtree(self.root, ignore_errors=True)
 
     def device(self, name: str, init: bool = True) -> Device:
@@ -316,6 +322,14 @@ def wait_until(holds: Callable[[], object], limit: float, what: str) -> float:
                 return time.monotonic() - began
         expect(time.monotonic() - began < limit, f"{what}: not within {limit} s")
         time.sleep(0.02)
+
+
+def prepare(holds: Callable[[], object], what: str) -> None:
+    """Waits for a step of the set-up, on which no promise sets a time. Some of the program's timers are five minutes long."""
+    try:
+        wait_until(holds, 600, what)
+    except Short as short:
+        raise RuntimeError(f"setting up: {short}") from None
 
 
 def bar(check: Callable[[], object]) -> None:

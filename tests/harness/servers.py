@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import SplitResult, urlsplit
 
+import evidence
 import rig
 from rig import Answer, Headers, Word, wait_until
 
@@ -52,7 +53,8 @@ def serving(*argv: Word, port: int = 0) -> Iterator[str]:
     need(str(argv[0]))
     port = port or free_port()
     words = [f"127.0.0.1:{port}" if a == "ADDR" else str(a) for a in argv]
-    server = subprocess.Popen(words, env=ENV, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    with evidence.output(words[0]) as log:
+        server = subprocess.Popen(words, env=ENV, stdout=log, stderr=log)
 
     def listening() -> bool:
         with socket.socket() as s:

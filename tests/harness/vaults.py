@@ -20,14 +20,15 @@ def lend(world: World, device: Device, after: str = "1s") -> None:
     device.do("lender", "on", device.folder, "--kit-file", kit, "--after", after, timeout=180)
 
 
+def has_vaulted(world: World, lender: Device, size: int, slack: int = 0) -> bool:
+    """Whether `size` bytes are in the vault, and their common copies are gone."""
+    time.sleep(1)
+    return bool(lender.do("status")[0]["vaulted_bytes"] >= size and stored(world) < 1.5 * size + slack)
+
+
 def await_vaulted(world: World, lender: Device, size: int, slack: int = 0) -> None:
-    """Waits until `size` bytes are in the vault, and their common copies are gone."""
-
-    def is_vaulted() -> bool:
-        time.sleep(1)
-        return lender.do("status")[0]["vaulted_bytes"] >= size and stored(world) < 1.5 * size + slack
-
-    rig.wait_until(is_vaulted, 180, "setting up: the files are not vaulted")
+    """A step of the set-up. After a fault, give `has_vaulted` a limit."""
+    rig.prepare(lambda: has_vaulted(world, lender, size, slack), "the files are not vaulted")
 
 
 def fetches(device: Device, name: str, data: bytes) -> bool:

@@ -27,6 +27,7 @@ from pathlib import Path
 from types import FrameType
 from typing import Any, NamedTuple, Self, TypeVar, cast
 
+import evidence
 import rig
 from rig import Line, Word, present
 
@@ -490,10 +491,14 @@ class World:
         signal.signal(signal.SIGTERM, end_at)
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: object = None, *_: object) -> None:
         self.closed = True
         for device in list(self.devices.values()):
             device.kill()
+        if failure:
+            self.note("lag", seconds=self.lag)
+            evidence.keep("events", self.events)
+            evidence.keep("requests", self.requests)
         shutil.rmtree(self.root, ignore_errors=True)
 
     def now(self) -> float:

@@ -10,7 +10,7 @@ import rig
 from folders import put, use_program
 from releases import old_device
 from rig import CONTROL, after
-from vaults import await_vaulted, fetches, lend
+from vaults import fetches, has_vaulted, lend
 from world import Device, World, thread
 
 BLOB = 1_048_614  # the size on a store of each of the file's two blobs
@@ -54,7 +54,7 @@ def check() -> str:
         def is_vaulted() -> bool:
             return ana.do("status")[0]["vaulted_bytes"] >= 2_000_000 and not any(common & set(it.disk()) for it in world.stores)
 
-        rig.wait_until(lambda: after(1) and is_vaulted(), 180, "setting up: the files are not vaulted")
+        rig.prepare(lambda: after(1) and is_vaulted(), "the files are not vaulted")
         for device in (ana, ben):
             device.kill()
         # Now and then the release puts a blob in both vaults. The place in the vault that stays open stays on record.
@@ -62,7 +62,7 @@ def check() -> str:
         for device in (ana, ben):
             restart(device, rig.program("cranny"))
         rig.wait_until(lambda: after(10) and not ana.do("status")[0]["vault_is_emptying"], 90, "a vault is never emptied")
-        await_vaulted(world, ana, 2_000_000, slack=twice)
+        rig.wait_until(lambda: has_vaulted(world, ana, 2_000_000, slack=twice), 180, "the files are not vaulted")
         for down, reader in zip((ana, ben), readers):
             reader.do("sync")
             if all(name.endswith(down.name) for name in reader.do("status")[0]["lenders"]):

@@ -13,7 +13,7 @@ import time
 import rig
 from folders import put
 from rig import CONTROL
-from vaults import await_vaulted, fetches, join, lend, stored
+from vaults import await_vaulted, fetches, has_vaulted, join, lend, stored
 from world import World
 
 
@@ -51,7 +51,7 @@ def check() -> str:
         store.retry_after = lambda *_: 0
         store.heal(None if CONTROL else backup)
         ana.start()
-        await_vaulted(world, ana, 2_100_000)
+        rig.wait_until(lambda: has_vaulted(world, ana, 2_100_000), 180, "the files are not vaulted")
         ana.do("sync")
         rig.expect(fetches(ben, "report", data), f"the file in the backup cannot be fetched, and the store holds {stored(world)} bytes")
     return "the file in the backup can be fetched"

@@ -13,7 +13,7 @@ import os
 import rig
 from folders import put
 from rig import CONTROL
-from vaults import await_vaulted, join
+from vaults import has_vaulted, join
 from world import World, thread
 
 
@@ -40,7 +40,7 @@ def check() -> str:
         for name, data in files.items():
             put(ana, name, data)
         ana.do("sync")
-        await_vaulted(world, ana, 4_000_000)
+        rig.wait_until(lambda: has_vaulted(world, ana, 4_000_000), 180, "the files are not vaulted")
         for down, reader in zip((ana, ben), readers):
             reader.do("sync")
             listed = reader.do("status")[0]["lenders"]
