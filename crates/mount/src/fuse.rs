@@ -372,7 +372,10 @@ impl Filesystem for Requests {
             let may_cache = or_reply!(reply, tree.open(ino, access, program));
             let changes = Changes { size: access.empties.then_some(0), ..Changes::default() };
             let ready = vetted.and_then(|()| tree.set(ino, program, changes));
-            or_reply!(reply, ready.inspect_err(|_| tree.release(ino, access.writes)));
+            or_reply!(
+                reply,
+                ready.inspect_err(|_| tree.release(ino, access.writes.then_some(program)))
+            );
             drop(tree);
             let mut manner = FopenFlags::empty();
             manner.set(FopenFlags::FOPEN_KEEP_CACHE, may_cache);
@@ -484,7 +487,7 @@ impl Filesystem for Requests {
         &self,
         _: &Request,
         ino: INodeNo,
-        _: FileHandle,
+        FileHandle(program): FileHandle,
         flags: OpenFlags,
         _: Option<LockOwner>,
         _: bool,
@@ -493,7 +496,7 @@ impl Filesystem for Requests {
         let released = self.tree(|tree| {
             // A mapping may have been written to since the file was closed.
             let flushed = if writes(flags) { tree.flush(ino.0) } else { Ok(()) };
-            tree.release(ino.0, writes(flags));
+            tree.release(ino.0, writes(flags).then_some(Program(program)));
             flushed
         });
         done(reply, released);

@@ -63,6 +63,16 @@ impl Program {
         }
     }
 
+    /// Whether it is Git, which replaces only what it has stored unless it is told otherwise.
+    pub fn is_git(self) -> bool {
+        self == Self::named("git", None)
+    }
+
+    /// Whether it is a searcher whose reading counts for nothing. What it writes owes nothing to that.
+    pub fn is_blind(self) -> bool {
+        self.is_searcher() && !self.is_git()
+    }
+
     pub fn is_searcher(self) -> bool {
         self.0 >= Self::FIRST_SEARCHER
     }

@@ -67,7 +67,7 @@ impl Tree {
         let written = self.drafts.iter().filter(|(path, draft)| {
             let is_written = |node: &Node| {
                 node.file.as_ref().is_some_and(|file| file.stored.is_none())
-                    && (node.writers == 0 || self.has_rested(path, hurry))
+                    && (!node.has_writer() || self.has_rested(path, hurry))
             };
             !draft.has_passed && !draft.stays_here() && self.node_at(path).is_some_and(is_written)
         });

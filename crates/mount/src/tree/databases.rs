@@ -137,7 +137,7 @@ impl Tree {
         let Some(main) = main_of(log) else { return Ok(()) };
         let is_its = |ino: &&Ino| {
             let node = &self.nodes[*ino];
-            (node.writers > 0 && !node.is_removed && node.path.as_ref() == Some(&main))
+            (node.has_writer() && !node.is_removed && node.path.as_ref() == Some(&main))
                 && may_be_database(node)
                 && node.file.as_ref().is_some_and(|file| file.readers.contains(&program))
         };
@@ -224,7 +224,7 @@ impl Tree {
         logs.retain(|main, _| self.drafts.contains_key(main) && database_of(main).is_none());
         for (main, logs) in &logs {
             let parts = || [main].into_iter().chain(logs);
-            let is_open = parts().filter_map(|it| self.node_at(it)).any(|node| node.writers > 0);
+            let is_open = parts().filter_map(|it| self.node_at(it)).any(|node| node.has_writer());
             let mut filled = logs.iter().filter(|log| self.outgoing(log).is_some());
             if filled
                 .any(|log| is_open || self.drafts[log].stays_here() && !self.drafts[log].is_carried)

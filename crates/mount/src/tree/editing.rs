@@ -159,7 +159,7 @@ impl Tree {
         node.attributes.mode = changes.mode.map_or(node.attributes.mode, |mode| mode & 0o777);
         node.attributes.modified_ns = changes.modified_ns.unwrap_or(node.attributes.modified_ns);
         node.file.iter_mut().for_each(|file| file.extras.is_narrowed &= changes.mode.is_none());
-        if is_file && node.writers == 0 {
+        if is_file && !node.has_writer() {
             self.note_done(Note::default(), &self.path_of(ino));
         }
         self.stat(ino)

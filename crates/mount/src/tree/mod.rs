@@ -117,7 +117,8 @@ pub struct Node {
     /// How many references the kernel has, and how many open files.
     lookups: u64,
     opens: u32,
-    writers: u32,
+    /// The program of each of those that may write.
+    writers: Vec<Program>,
     reliance: Option<Reliance>,
     /// When its file last changed in any way, in nanoseconds. No program can set this.
     changed_ns: i64,
@@ -190,6 +191,10 @@ impl Node {
             reliance,
             changed_ns,
         }
+    }
+
+    fn has_writer(&self) -> bool {
+        !self.writers.is_empty()
     }
 
     fn stored(&self) -> Option<&Arc<Stored>> {
@@ -315,7 +320,7 @@ impl Tree {
         self.rely(ino);
         let Some(node) = self.nodes.get_mut(&ino) else { return };
         node.lookups = node.lookups.saturating_sub(lookups);
-        if node.writers == 0
+        if !node.has_writer()
             && let Some(file) = node.file.as_mut().filter(|it| it.stored.is_some())
         {
             file.body = None;
@@ -334,7 +339,7 @@ impl Tree {
 
     /// Drops every reference of a kernel that is no longer attached.
     pub fn forget_all(&mut self) {
-        self.nodes.values_mut().for_each(|node| (node.opens, node.writers) = (0, 0));
+        self.nodes.values_mut().for_each(|node| (node.opens, node.writers) = Default::default());
         self.open.clear();
         self.is_due = true;
         Vec::from_iter(self.nodes.keys().copied())
@@ -352,7 +357,8 @@ impl Tree {
         let mut mappable = Vec::new();
         for ino in self.open_files() {
             let Node { path, file, is_removed, writers, .. } = &self.nodes[&ino];
-            let may_be_mapped = *writers > 0 && file.as_ref().is_some_and(|it| it.may_be_mapped);
+            let may_be_mapped =
+                !writers.is_empty() && file.as_ref().is_some_and(|it| it.may_be_mapped);
             if let Some(path) = path.clone().filter(|_| may_be_mapped && !is_removed) {
                 let is_shown = self.find(&path).is_ok_and(|found| found == Some(ino));
                 mappable.push((ino, path, is_shown));
@@ -383,16 +389,16 @@ impl Tree {
         }
         // The kernel asks for no byte of an empty file. Whoever may write need not read at all.
         let is_empty = self.node(ino)?.file.as_ref().is_some_and(|file| file.size() == 0);
-        let has_read = reads
-            && !empties
-            && (is_empty || self.knows(program, ino)? || !writes && self.is_at_hand(ino)?);
+        let has_read =
+            reads && !empties && (is_empty || program.is_blind() || self.knows(program, ino)?);
         if has_read {
             self.note_read(ino, program)?;
         } else if reads && !empties {
             self.await_read(ino, (!writes).then_some(program))?;
         }
         let node = self.node_mut(ino)?;
-        (node.opens, node.writers) = (node.opens + 1, node.writers + u32::from(writes));
+        node.opens += 1;
+        node.writers.extend(writes.then_some(program));
         if let Some(file) = &mut node.file {
             file.may_be_mapped |= reads && writes;
             file.is_first_writing &= !writes || node.origin.hash.is_none();
@@ -402,23 +408,20 @@ impl Tree {
         Ok(has_read || !reads)
     }
 
-    /// Whether a file can be read with no store.
-    fn is_at_hand(&self, ino: Ino) -> Result<bool> {
-        let stored = self.node(ino)?.stored();
-        stored.map_or(Ok(true), |it| Ok(self.reader.missing_blob(it.version)?.is_none()))
-    }
-
-    pub fn release(&mut self, ino: Ino, writes: bool) {
+    /// Closes a file, for a program that could write to it or with `None` for one that could not.
+    pub fn release(&mut self, ino: Ino, writer: Option<Program>) {
         let Some(node) = self.nodes.get_mut(&ino) else { return };
         node.opens = node.opens.saturating_sub(1);
-        node.writers = node.writers.saturating_sub(writes.into());
+        if let Some(at) = node.writers.iter().position(|it| Some(*it) == writer) {
+            node.writers.swap_remove(at);
+        }
         if node.opens == 0 {
             node.stored().inspect(|stored| stored.rest());
             node.file.iter_mut().for_each(|it| (it.may_be_mapped, it.first_read) = (false, None));
             self.open.remove(&ino);
         }
         // A database may have waited for that.
-        self.is_due |= writes;
+        self.is_due |= writer.is_some();
         self.forget(ino, 0);
     }
 

@@ -351,7 +351,7 @@ impl Tree {
 
     pub(super) fn has_rested(&self, path: &DocPath, hurry: Option<Duration>) -> bool {
         let (draft, now) = (&self.drafts[path], self.planned_at);
-        let is_open = self.node_at(path).is_some_and(|node| node.writers > 0);
+        let is_open = self.node_at(path).is_some_and(Node::has_writer);
         let rest = match draft.spared_from {
             Some(_) => DELAY_MAX,
             None if draft.awaits_rewrite => REWRITE_GAP_MAX,

@@ -29,7 +29,7 @@ impl Tree {
     pub fn rewrites(&self) -> Vec<Rewrite> {
         let rewrite = |kept: &DocPath, path: &DocPath| {
             let (node, draft) = (self.node_at(path), self.drafts.get(path));
-            if node.zip(draft).is_some_and(|(node, it)| node.writers > 0 || it.awaits_ruling()) {
+            if node.zip(draft).is_some_and(|(node, it)| node.has_writer() || it.awaits_ruling()) {
                 return None;
             }
             let draft = draft.filter(|it| !it.stays_here());

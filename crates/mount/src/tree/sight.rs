@@ -9,7 +9,7 @@ use std::{collections::BTreeSet, mem::take, ops::Range};
 use cranny_folder::repository;
 use cranny_format::{DocId, DocPath, Hash};
 
-use super::{Ino, Tree};
+use super::{Ino, Node, Tree};
 use crate::{
     error::Result,
     programs::Program,
@@ -36,7 +36,9 @@ pub struct FirstRead {
 impl Sight {
     fn known_to(&self, program: Program, now: &Base) -> &Base {
         let own = self.programs.iter().find(|(it, _)| *it == program).map(|(_, base)| base);
-        own.filter(|own| program.is_process() || own.hash == now.hash).unwrap_or(&self.last)
+        let counts =
+            |own: &&Base| program.is_process() || !program.is_blind() && own.hash == now.hash;
+        own.filter(counts).unwrap_or(&self.last)
     }
 
     /// Has those who knew a draft know the version that it was saved as.
@@ -180,10 +182,27 @@ impl Tree {
 
     /// Notes that it has.
     pub(super) fn note_read(&mut self, ino: Ino, program: Program) -> Result<()> {
-        if self.node(ino)?.file.as_ref().is_none_or(|file| file.readers.contains(&program)) {
+        let node = self.node(ino)?;
+        if node.file.as_ref().is_none_or(|file| file.readers.contains(&program))
+            || program.is_blind()
+            || self.edits_other_version(program, node)
+        {
             return Ok(());
         }
         self.note_known(ino, program, !program.is_searcher()).map(|()| self.keep_sights())
+    }
+
+    /// Whether a process has another version of a file open for writing. What it saves comes from that
+    /// one, whatever else it reads.
+    fn edits_other_version(&self, program: Program, node: &Node) -> bool {
+        let mut open = self.open.iter().map(|ino| &self.nodes[ino]);
+        program.is_process()
+            && open.any(|other| {
+                other.writers.contains(&program)
+                    && other.origin.hash != node.origin.hash
+                    && (other.path == node.path
+                        || doc(&other.origin).is_some_and(|it| Some(it) == doc(&node.origin)))
+            })
     }
 
     /// Leaves that until bytes are handed out.
