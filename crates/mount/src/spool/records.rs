@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cranny_engine::{Entry, FileInfo, VersionRef};
-use cranny_format::{DocPath, Hash, document::Attributes};
+use cranny_format::{DocId, DocPath, Hash, document::Attributes};
 use serde::{Deserialize, Serialize};
 
 use crate::programs::Program;
@@ -37,8 +37,8 @@ pub enum Key {
     Written,
     /// The latest of each [`Departure`].
     Departures,
-    /// A [`Departure`] that has removed a path's file, and no longer fits among those.
-    Removal(DocPath),
+    /// The [`Departure`] from a path, if it no longer fits among those.
+    Shelved(DocPath),
     /// Nothing: the file in a path's [`Record`] came long after the one that it hides had left.
     Anew(DocPath),
     /// The folders that an earlier release kept in place of [`Refusals`].
@@ -51,6 +51,8 @@ pub enum Key {
     EditOf(DocPath),
     /// Where the file in a path's [`Record`] lay before it was set aside.
     KeptAs(DocPath),
+    /// The paths whose [`Key::Shelved`] departures have moved a version of this document.
+    ShelvedMoves(DocId),
 }
 
 /// The folders in which a rule file was refused, each with the one that the space's folder had there then.

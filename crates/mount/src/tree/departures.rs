@@ -3,7 +3,11 @@
 //! A save may begin by taking the old file away, and that step alone may reach the stores. It is known
 //! for a save only once a new file comes. The version then comes back under a conflict's name.
 
-use std::{mem::take, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::take,
+    time::Duration,
+};
 
 use cranny_engine::Revision;
 use cranny_format::DocPath;
@@ -25,7 +29,7 @@ const SCRIPT_GAP_MAX: Duration = Duration::from_secs(60);
 /// The same within one process.
 const PROCESS_GAP_MAX: Duration = Duration::from_secs(3600);
 
-/// A program saves few files at a time.
+/// So many departures are at hand. The others have a row each in the spool.
 const KEPT_MAX: usize = 64;
 
 /// How a new file goes on with a save that has halted.
@@ -50,66 +54,72 @@ impl Departure {
         self.at.abs_diff(now) < if is_same { PROCESS_GAP_MAX } else { SCRIPT_GAP_MAX }
     }
 
-    /// Whether a program that knows only the version `start` of a `victim` may be going on with this.
-    fn leads_to(&self, victim: &Base, start: &Base, program: Program, now: Duration) -> bool {
-        self.victim.hash == victim.hash
-            && (self.is_recent(program, now)
-                || start.hash.is_some() && doc(&self.victim) == doc(victim))
+    fn is_of(&self, victim: &Base) -> bool {
+        self.victim.hash == victim.hash && doc(&self.victim) == doc(victim)
     }
 
-    /// Whether its version is gone, and its path still waits for a file.
-    fn is_open_removal(&self) -> bool {
-        self.is_removed && !self.is_replaced
+    /// Whether a program that has not seen a `victim` may be going on with this.
+    fn leads_to(&self, victim: &Base, program: Program, now: Duration) -> bool {
+        self.is_of(victim) || self.victim.hash == victim.hash && self.is_recent(program, now)
     }
 }
 
 impl Tree {
-    /// Notes that a program, which knows only the version `start`, is taking a path's file away.
-    pub(super) fn note_departure(
-        &mut self,
-        path: &DocPath,
-        start: &Base,
-        by: Program,
-        ends: bool,
-    ) -> Result<()> {
+    /// Notes that a program is taking away a path's file, which it has not seen. The caller then
+    /// [stores](Self::store_departures) that.
+    pub(super) fn note_departure(&mut self, path: &DocPath, by: Program, ends: bool) -> Result<()> {
         let (victim, at) = (self.basis(path), self.runtime.wall());
-        let is_it = |it: &&mut Departure| it.leads_to(&victim, start, by, at);
-        let (mut has_moved, mut is_backup) = (false, false);
+        self.find_moves_of(&victim)?;
+        let is_it = |it: &&mut Departure| it.leads_to(&victim, by, at);
+        let mut is_backup = false;
         for earlier in self.departures.iter_mut().filter(is_it) {
             is_backup |= earlier.is_replaced && !earlier.is_removed
                 || path.as_str().ends_with('~')
                 || cranny_folder::is_backup(&earlier.from, path);
-            (earlier.at, earlier.is_removed, has_moved) = (at, earlier.is_removed || ends, true);
+            (earlier.at, earlier.is_removed) = (at, earlier.is_removed || ends);
         }
-        // One that was never read is removed on purpose.
-        let was_read = start.hash.is_some();
-        let may_begin_save = !by.is_searcher() && (!ends || was_read && !is_backup);
-        if may_begin_save {
+        if !(by.is_git() || ends && is_backup) {
             self.find_departure(path)?;
             self.departures.retain(|it| it.from != *path);
             self.shelve_departures()?;
             let (from, is_removed, is_replaced) = (path.clone(), ends, false);
             self.departures.push(Departure { from, victim, by, at, is_removed, is_replaced });
         }
-        // Moving thousands of unread files must not write the list for each.
-        if may_begin_save && was_read || has_moved {
-            self.store_departures();
-        }
         Ok(())
     }
 
-    /// Keeps the list short. A removal that leaves it gets a row of its own.
+    /// Keeps the list short. One that leaves it gets a row of its own, unless its save is complete.
     fn shelve_departures(&mut self) -> Result<()> {
         let (excess, mut note) = (self.departures.len().saturating_sub(KEPT_MAX), Note::default());
-        for it in self.departures[..excess].iter().filter(|it| it.is_open_removal()) {
-            note.set(Key::Removal(it.from.clone()), Some(it));
+        let mut moves = BTreeMap::new();
+        for it in self.departures[..excess].iter().filter(|it| !(it.is_removed && it.is_replaced)) {
+            note.set(Key::Shelved(it.from.clone()), Some(it));
+            if let Some(doc) = doc(&it.victim).filter(|_| !it.is_removed) {
+                let known: Option<BTreeSet<DocPath>> = self.spool.get(&Key::ShelvedMoves(doc))?;
+                moves.entry(doc).or_insert(known.unwrap_or_default()).insert(it.from.clone());
+            }
         }
+        moves.iter().for_each(|(doc, paths)| note.set(Key::ShelvedMoves(*doc), Some(paths)));
         self.spool.write_through(note).map(|()| drop(self.departures.drain(..excess)))
+    }
+
+    /// Has the list hold each departure that has moved a version.
+    fn find_moves_of(&mut self, victim: &Base) -> Result<()> {
+        let Some(doc) = doc(victim) else { return Ok(()) };
+        let paths: Option<BTreeSet<DocPath>> = self.spool.get(&Key::ShelvedMoves(doc))?;
+        // Making room for one must not push another of them out.
+        let own = Vec::from_iter(self.departures.extract_if(.., |it| it.is_of(victim)));
+        self.departures.extend(own);
+        let Some(paths) = paths else { return Ok(()) };
+        paths.iter().try_for_each(|path| self.find_departure(path).map(drop))?;
+        let mut note = Note::default();
+        note.remove(Key::ShelvedMoves(doc));
+        self.spool.write_through(note)
     }
 
     /// Where the list has the departure from a path to which no file has come since.
     fn find_departure(&mut self, path: &DocPath) -> Result<Option<usize>> {
-        let (key, mut note) = (Key::Removal(path.clone()), Note::default());
+        let (key, mut note) = (Key::Shelved(path.clone()), Note::default());
         if let Some(shelved) = self.spool.get(&key)? {
             self.shelve_departures()?;
             self.departures.retain(|it| it.from != *path);
@@ -144,6 +154,8 @@ impl Tree {
     /// Notes that a program is about to put a file at a path, or to write the one there.
     pub(super) fn resume_save(&mut self, path: &DocPath, program: Program) -> Result<Resumed> {
         let Some(at) = self.find_departure(path)? else { return Ok(Resumed::No) };
+        self.find_moves_of(&self.departures[at].victim.clone())?;
+        let Some(at) = self.find_departure(path)? else { return Ok(Resumed::No) };
         let (now, is_empty) = (self.runtime.wall(), !self.names.contains_key(path));
         if !is_empty && !self.is_stopgap(path, program)? {
             return self.forget_removal(path).map(|()| Resumed::No);
@@ -166,7 +178,7 @@ impl Tree {
         if is_recent {
             self.departures[at].at = now;
         }
-        self.departures.retain(|it| it.victim.hash != victim.hash || it.from == *path);
+        self.departures.retain(|it| !it.is_of(&victim) || it.from == *path);
         self.store_departures();
         Ok(match is_lost || is_moving && !is_removed {
             _ if !is_recent || !is_empty => Resumed::No,
@@ -233,10 +245,19 @@ impl Tree {
         program: Program,
     ) -> Result<bool> {
         let (victim, now, ino) = (self.basis(path), self.runtime.wall(), self.names[path]);
+        self.find_moves_of(&victim)?;
+        // Whoever has read an earlier version and set the file aside takes it for that one. Until
+        // the move is saved, the path that it left spares it.
+        let draft = &self.drafts[path];
+        let is_mistaken = start.hash.is_some() && draft.lineage.shown == victim;
         let is_it = |it: &&Departure| {
-            it.is_replaced && !it.is_removed && it.leads_to(&victim, start, program, now)
+            (it.is_replaced || is_mistaken && it.from != *path)
+                && !it.is_removed
+                && it.leads_to(&victim, program, now)
         };
-        let from = self.departures.iter().find(is_it).map(|it| it.from.clone());
+        // Other documents may have the same bytes.
+        let found = self.departures.iter().filter(is_it).min_by_key(|it| !it.is_of(&victim));
+        let from = found.map(|it| it.from.clone());
         let Some(file) = &self.nodes[&ino].file else { return Ok(false) };
         let is_alone = from.as_ref().map_or(Ok(false), |it| self.is_alone(&victim, it, path))?;
         if !file.is_ousted && !is_alone {
@@ -246,7 +267,7 @@ impl Tree {
             Heritage { base: victim.clone(), sent: Vec::from_iter(file.is_sent.then_some(ino)) };
         self.keep_beside(from.as_ref().unwrap_or(path), &victim, heritage)?;
         self.file_at(path).into_iter().for_each(|file| file.has_heir = true);
-        self.departures.retain(|it| it.victim.hash != victim.hash);
+        self.departures.retain(|it| !it.is_of(&victim));
         self.store_departures();
         Ok(true)
     }
@@ -301,7 +322,7 @@ impl Tree {
         self.note(Note::default(), [&place])
     }
 
-    fn store_departures(&mut self) {
+    pub(super) fn store_departures(&mut self) {
         let mut note = Note::default();
         note.set(Key::Departures, Some(&self.departures));
         self.note_done(note, []);

@@ -31,6 +31,17 @@ pub struct Changes {
     pub modified_ns: Option<i64>,
 }
 
+/// What a rename means for one of the files and folders that it carries.
+struct Move {
+    is_file: bool,
+    /// Whether it is a saved version that the program has not seen.
+    is_unseen: bool,
+    is_stranger: bool,
+    /// Whether the last file at its new path left long ago.
+    is_long_gone: bool,
+    resumed: Resumed,
+}
+
 impl Tree {
     pub(super) fn check_writable(&self) -> Result<()> {
         match (self.is_closed, self.space.may_save()) {
@@ -292,14 +303,8 @@ impl Tree {
         self.check_empty(&new)?;
         let moves = self.moves(old.clone(), new.clone())?;
         let is_file = self.node(ino)?.file.is_some();
-        let resumed = if is_file { self.resume_save_by(ino, &new, program)? } else { Resumed::No };
-        let is_gone = |path| resumed == Resumed::No && self.is_long_gone(path);
-        let is_long_gone = is_gone(&new);
-        let strangers = moves.iter().map(|(old, new)| {
-            let is_long_gone = is_gone(new);
-            (self.is_stranger(old, new, is_long_gone), is_long_gone)
-        });
-        let strangers = Vec::from_iter(strangers);
+        let judged = moves.iter().map(|(old, new)| self.judge_move(old, new, program));
+        let judged = judged.collect::<Result<Vec<_>>>()?;
         // What is known of a saved version goes with it.
         let mut sights = Vec::new();
         for (old, new) in
@@ -307,23 +312,26 @@ impl Tree {
         {
             sights.push((new.clone(), Some(self.moved_sight(old, new)?)));
         }
-        let start = (is_file && !sights.is_empty()).then(|| self.start_for(program, &old));
-        let start = start.transpose()?.flatten();
-        let is_unseen = start.is_some();
+        let has_unseen = judged.iter().any(|it| it.is_unseen);
         self.keep_folder(from.0)?;
         let paths = || moves.iter().flat_map(|(old, new)| [old, new]);
         paths().try_for_each(|path| self.begin_change(path))?;
-        for (old, new) in &moves {
-            let replaces = !is_long_gone && self.node_at(old).is_some_and(|it| it.file.is_some());
-            self.make_way(new, (replaces && !resumed.is_late()).then_some(program))?;
+        for ((old, new), it) in moves.iter().zip(&judged) {
+            let replaces = it.is_file && !it.is_long_gone && !it.resumed.is_late();
+            self.make_way(new, replaces.then_some(program))?;
+            if it.is_unseen {
+                self.note_departure(old, program, false)?;
+            } else if it.is_file {
+                self.forget_removal(old)?;
+            }
         }
-        match start {
-            Some(start) => self.note_departure(&old, &start, program, false)?,
-            None if is_file => self.forget_removal(&old)?,
-            None => {}
+        if has_unseen {
+            self.store_departures();
         }
         let mut note = Note::default();
-        for ((old, new), (is_stranger, is_long_gone)) in moves.iter().zip(strangers) {
+        for ((old, new), Move { resumed, is_stranger, is_long_gone, .. }) in
+            moves.iter().zip(judged)
+        {
             if !is_stranger {
                 self.overtake(new);
                 // One that is saved over is no backup.
@@ -357,6 +365,7 @@ impl Tree {
             }
         }
         self.date(ino);
+        let is_unseen = is_file && has_unseen;
         self.draft(&new).awaits_rewrite = is_unseen && is_backup(&old, &new);
         self.draft(&old).awaits_rewrite = is_unseen;
         if is_file && sights.is_empty() {
@@ -367,6 +376,22 @@ impl Tree {
         self.date_parent(&old);
         self.note_done(note, paths());
         Ok(())
+    }
+
+    /// Judges a file alike whether it moves by itself or with its folder.
+    fn judge_move(&mut self, old: &DocPath, new: &DocPath, program: Program) -> Result<Move> {
+        let ino = self.names[old];
+        let node = self.node(ino)?;
+        let (is_file, is_saved) = (node.file.is_some(), node.origin.hash.is_some());
+        let resumed = if is_file { self.resume_save_by(ino, new, program)? } else { Resumed::No };
+        let is_long_gone = resumed == Resumed::No && self.is_long_gone(new);
+        Ok(Move {
+            is_file,
+            is_unseen: is_file && is_saved && self.start_for(program, old)?.is_some(),
+            is_stranger: self.is_stranger(old, new, is_long_gone),
+            is_long_gone,
+            resumed,
+        })
     }
 
     /// A path and each below it, with where it goes. Whatever can fail for one of them fails here.

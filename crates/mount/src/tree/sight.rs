@@ -313,8 +313,7 @@ impl Tree {
         self.leave_logs(path)
     }
 
-    /// The same for a file that is removed after a move, as an editor's backup is. One that was never
-    /// read is removed on purpose.
+    /// The same for a file that is removed after a move, as an editor's backup is.
     pub(super) fn spare_unseen_backup(&mut self, path: &DocPath, program: Program) -> Result<()> {
         let basis = self.basis(path);
         let Some(start) = self.start_for(program, path)? else {
@@ -324,7 +323,8 @@ impl Tree {
         if self.keep_ousted(path, &start, program)? {
             return Ok(());
         }
-        self.note_departure(path, &start, program, true)?;
+        self.note_departure(path, program, true)?;
+        self.store_departures();
         if self.drafts[path].lineage.shown != basis && start.hash.is_some() {
             self.spare_moved(&basis, &start)?;
         }
