@@ -21,6 +21,7 @@ use crate::{
         self, Brake, OVERWRITE_WINDOW, Parent,
         noise::{self, SAMPLE_BYTES},
     },
+    shuffles,
     state::State,
     workers::offload,
 };
@@ -137,9 +138,14 @@ impl Examiner<'_> {
     /// Has the saves wait that are in doubt, and those that destroy documents if there are too many.
     pub fn brake_overwrites(&self, cases: &mut [Box<Case>]) -> Result<()> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
+        let moves = shuffles::moves_from_taken_paths(cases);
+        let ruined = self.ruined(cases, &moves)?;
         for (at, case) in cases.iter_mut().enumerate().filter(|(_, it)| it.step == Step::Save) {
             let mut files = self.destroyed(case)?;
-            files.extend(self.renamed_noise(case));
+            let moved = case.facts.stamp().filter(|_| ruined.contains(&at));
+            files.extend(
+                moved.map(|it| (case.path.clone(), it)).or_else(|| self.renamed_noise(case)),
+            );
             let is_half = |stamp| self.shared.state.lock().may_be_half(&case.path, stamp);
             let half =
                 case.facts.stamp().is_some_and(is_half).then_some(WaitReason::OverwriteBrake);
@@ -189,7 +195,26 @@ impl Examiner<'_> {
                 .into_iter()
                 .for_each(|at| cases[at].step = Step::Wait(WaitReason::OverwriteBrake));
         }
+        // Nothing may replace a held file's saved version. What has taken its place is saved beside it.
+        for (from, to) in moves.into_iter().filter(|(_, to)| ruined.contains(to)) {
+            if matches!(cases[to].step, Step::Wait(_)) && cases[from].step == Step::Save {
+                cases[from].step = Step::Forget;
+            }
+        }
         Ok(())
+    }
+
+    /// Where those of these moves end whose files are no longer what was saved, but noise or nothing.
+    /// One that was held stays so.
+    fn ruined(&self, cases: &[Box<Case>], moves: &[(usize, usize)]) -> Result<HashSet<usize>> {
+        let mut ruined = HashSet::new();
+        for &(from, to) in moves.iter().filter(|(_, to)| cases[*to].step == Step::Save) {
+            if self.destroys(&cases[to], &cases[from])? {
+                self.shared.state.lock().overwrites.follow_rename(&cases[from].path, &cases[to]);
+                ruined.insert(to);
+            }
+        }
+        Ok(ruined)
     }
 
     /// A file that is held under a new name, and still noise or nothing. Its document may be back at the old one.

@@ -204,7 +204,9 @@ pub fn shorten(chain: &mut Vec<Outgoing>) -> Vec<Outgoing> {
 /// The moves, as positions, of which one end had or has another file.
 fn find_moves(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
     let is_free = |case: &Case| {
-        let is_stuck = matches!(case.step, Step::Skip(_) | Step::Wait(_) | Step::Forget);
+        // Bytes that are to go, as an undo has asked, must not be saved by way of a move.
+        let is_stuck =
+            case.facts.remnant || matches!(case.step, Step::Skip(_) | Step::Wait(_) | Step::Forget);
         case.facts.writable && !case.facts.ignored && !is_stuck && recorded(case) != present(case)
     };
     let free = || cases.iter().enumerate().filter(|(_, case)| is_free(case));
@@ -225,6 +227,14 @@ fn find_moves(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
         }
     });
     moves
+}
+
+/// The same for all whose old path has another file, whatever their steps. They never look deleted.
+pub fn moves_from_taken_paths(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
+    let changed = || cases.iter().enumerate().filter(|(_, it)| recorded(it) != present(it));
+    let taken = changed().filter(|(_, it)| present(it).is_some());
+    let left: HashMap<_, _> = taken.filter_map(|(at, it)| Some((recorded(it)?, at))).collect();
+    changed().filter_map(|(to, it)| Some((*left.get(&present(it)?)?, to))).collect()
 }
 
 /// These positions, and all that moves tie to them.

@@ -23,7 +23,7 @@ def check() -> str:
                 put(ana, path, path.encode())
             whole = agree(ben, place, ana)
             if not CONTROL:
-                for script in "rm -r .git/*", "rmdir .git":
+                for script in "rm -r .git/objects", "rm .git/HEAD", "rmdir .git":
                     subprocess.run(["sh", "-ec", script], cwd=place / "project", check=True)
                     ben.do("sync")
             subprocess.run(["rm", "-r", place / "project"], check=True)

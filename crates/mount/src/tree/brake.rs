@@ -1,6 +1,10 @@
 //! Holding a mass deletion or overwriting until the user says that she meant it, as a folder does.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    cell::Cell,
+    collections::{BTreeSet, HashSet},
+    time::Duration,
+};
 
 use cranny_engine::{Revision, VersionRef};
 use cranny_folder::{
@@ -10,11 +14,12 @@ use cranny_folder::{
 };
 use cranny_format::{DocPath, Hash, encode};
 
-use super::{File, Node, Tree, plain};
+use super::{Draft, Node, Tree, plain};
 use crate::{
     error::Result,
+    reading::Stored,
     spool::{
-        Note,
+        Body, Note,
         records::{Base, Harm, Key, Passed},
     },
 };
@@ -50,12 +55,26 @@ impl Harm {
 
 impl Tree {
     /// Holds these deletions of files if they are too many, or if some are held already.
-    pub(super) fn brake_deletions(&mut self, deleted: &[DocPath]) -> Result<()> {
+    pub(super) fn brake_deletions(
+        &mut self,
+        deleted: &[DocPath],
+        hurry: Option<Duration>,
+    ) -> Result<()> {
+        let shrinking = deleted.iter().filter(|path| !self.has_rested(path, hurry));
+        let shrinking = HashSet::<&str>::from_iter(shrinking.filter_map(repository));
+        // A repository that keeps its head is only packing its objects.
+        let mut broken = HashSet::<&str>::from_iter(deleted.iter().filter_map(repository));
+        broken.retain(|it| self.is_gone(it) || self.has_lost_head(it));
         let deleted = deleted.iter().filter(|path| !self.drafts[*path].has_passed).cloned();
-        // A repository that stays is only packing its objects.
-        let (counted, packed): (Vec<_>, Vec<_>) =
-            deleted.partition(|path| repository(path).is_none_or(|it| self.is_gone(it)));
-        self.brake(Harm::Deletion, counted)?;
+        let (counted, mut packed): (Vec<_>, Vec<_>) =
+            deleted.partition(|path| repository(path).is_none_or(|it| broken.contains(it)));
+        // Its head may be next. None of these is saved until it has come to rest.
+        packed.retain(|path| repository(path).is_some_and(|it| !shrinking.contains(it)));
+        self.brake(Harm::Deletion, counted.clone())?;
+        // An undo that brings a repository's objects back needs its head too, however slowly that went.
+        packed.extend(counted.into_iter().filter(|path| {
+            self.drafts[path].has_passed && repository(path).is_some_and(|it| !self.is_gone(it))
+        }));
         // No undo reopens a merge or a rebase that Git has finished.
         let (ended, packed): (Vec<_>, _) = packed.into_iter().partition(is_of_git_operation);
         ended.iter().for_each(|path| self.draft(path).has_passed = true);
@@ -66,7 +85,8 @@ impl Tree {
     pub(super) fn brake_overwrites(&mut self, hurry: Option<Duration>) -> Result<()> {
         let written = self.drafts.iter().filter(|(path, draft)| {
             let is_written = |node: &Node| {
-                node.file.as_ref().is_some_and(|file| file.stored.is_none())
+                let is_moved_over = || self.moved_over(path).is_some();
+                node.file.as_ref().is_some_and(|file| file.stored.is_none() || is_moved_over())
                     && (!node.has_writer() || self.has_rested(path, hurry))
             };
             !draft.has_passed && !draft.stays_here() && self.node_at(path).is_some_and(is_written)
@@ -75,16 +95,47 @@ impl Tree {
         if !written.iter().any(|path| self.has_rested(path, hurry)) {
             return Ok(());
         }
+        let moved = self.arrivals().into_iter().filter(|(to, _)| !self.drafts[*to].stays_here());
+        let moved = HashSet::from_iter(moved.map(|(_, version)| *version));
         for path in written {
-            let destroys = self.drafts[&path].is_suspect || self.destroys(&path)?;
-            let draft = self.draft(&path);
-            (draft.is_suspect, draft.has_passed) = (destroys, !destroys);
+            let destroyed = match self.drafts[&path].destroyed {
+                None => self.destroyed(&path, &moved)?,
+                known => known,
+            };
+            let (draft, destroys) = (self.draft(&path), destroyed.is_some());
+            (draft.destroyed, draft.has_passed) = (destroyed, !destroys);
             let released =
                 draft.waits_for.take_if(|it| !destroys && *it == Harm::Overwrite.reason());
             draft.is_noted &= released.is_none();
             suspects.extend(destroys.then_some(path));
         }
         self.brake(Harm::Overwrite, suspects)
+    }
+
+    /// Keeps any change from replacing the saved version of a held file that has moved. What has
+    /// taken its place is saved beside it.
+    pub(super) fn spare_held(&mut self) -> Result<()> {
+        let is_held = |path: &DocPath| self.drafts[path].is_held();
+        if !self.drafts.values().any(Draft::is_held) {
+            return Ok(());
+        }
+        let held = self.arrivals().into_iter().filter(|(path, _)| is_held(path));
+        let held = HashSet::<&VersionRef>::from_iter(held.map(|(_, version)| version));
+        let replacing = self.drafts.iter().filter(|(path, draft)| {
+            draft.lineage.start().versions.iter().any(|it| held.contains(it))
+                && self.node_at(path).is_some_and(|node| node.file.is_some())
+                && !draft.is_held()
+        });
+        let replacing = Vec::from_iter(replacing.map(|(path, _)| path.clone()));
+        replacing.iter().for_each(|path| self.draft(path).lineage.seen = Some(Base::default()));
+        self.note(Note::default(), &replacing)
+    }
+
+    /// The saved file over which a drafted path's file, which has a past of its own, was moved.
+    fn moved_over(&self, path: &DocPath) -> Option<VersionRef> {
+        let own = self.node_at(path)?.descent().versions.first()?;
+        let hidden = &self.drafts[path].lineage.shown;
+        hidden.hash.and(hidden.versions.first().copied()).filter(|it| it != own)
     }
 
     /// The saved file whose place a path's change takes.
@@ -96,31 +147,64 @@ impl Tree {
         }
     }
 
-    fn destroys(&self, path: &DocPath) -> Result<bool> {
+    /// The saved file that a path's file turns into noise or nothing. Those that have `moved` live on elsewhere.
+    fn destroyed(&self, path: &DocPath, moved: &HashSet<VersionRef>) -> Result<Option<VersionRef>> {
         let file = self.node_at(path).and_then(|node| node.file.as_ref());
-        let file = file.filter(|it| it.extras.copy_of.is_none() && !self.is_companion(path));
-        let victim = self.victim(path)?.map(|it| self.space.revision(it)).transpose()?.flatten();
-        let (
-            Some(File { body: Some(body), .. }),
-            Some(Revision { version, path: Some(path), file: Some(old), .. }),
-        ) = (file, victim)
-        else {
-            return Ok(false);
+        let Some(file) = file.filter(|_| !self.is_companion(path)) else { return Ok(None) };
+        let own =
+            self.victim(path)?.filter(|_| file.stored.is_none() && file.extras.copy_of.is_none());
+        for victim in self.moved_over(path).filter(|it| !moved.contains(it)).into_iter().chain(own)
+        {
+            let Some(Revision { path: Some(path), file: Some(old), .. }) =
+                self.space.revision(victim)?
+            else {
+                continue;
+            };
+            let parent = Parent { path: &path, version: victim, size: old.size };
+            let destroys = match (&file.stored, &file.body) {
+                (Some(new), _) => new.info.hash != old.hash && self.saved_destroys(new, parent)?,
+                (None, Some(body)) => self.written_destroys(body, parent)?,
+                (None, None) => false,
+            };
+            if destroys {
+                return Ok(Some(victim));
+            }
+        }
+        Ok(None)
+    }
+
+    /// No store is asked. A file that is not in the cache is judged by how well it compressed.
+    fn saved_destroys(&self, new: &Stored, parent: Parent<'_>) -> Result<bool> {
+        let is_absent = Cell::new(false);
+        let read = |offset: u64, count: u64| {
+            let parts = self.reader.read_cached(new, &(offset..offset + count));
+            is_absent.set(is_absent.get() || parts.is_err());
+            parts.map_or_else(|_| vec![0; count as usize], |it| it.concat())
         };
+        let destroys = policy::destroys(&self.space, parent, new.info.size, read)?;
+        Ok(match is_absent.get() {
+            true => {
+                !self.space.starts_compressed(new.version)?
+                    && self.space.starts_compressed(parent.version)?
+            }
+            false => destroys,
+        })
+    }
+
+    fn written_destroys(&self, body: &Body, parent: Parent<'_>) -> Result<bool> {
         let read = |offset: u64, count: u64| {
             let mut bytes = vec![0; count as usize];
             // A file that cannot be read cannot be saved either.
             let _ = body.snapshot(offset..offset + count).read_at(offset, &mut bytes);
             bytes
         };
-        let parent = Parent { path: &path, version, size: old.size };
         if !policy::destroys(&self.space, parent, body.size(), read)? {
             return Ok(false);
         }
         // A program may have written the same bytes again. The first chunk that differs ends this.
         let (key, mut end) = (self.space.content_key(), 0);
-        Ok(body.size() != old.size
-            || self.space.chunks_of(version)?.iter().any(|chunk| {
+        Ok(body.size() != parent.size
+            || self.space.chunks_of(parent.version)?.iter().any(|chunk| {
                 end += u64::from(chunk.size);
                 key.hash(&read(end - u64::from(chunk.size), chunk.size.into())) != chunk.id
             }))
@@ -153,6 +237,7 @@ impl Tree {
         for path in paths {
             let (victim, draft) = (self.victim(&path)?, self.draft(&path));
             draft.has_passed = true;
+            let victim = draft.destroyed.or(victim);
             let draft = (draft.lineage.id, draft.lineage.changes);
             self.passed.extend(victim.map(|victim| Passed { at, harm, path, draft, victim }));
         }

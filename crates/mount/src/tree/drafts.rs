@@ -2,7 +2,7 @@
 
 use std::{sync::Weak, time::Duration};
 
-use cranny_engine::databases::database_of;
+use cranny_engine::{VersionRef, databases::database_of};
 use cranny_folder::{SkipReason, Skipped, WaitReason, Waiting, policy::Ruling};
 use cranny_format::DocPath;
 use rand::RngExt;
@@ -49,8 +49,8 @@ pub struct Draft {
     pub is_carried: bool,
     /// Whether the user, or the brakes, have let it pass.
     pub has_passed: bool,
-    /// Whether it is known to destroy a document.
-    pub is_suspect: bool,
+    /// The saved file that it is known to destroy.
+    pub destroyed: Option<VersionRef>,
     /// Whether the stores cannot lend it their bytes.
     pub needs_body: bool,
     pub waits_for: Option<WaitReason>,
@@ -142,8 +142,8 @@ impl Tree {
         self.filling.note_written(path, now);
         let draft = self.draft(path);
         (draft.lineage.changes, draft.lineage.after) = (draft.lineage.changes + 1, after);
-        (draft.last_at, draft.is_noted, draft.has_passed, draft.is_suspect) =
-            (now, false, false, false);
+        (draft.last_at, draft.is_noted, draft.has_passed, draft.destroyed) =
+            (now, false, false, None);
         (draft.awaits_rewrite, draft.spared_from) = (false, None);
         // An overwritten file stays held until it is found sound.
         draft.waits_for.take_if(|reason| *reason != WaitReason::OverwriteBrake);

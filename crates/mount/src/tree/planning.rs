@@ -143,9 +143,10 @@ impl Tree {
         let deleted = Vec::from_iter(deleted.map(|(path, _)| path.clone()));
         // A program that removes files to write them anew has done so by then.
         if deleted.iter().any(|path| self.has_rested(path, hurry)) {
-            self.brake_deletions(&deleted)?;
+            self.brake_deletions(&deleted, hurry)?;
         }
-        self.brake_overwrites(hurry).map(|()| (logs, moved_from, deleted))
+        self.brake_overwrites(hurry)?;
+        self.spare_held().map(|()| (logs, moved_from, deleted))
     }
 
     /// Hands a lane its next changes. Those from before `hurry` need not have rested.
@@ -279,7 +280,8 @@ impl Tree {
         if self.drafts.values().all(|draft| draft.lineage.seen.is_none()) {
             return;
         }
-        let kept = self.drafts.iter().filter(|(_, it)| !it.stays_here() && !it.awaits_ruling());
+        let all = self.drafts.iter();
+        let kept = all.filter(|(_, it)| !it.stays_here() && !it.awaits_ruling() && !it.is_held());
         let kept = kept.filter_map(|(path, draft)| {
             let node = self.node_at(path).filter(|it| it.file.is_some())?;
             let version = match node.stored() {
