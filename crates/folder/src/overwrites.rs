@@ -221,8 +221,8 @@ impl Examiner<'_> {
     fn renamed_noise(&self, case: &Case) -> Option<(DocPath, Stamp)> {
         let stamp = case.facts.stamp().filter(|_| case.facts.record.is_none())?;
         let is_held = self.shared.state.lock().overwrites.brake.held.contains(&case.path);
-        let is_noise = || noise::is_noise(&self.tree.head(&case.path, &stamp, SAMPLE_BYTES));
-        (is_held && (stamp.size == 0 || is_noise())).then(|| (case.path.clone(), stamp))
+        let head = is_held.then(|| self.tree.head(&case.path, &stamp, SAMPLE_BYTES))?;
+        (noise::is_blank(&head) || noise::is_noise(&head)).then(|| (case.path.clone(), stamp))
     }
 
     /// Whether the file of one case is noise or nothing, and the document recorded in another was not.

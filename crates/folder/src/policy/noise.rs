@@ -51,7 +51,7 @@ pub struct Parent<'a> {
     pub size: u64,
 }
 
-/// Whether a changed file is noise or nothing, and its parent was not. `read` gives so many bytes
+/// Whether a changed file is noise, zeros or nothing, and its parent was not. `read` gives so many bytes
 /// from an offset. Of the space it asks only the catalogue.
 pub fn destroys(
     space: &Space,
@@ -70,6 +70,9 @@ pub fn destroys(
     }
     let places = places(size).filter(|(_, bytes)| *bytes > 0);
     let samples = Vec::from_iter(places.map(|(offset, bytes)| read(offset, bytes)));
+    if head.len() >= SAMPLE_BYTES_MIN && is_blank(&head) && samples.iter().all(|it| is_blank(it)) {
+        return Ok(has_lost_start(space, parent, size, read));
+    }
     let old_share = space.compressed_size(parent.version)? as f64 / parent.size as f64;
     if old_share == 0.0 || has_turned(&head, &samples, size, old_share) {
         return Ok(old_share > 0.0);
@@ -82,6 +85,25 @@ pub fn destroys(
     Ok(!has_structure(&noise, &end)
         && !is_gzip(&head, &end, size)
         && is_all_new(space, parent, growth, read)?)
+}
+
+/// Whether these bytes are all zeros, as a failing disk leaves them.
+pub fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|byte| *byte == 0)
+}
+
+/// Whether a file has only zeros where its parent's first chunk had more. A sparse file that was edited has not.
+fn has_lost_start(
+    space: &Space,
+    parent: Parent<'_>,
+    size: u64,
+    read: impl Fn(u64, u64) -> Vec<u8>,
+) -> bool {
+    let chunks = space.chunks_of(parent.version).unwrap_or_default();
+    chunks.first().is_none_or(|first| {
+        space.content_key().hash(&vec![0; first.size as usize]) != first.id
+            && is_blank(&read(0, size.min(first.size.into())))
+    })
 }
 
 /// Whether bytes that look like noise are a JPEG's, or a file ends as its format demands.

@@ -53,6 +53,26 @@ fn noise_is_held_if_it_spares_the_start_skips_blocks_or_is_spelled_in_text() {
 }
 
 #[test]
+fn zeros_are_held_unless_the_file_was_blank_or_sparse() {
+    let sparse = |mark: u8| [&[0; 4200][..], &[mark], &[0; 90_000]].concat();
+    for (old, new, held) in [
+        (story(0), vec![0; story(0).len()], 30),
+        (b"a note of a few words".to_vec(), vec![0; 21], 30),
+        (noise(1, 50_000), vec![0; 4096], 30),
+        (vec![0; 5000], vec![0; 9000], 0),
+        (sparse(1), sparse(2), 0),
+    ] {
+        with_two(async |a, _| {
+            for bytes in [&old, &new] {
+                (0..30).for_each(|number| a.write(&number.to_string(), bytes));
+                a.sync().await;
+            }
+            assert_eq!(a.status().held_overwrites(), held, "{} bytes", old.len());
+        });
+    }
+}
+
+#[test]
 fn documents_that_always_held_noise_may_be_edited_freely() {
     with_two(async |a, b| {
         for edition in [1, 2] {
