@@ -9,8 +9,10 @@ use cranny_format::DocPath;
 use crate::{
     cautions::Cause,
     disk::{Stamp, Tree},
+    examine::Case,
     folder::Shared,
     index::Record,
+    is_backup,
     limits::REWRITE_GAP_MAX,
     plan::Step,
     push::Outgoing,
@@ -43,6 +45,26 @@ impl Shared {
             }
         }
         pushes.append(&mut deletions);
+    }
+
+    /// Remembers an editor's new file, so that its document follows it if it is renamed before it is saved.
+    pub fn note_editors_file(&self, tree: &Tree, case: &Case) {
+        let (Some(record), Some(copy), Some(stamp)) =
+            (&case.facts.record, case.facts.copy(), case.facts.stamp())
+        else {
+            return;
+        };
+        if stamp.is_same_file(&copy.stamp) {
+            return self.state.lock().shuffles.note_edit(&case.path, None);
+        }
+        let is_older = self.is_older_than(tree, stamp, record);
+        let state = &mut *self.state.lock();
+        let missed = state.missed.get(&case.path);
+        let is_edit = !is_older
+            && missed.is_none_or(|at| made_ns(stamp) <= (*at + REWRITE_GAP_MAX).as_nanos())
+            && state.shuffles.origin_of(&stamp).is_none()
+            && state.shuffles.place_of(&copy.stamp).is_none_or(|it| is_backup(&case.path, it));
+        state.shuffles.note_edit(&case.path, is_edit.then(|| stamp.id()));
     }
 
     /// Whether this file was made long after a linked one had left, whose deletion an outage has kept

@@ -158,6 +158,7 @@ impl Round<'_> {
         }
         self.examiner.brake_overwrites(&mut all)?;
         all.iter_mut().for_each(|case| self.shared.note_hidden_edit(case));
+        all.iter().for_each(|case| self.shared.note_editors_file(self.examiner.tree, case));
         // It is only a hint, and a full disk must not keep the changes from being counted.
         let _ = self.shared.note_sighted(&all);
         Ok(all)
@@ -565,7 +566,10 @@ impl Round<'_> {
         let origin = case.facts.record.as_ref().and_then(|record| record.conflict_of.clone());
         state.missed.entry(case.path.clone()).or_insert(self.shared.runtime.wall());
         let since = Some(self.shared.runtime.now());
-        state.vanished.add(&case.path, Gone { stamp, origin, since, braked, is_confirmed: false });
+        let edit = state.shuffles.edit_at(&case.path);
+        state
+            .vanished
+            .add(&case.path, Gone { stamp, edit, origin, since, braked, is_confirmed: false });
         state.waiting.remove(&case.path);
         state.skipped.remove(case.path.as_str());
         state.queue_change(case);

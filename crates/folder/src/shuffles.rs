@@ -41,6 +41,10 @@ pub struct Shuffles {
     /// The same for a few small files that are saved for the first time. A large one's new name
     /// [waits for its transfer](crate::transfers).
     beginning: HashMap<FileId, DocPath>,
+    /// The files that editors have put in place of recorded ones, until those paths are settled.
+    edits: HashMap<DocPath, FileId>,
+    /// The new files that were found just when a recorded one was missed. Each may be an edit of that.
+    unexplained: HashSet<DocPath>,
     waiting: BTreeSet<DocPath>,
     /// When those are to be looked at again.
     pub deadline: Option<Duration>,
@@ -60,11 +64,42 @@ pub struct Untangled {
 impl Shuffles {
     /// Takes in what surveys that ran together found.
     pub fn note(&mut self, left: Vec<Sighting>, arrived: Vec<Sighting>, now: Duration) {
+        let found = HashSet::<FileId>::from_iter(arrived.iter().map(|it| it.file));
+        let has_loss = left.iter().any(|it| {
+            let was_missed = self.left.get(&it.file).is_some_and(|old| !old.is_shared);
+            !it.is_shared && !was_missed && !found.contains(&it.file)
+        });
         self.left.extend(left.into_iter().map(|sighting| (sighting.file, sighting)));
+        let new = arrived.iter().filter(|it| has_loss && !self.left.contains_key(&it.file));
+        self.unexplained.extend(new.filter(|it| !it.is_shared).map(|it| it.path.clone()));
         for sighting in arrived.into_iter().filter(|one| self.left.contains_key(&one.file)) {
             let since = self.arrived.get(&sighting.file).map_or(now, |(_, since)| *since);
             self.arrived.insert(sighting.file, (sighting, since));
         }
+    }
+
+    /// Notes which other file goes on with a recorded path's document, if any does.
+    pub fn note_edit(&mut self, path: &DocPath, file: Option<FileId>) {
+        match file {
+            Some(file) => self.edits.insert(path.clone(), file),
+            None => self.edits.remove(path),
+        };
+    }
+
+    /// The unsaved file that an editor last put at a recorded path.
+    pub fn edit_at(&self, path: &DocPath) -> Option<FileId> {
+        self.edits.get(path).copied()
+    }
+
+    /// The new files that may be vanished ones, saved by an editor and renamed with no look in between.
+    pub fn unexplained(&self) -> impl Iterator<Item = &DocPath> {
+        self.unexplained.iter()
+    }
+
+    /// Forgets a path whose record has changed, or that needs nothing more.
+    pub fn settle(&mut self, path: &DocPath) {
+        self.edits.remove(path);
+        self.unexplained.remove(path);
     }
 
     /// Notes a job's changes, so that a file which is renamed before that ends does not pass for new.

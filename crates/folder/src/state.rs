@@ -314,6 +314,7 @@ impl State {
         for path in report.settled.iter().chain(report.edits.iter().map(|edit| &edit.path)) {
             self.vanished.remove(path);
             self.missed.remove(path);
+            self.shuffles.settle(path);
         }
         for path in &report.settled {
             self.queued.remove(path);

@@ -4,6 +4,7 @@
 //! A removal is quick and an arrival may take hours, or never end. A document depends on its own
 //! move, and a conflict copy on the change that it lost to. Beyond that only names tell: a
 //! repository packs its objects, and `take.wav` gives way to `take.flac` or `take.wav.gz`.
+//! A file that an editor saved and its user renamed, with no look in between, has only its folder or its name left.
 //!
 //! Git's refs and index name its objects, so their old versions stay until those have arrived too.
 
@@ -126,10 +127,21 @@ impl State {
         }
         let (successors, is_unsaved) = (self.successors(), |path: &DocPath| self.is_unsaved(path));
         let doubted = self.origins_of_halves();
+        // A rename keeps a file's folder or its name. A new file whose name tells what it replaces is no such one.
+        let mut renamed =
+            Vec::from_iter(self.shuffles.unexplained().filter(|it| self.is_on_its_way(it)));
+        if !renamed.is_empty() {
+            let gone = Successors::of(self.vanished.paths().map(|path| (path, true)));
+            renamed.retain(|it| !gone.may_replace(it));
+        }
+        let (folders, names): (HashSet<_>, HashSet<_>) =
+            renamed.iter().map(|it| (it.parent(), it.file_name())).unzip();
         let (waiting, free): (Vec<_>, _) = deletions.into_iter().partition(|path| {
             let Some(gone) = self.vanished.get(path) else { return false };
             let moved_to = gone.stamp.and_then(|stamp| self.shuffles.place_of(&stamp));
             successors.may_replace(path)
+                || gone.stamp.is_some()
+                    && (folders.contains(&path.parent()) || names.contains(path.file_name()))
                 || doubted.contains(path)
                 || gone.origin.as_ref().is_some_and(is_unsaved)
                 || moved_to
@@ -155,9 +167,11 @@ impl State {
 
     fn successors(&self) -> Successors<'_> {
         let all = self.queued.iter().map(|(path, was_synced)| (path, !was_synced));
-        Successors::of(
-            all.filter(|(path, _)| self.is_unsaved(path) && !self.waiting.contains_key(*path)),
-        )
+        Successors::of(all.filter(|(path, _)| self.is_on_its_way(path)))
+    }
+
+    fn is_on_its_way(&self, path: &DocPath) -> bool {
+        self.is_unsaved(path) && !self.waiting.contains_key(path)
     }
 
     /// Whether a file is yet to be saved. One that waits for a deletion must not be waited for in turn.

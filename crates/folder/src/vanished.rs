@@ -47,6 +47,8 @@ pub struct Vanished {
 pub struct Gone {
     /// The file's last stamp, or `None` for a folder.
     pub stamp: Option<Stamp>,
+    /// The file that an editor had put in that one's place, and that was not saved.
+    pub edit: Option<FileId>,
     /// The path of which it was a conflict copy.
     pub origin: Option<DocPath>,
     /// When it vanished, until its grace is over.
@@ -80,7 +82,7 @@ impl Vanished {
     /// Notes that a path is gone, or still gone.
     pub fn add(&mut self, path: &DocPath, gone: Gone) {
         if !self.paths.contains_key(path) {
-            self.by_clue.extend(clues(path, gone.stamp).map(|clue| (clue, path.clone())));
+            self.by_clue.extend(gone.clues(path).map(|clue| (clue, path.clone())));
             if let Some(now) = gone.since {
                 self.fresh = Some((self.fresh.map_or(now, |(first, _)| first), now));
             }
@@ -97,6 +99,10 @@ impl Vanished {
     /// What was at a path, if it has vanished.
     pub fn get(&self, path: &DocPath) -> Option<&Gone> {
         self.paths.get(path)
+    }
+
+    pub fn paths(&self) -> impl Iterator<Item = &DocPath> {
+        self.paths.keys()
     }
 
     /// Whether a new path waits to learn what became of a vanished one.
@@ -124,7 +130,7 @@ impl Vanished {
             self.brake.release(path);
         }
         let Some(gone) = self.paths.remove(path) else { return };
-        for clue in clues(path, gone.stamp) {
+        for clue in gone.clues(path) {
             if self.by_clue.get(&clue) == Some(path) {
                 self.by_clue.remove(&clue);
             }
@@ -351,6 +357,10 @@ impl Vanished {
 }
 
 impl Gone {
+    fn clues(&self, path: &DocPath) -> impl Iterator<Item = Clue> {
+        clues(path, self.stamp).chain(self.edit.map(Clue::Inode))
+    }
+
     /// Folders are held too, or undoing would not bring the empty ones back.
     fn can_be_held(&self) -> bool {
         self.braked || self.stamp.is_none()
