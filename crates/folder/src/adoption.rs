@@ -188,7 +188,7 @@ impl Shared {
             return Ok(());
         }
         if let Some(replaced) = texts.last() {
-            ignores::FormerRules::note(&self.index, replaced)?;
+            ignores::FormerRules::note(&self.index, replaced, ignores.text())?;
             // A backup with the earlier rules must not pass for this folder.
             self.grow_older(&self.open_tree()?, true)?;
             let going = self.index.adopting()?;

@@ -5,7 +5,7 @@
 //! would publish something that was never synced.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet, HashSet},
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -29,14 +29,15 @@ pub(super) const RETURNED: &str = "it is as it was before, perhaps from an older
 pub struct FormerRules(Vec<(Hash, Option<i64>)>);
 
 impl FormerRules {
-    /// Remembers the files in an [`Ignores::text`] that is no longer in force.
-    pub fn note(index: &Index, replaced: &str) -> Result<()> {
+    /// Remembers the files of one [`Ignores::text`] that the `next` has changed or lacks, however many.
+    pub fn note(index: &Index, replaced: &str, next: &str) -> Result<()> {
         let Self(mut all) = index.former_rules()?;
-        for digest in sections(replaced).map(digest) {
-            all.retain(|(other, _)| *other != digest);
-            all.push((digest, None));
-        }
+        let next = HashSet::<Hash>::from_iter(sections(next).map(digest));
+        let mut gone = BTreeSet::from_iter(sections(replaced).map(digest));
+        gone.retain(|it| !next.contains(it));
+        all.retain(|(it, _)| !gone.contains(it));
         all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
+        all.extend(gone.into_iter().map(|it| (it, None)));
         index.set_former_rules(&Self(all))
     }
 
