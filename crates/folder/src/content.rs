@@ -10,6 +10,7 @@ use crate::{
     disk::{FileSource, Local, Staged, Tree},
     folder::Shared,
     job::Meter,
+    sealed::Sealed,
 };
 
 impl Shared {
@@ -36,7 +37,9 @@ pub async fn sources(
         let source: Arc<dyn Source> = match local_copy(shared, tree, revision)? {
             Some(local) => Arc::new(local),
             None => {
-                let staged = Arc::new(Staged::new(tree.clone(), Default::default(), None));
+                let file = Staged::new(tree.clone(), Default::default(), None);
+                let size = revision.file.map_or(0, |it| it.size);
+                let staged = Arc::new(Sealed::new(file, size, shared.space.runtime()));
                 fetches.push(Fetch { version: revision.version, have: None, sink: staged.clone() });
                 positions.push(sources.len());
                 staged

@@ -87,6 +87,7 @@ cfg_if::cfg_if! {
         mod round;
         mod routine;
         mod schedule;
+        mod sealed;
         mod shuffles;
         mod sides;
         mod state;

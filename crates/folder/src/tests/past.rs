@@ -1,6 +1,21 @@
 //! History, restoring, a lost device's exposure, and travel.
 
 use super::*;
+
+#[test]
+fn a_deleted_file_with_holes_is_restored_whole() {
+    with_two(async |a, b| {
+        let bytes =
+            [noise(1, 700_001), vec![0; 3 << 20], noise(2, 5 << 20), vec![0; 600_000]].concat();
+        a.write("image", &bytes);
+        a.sync().await;
+        a.remove("image");
+        a.sync().await;
+        a.restore(&path("image"), None).await.unwrap();
+        sync_all(&[a, b]).await;
+        assert!(fs::read(b.at("image")).unwrap() == bytes);
+    });
+}
 use crate::{Cleared, Error, Fate, Rewind, Suspects};
 
 /// The present second, with a gap on either side.
