@@ -11,6 +11,15 @@ use cranny_format::{DocPath, document::Attributes};
 /// Settings larger than this are refused unread.
 pub const SETTINGS_BYTES_MAX: u64 = 1 << 20;
 
+/// Git runs the files of these names in whichever folder `core.hooksPath` gives. Only a push to the
+/// repository runs `update`, which is left out since many other programs have that name.
+const GIT_HOOKS: &str = "applypatch-msg pre-applypatch post-applypatch pre-commit pre-merge-commit \
+                         prepare-commit-msg commit-msg post-commit pre-rebase post-checkout post-merge \
+                         pre-push pre-receive proc-receive post-receive post-update \
+                         reference-transaction push-to-checkout pre-auto-gc post-rewrite \
+                         sendemail-validate fsmonitor-watchman post-index-change p4-changelist \
+                         p4-prepare-changelist p4-post-changelist p4-pre-submit";
+
 /// What a rebase that was left half done has yet to do.
 const REBASE_LIST: &str = "git-rebase-todo";
 
@@ -51,7 +60,7 @@ pub fn attributes(path: &DocPath, Attributes { modified_ns, mode, .. }: Attribut
     let path = path.as_str().to_lowercase();
     let mut parts = path.rsplit('/');
     let name = parts.next().unwrap_or_default();
-    let is_hook = parts.any(|part| part == "hooks");
+    let is_hook = parts.any(|part| part == "hooks") || GIT_HOOKS.split(' ').any(|it| it == name);
     // Nor may it let other accounts here change what this device then signs.
     let denied = if is_hook || name.ends_with(".desktop") { 0o113 } else { 0o002 };
     Attributes { modified_ns, mode: mode & !denied, bond: None }
