@@ -73,6 +73,45 @@ fn zeros_are_held_unless_the_file_was_blank_or_sparse() {
 }
 
 #[test]
+fn nothing_replaces_the_saved_version_of_a_held_file_that_has_moved() {
+    for ways in 0..8 {
+        let [is_held_first, looks_between, swaps] = [1, 2, 4].map(|bit| ways & bit != 0);
+        with_two(async |a, b| {
+            for number in 0..30 {
+                a.write(&format!("desk/{number}.txt"), story(number));
+                a.write(&format!("other/{number}.txt"), story(100 + number));
+            }
+            sync_all(&[a, b]).await;
+            let before = b.contents();
+            (0..30).for_each(|it| a.write(&format!("desk/{it}.txt"), noise(it, 900)));
+            if is_held_first {
+                assert_eq!(a.sync().await.held_overwrites(), 30);
+            }
+            a.rename("desk", "damaged");
+            if looks_between {
+                a.sync().await;
+            }
+            if swaps {
+                a.rename("other", "desk");
+                a.rename("damaged", "other");
+            } else {
+                (0..30).for_each(|it| a.write(&format!("desk/{it}.txt"), "a template"));
+            }
+            sync_all(&[a, b]).await;
+            let is_kept = |desk: &Desk| before.iter().all(|it| desk.contents().contains(it));
+            assert!(is_kept(b), "way {ways}: {:?}", b.names());
+            a.answer(Answer::Undo).await.unwrap();
+            sync_all(&[a, b]).await;
+            assert!(is_kept(a) && a.tree() == b.tree(), "way {ways}: {:?}", a.names());
+            assert!(
+                b.contents().iter().all(|it| before.contains(it) || it == "a template"),
+                "way {ways}"
+            );
+        });
+    }
+}
+
+#[test]
 fn documents_that_always_held_noise_may_be_edited_freely() {
     with_two(async |a, b| {
         for edition in [1, 2] {

@@ -61,6 +61,33 @@ fn documents_follow_their_files_through_chains_and_swaps() {
 }
 
 #[test]
+fn a_file_that_an_editor_saves_and_its_user_renames_never_leaves_a_colleagues_folder() {
+    for (new, is_seen) in
+        [("cut/final", true), ("done/final", true), ("cut/final", false), ("done/draft", false)]
+    {
+        with_two(async |a, b| {
+            let doc = save_named(a, &["cut/draft", "cut/notes"]).await["cut/draft"];
+            b.sync().await;
+            a.write("../spare", "a longer draft\n".repeat(400_000));
+            a.rename("../spare", "cut/draft");
+            if is_seen {
+                a.scan().await.unwrap();
+            }
+            a.rename("cut/draft", new);
+            let uploads = a.hold_content();
+            a.start(Watch::Nudges);
+            a.world.sleep(Duration::from_secs(10)).await;
+            b.sync().await;
+            assert_eq!(b.names(), ["cut/draft", "cut/notes"], "{new}");
+            uploads.release();
+            sync_all(&[a, b]).await;
+            assert!(a.tree() == b.tree() && b.read(new).is_some(), "{new}");
+            assert_eq!(b.doc(new) == doc, is_seen, "{new}");
+        });
+    }
+}
+
+#[test]
 fn large_files_swap_too() {
     with_two(async |a, _| {
         [1, 2].iter().for_each(|seed| a.write(&seed.to_string(), noise(*seed, 5 << 20)));
