@@ -87,5 +87,5 @@ still open, and at the latest after 15 s. A reserve of 4 MiB records accepted wr
 plain text there, though that does not stop root. For a file that was changed only through a memory map and never wholly fetched, `salvage` writes `NAME.changed-pages`, with each changed page in its place.
 
 A save conflicts with a version that its writer has not *seen*. A program has seen the version that it read or wrote. Any other program, and a shell, has seen the last one that was read or
-written on this device. Searches, checksums, backups, indexers and Git count only for themselves, [by their names](../crates/mount/src/programs.rs).
+written on this device. Reading by searches, checksums, backups and indexers counts for nothing, and Git's only for Git. They are known [by their names](../crates/mount/src/programs.rs).
 The removal of an unseen version is saved only after 5 s, since some editors begin a save that way.

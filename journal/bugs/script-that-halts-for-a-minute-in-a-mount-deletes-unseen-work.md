@@ -11,7 +11,6 @@ if an earlier version had been read. After the old bound, the new file is a docu
 
 **Cost.** A version that was removed on purpose, unseen, comes back once when its name is used again, unless compaction has freed it. One more kind of row in the spool.
 
-**What stays.** Removing a file of which no version was ever read is taken as meant, and so is `mv f old; rm old` with no new `f`. A save that moves over 64 unseen files aside,
-one by one, and halts until that is saved, keeps only the last 64 when it removes those backups.
+**Later.** [A further fix](mount-deletes-a-colleagues-unseen-version.md) covers files that were never read, `mv f old; rm old`, and moves of over 64 files.
 
 **Tests.** [The case of this name](../../tests/cases/mount/script-that-halts-for-a-minute-in-a-mount-deletes-unseen-work.py), and [`late-rewrites-in-a-mount-keep-unseen-work`](../../tests/cases/mount/late-rewrites-in-a-mount-keep-unseen-work.py).
