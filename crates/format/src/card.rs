@@ -72,6 +72,8 @@ pub enum Mark {
     Entering(u16),
     /// It has been told a store's credential, of which this is the [`credential_hint`].
     Knows([u8; 2]),
+    /// The stores have acknowledged a receipt for its first record, which earlier releases did not put.
+    FirstReceipt,
 }
 
 /// What a device remembers of a [`Sheet`].

@@ -1,15 +1,20 @@
 //! Finding out what has become of a card's log, and making up for what it has lost.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use cranny_format::{
     Hash,
     card::{Mark, Record, Stub, Tie},
     epoch::StoreSpec,
+    pickup::read_quorum,
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 
 use super::{Outside, Wallet, log::RECORDS_MAX, outside::Homes, wallet::RECORDS_AT_ONCE};
 use crate::{Result, Traffic, reach::Need, tasks::try_concurrently};
+
+/// How long the last store may hold up the look for the first receipt.
+const LAST_STORE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// What a card's stores say of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,18 +52,20 @@ impl Wallet {
         let (is_used, is_cancelled, mut missing) = futures::try_join!(
             self.is_used(stub),
             is_cancelled(&homes, stub),
-            missing_receipt(&homes, stub)
+            sign_of_loss(&homes, stub)
         )?;
         if is_cancelled {
             return self.recall_cancellation(&stub.card).await.map(|()| CardHealth::Cancelled);
         }
         if missing.is_some() {
             homes.settle().await;
-            missing = missing_receipt(&homes, stub).await?;
+            missing = sign_of_loss(&homes, stub).await?;
         }
         if missing.is_some() {
             // The next look tries again, and the user must hear of the loss now.
             let _ = self.show_loss(&homes, stub, missing).await;
+        } else if !stub.has(Mark::FirstReceipt) {
+            let _ = self.put_first_receipt(&homes, stub).await;
         }
         Ok(match missing.is_some() || stub.has(Mark::Broken) || stub.next.count() >= RECORDS_MAX {
             _ if is_used => CardHealth::Used,
@@ -69,6 +76,17 @@ impl Wallet {
 
     pub(super) async fn is_used(&self, stub: &Stub) -> Result<bool> {
         self.outside.is_used(&stub.stores, &stub.tie).await
+    }
+
+    /// Lets a card that an earlier release has made show the loss of its older records.
+    async fn put_first_receipt(&self, homes: &Homes, stub: &Stub) -> Result<()> {
+        homes.write(&stub.tie.receipt(0), &()).await?;
+        let _turn = self.turn.lock().await;
+        self.edit(|live| {
+            if live.card == stub.card {
+                live.set(Mark::FirstReceipt, true);
+            }
+        })
     }
 
     /// Puts every receipt again, since it cannot name the records, and has each space send its sheet anew.
@@ -95,6 +113,36 @@ impl Wallet {
         }
         Ok(())
     }
+}
+
+/// A receipt whose loss shows that the card may not find all of its log.
+async fn sign_of_loss(homes: &Homes, stub: &Stub) -> Result<Option<u64>> {
+    let (missing, lacks_first) =
+        futures::join!(missing_receipt(homes, stub), lacks_first_receipt(homes, stub));
+    Ok(missing?.or(lacks_first.then_some(0)))
+}
+
+/// Whether so many stores lack the first receipt that a reading could end with their answers. Nothing
+/// refills a card's log on a new disk, and a later record there says nothing of the earlier ones.
+async fn lacks_first_receipt(homes: &Homes, stub: &Stub) -> bool {
+    if !stub.has(Mark::FirstReceipt) {
+        return false;
+    }
+    let (name, count) = (stub.tie.receipt(0).name, homes.ids.len());
+    let needed = if count == 2 { count } else { read_quorum(count) };
+    let looks = homes.ids.iter().map(|store| homes.reach.holds(*store, name, Traffic::Control));
+    let (mut looks, mut absent) = (FuturesUnordered::from_iter(looks), 0);
+    while absent < needed && absent + looks.len() >= needed {
+        let answer = match count > 1 && looks.len() == 1 {
+            true => {
+                homes.reach.runtime().timeout(LAST_STORE_PATIENCE, looks.next()).await.flatten()
+            }
+            false => looks.next().await,
+        };
+        let Some(answer) = answer else { break };
+        absent += usize::from(answer == Ok(false));
+    }
+    absent >= needed
 }
 
 /// The receipt that was missed before, or else the latest, if the stores do not show it.

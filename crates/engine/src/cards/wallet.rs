@@ -137,7 +137,9 @@ impl Wallet {
                 async move { homes.write(&place, &record).await }
             }));
         try_concurrently(RECORDS_AT_ONCE, puts).await?;
-        homes.write(&stub.tie.receipt(stub.next.position - 1), &()).await?;
+        let [first, last] = [0, stub.next.position - 1].map(|at| stub.tie.receipt(at));
+        futures::try_join!(homes.write(&first, &()), homes.write(&last, &()))?;
+        stub.set(Mark::FirstReceipt, true);
         Ok(stub)
     }
 
