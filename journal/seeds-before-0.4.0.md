@@ -104,7 +104,7 @@ None lost a save, and none was late.
 
 | kind | runs | seeds | outcome |
 |---|---:|---|---|
-| **false `done` and `moved`** | 1 | 9712761 | [open](#a-recalled-loan-comes-back) |
+| **false `done` and `moved`** | 1 | 9712761 | [traced](#a-recalled-loan-comes-back), and [since fixed](bugs/restored-keeper-sweeps-before-it-reads-its-loans.md) |
 | a fetch after `cut off` | 1 | 9720223 | [the checker's fault](#a-share-of-a-pickup-that-was-never-used) |
 | hang that names the wrong wait | 4 | 9710327, 9712842, 9730205, 9730434 | [As above](#a-look-that-waits-for-an-answer). All pass once the question is answered. Three were tried at `97a29e2d`, and fail there too. |
 | copies that do not stop | 1 | 9770411 | A third copy had travelled, and so destroyed the pickup of both. They warn of that. With that demand lifted the run passes, by `TwinUnaware`. |

@@ -8,6 +8,6 @@
 - **Fix:** A sweep counts only if no store was found to have gone back while it ran. Otherwise it runs again.
 - **Cost:** One more sweep in that case, which `done` waits for.
 - **Left:** By reading, the lender's refill in `vault/mend.rs` ends in the same way. A second restore during it would leave that store short of vaulted copies until
-  `cranny check --repair`. That was neither shown nor changed.
+  `cranny check --repair`. That was [fixed later](store-restored-exits-0-before-a-keepers-part.md).
 - **Tests:** `a_store_that_goes_back_again_during_a_lenders_sweep_is_swept_again` in `crates/sim/tests/sim/races/lending/restores.rs`. It and the seed fail without the fix.
   It was not shown on the real program.

@@ -222,7 +222,7 @@ impl Space {
             });
         } else if self.has_shortfalls()
             || state.has_depleted_vault()
-            || state.has_vault() && state.awaits_vault_sweep()
+            || state.has_vault() && (state.awaits_vault_sweep() || state.awaits_vault_refill())
         {
             warnings.push(Warning::Shortfall);
         }

@@ -7,6 +7,7 @@
 //! |---|---|---|
 //! | swept | no revocation whose keys it had is `done`, on [any device](word) | [`Space::sweep_store`] |
 //! | swept of a vault's places | a lender gives no word | `vault::restored` |
+//! | swept and refilled by a keeper | no word on loans counts, and `status` warns | `vault::asks` |
 //! | refilled | its "not found" counts for no quorum | `upkeep::refill` |
 //!
 //! A count shows nothing of a backup from after its last raise, nor to an admin that went back too. So
@@ -208,6 +209,7 @@ impl Space {
     fn note_gone_back(&self, store: StoreId, is_sure: bool) -> Result<()> {
         let is_in_use = self.top().stratum.stores.contains(&store);
         self.note_shortfalls(is_in_use.then_some(Shortfall::Store(store)))?;
+        let wall = self.wall();
         self.update(|state, update| {
             let Restores { unswept, unfilled, total, .. } = &mut state.restores;
             *total += 1;
@@ -215,7 +217,7 @@ impl Space {
             unswept.insert(store, Sweep { number: *total, search, has_seen_shares: false });
             unfilled.extend((is_in_use && is_sure).then_some(store));
             update.tx.put(Table::Restores.key(()), &state.restores);
-            state.doubt_kept_vaults_on(update, store);
+            state.ask_keepers(update, store, wall);
             update.standing_changed = true;
             Ok(())
         })

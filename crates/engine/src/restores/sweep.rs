@@ -61,6 +61,12 @@ impl Space {
         let devices = self.with(|state| {
             let (mut devices, old) =
                 (Vec::from_iter(state.local.cuts.keys().copied()), state.long_emptied());
+            // An admin that slept through a revocation has no cut-off of its own to withdraw.
+            let has_gone_back = search > Search::Markers && state.is_acting_admin();
+            let revoked = state.standing.revoked.iter().filter(|_| has_gone_back);
+            devices.extend(
+                revoked.filter(|id| !state.local.cuts.contains_key(id) && state.can_cut(**id)),
+            );
             devices.retain(|id| search > Search::Latest || !state.is_last_epoch_among(*id, &old));
             devices
         });
@@ -126,14 +132,8 @@ impl Space {
         });
         let at_once = if search <= Search::Markers { PAST_AT_ONCE } else { 1 };
         // The oldest goes first, since a sleeper takes an earlier epoch's marker for a sign of its own.
-        for stratum in try_concurrently(at_once, looks)
-            .await?
-            .into_iter()
-            .flatten()
-            .map(|it| (it.id, it))
-            .collect::<BTreeMap<_, _>>()
-            .into_values()
-        {
+        let back = try_concurrently(at_once, looks).await?.into_iter().flatten();
+        for stratum in BTreeMap::from_iter(back.map(|it| (it.id, it))).into_values() {
             self.sweep_again(&stratum, store, leaving).await?;
             has_swept = true;
         }
@@ -142,6 +142,28 @@ impl Space {
             self.sweep_batches(&all, &[store]).await?;
         }
         if has_swept { self.call_for_words() } else { Ok(()) }
+    }
+
+    /// Takes the signs of an emptied epoch for a restore, which may have brought a vault's places back
+    /// too. No count shows one that was copied on top, and none to a keeper whose disk has gone back.
+    async fn ask_keepers_after_signs(&self, stratum: &Stratum, store: StoreId) -> Result<()> {
+        let is_news = |state: &State| {
+            state.has_vault()
+                && state.standing.emptied.contains(&stratum.id)
+                && !state.local.resurfaced.contains(&(stratum.id, store))
+                && !state.awaits_own_asks(store)
+                && !state.restores.unswept.contains_key(&store)
+                && !state.doubted_stores().contains(&store)
+        };
+        if !self.with(is_news) || !self.has_come_back(stratum, store, Search::Markers).await? {
+            return Ok(());
+        }
+        let wall = self.wall();
+        self.update(|state, update| {
+            state.ask_keepers(update, store, wall);
+            Ok(())
+        })?;
+        self.tell_of_restores().await
     }
 
     #[boxed]
@@ -199,8 +221,9 @@ impl Space {
     ) -> Result<()> {
         let _needed = self.reach.need(store);
         self.reach.rare("a restored store was swept");
+        self.ask_keepers_after_signs(stratum, store).await?;
         self.edit_local(|local| local.resurfaced.doubt(stratum.id, store))?;
-        self.withdraw_cuts_undone_by(store).await?;
+        self.search_for_shares(store, Search::Thorough).await?;
         let is_habitable = self.is_habitable(stratum, store, leaving).await?;
         if self.has_sweep_token(stratum.id, store)? {
             self.secure_commit_if_gone(store).await?;

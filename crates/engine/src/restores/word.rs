@@ -88,8 +88,13 @@ impl Space {
         self.date_new_words()?;
         // A suspicion must not be settled before the restore that replaces it is known.
         let untold = |state: &State| {
-            [state.untold_restores(), state.untold_of_places(), self.untold_keepsakes(state)]
-                .concat()
+            [
+                state.untold_restores(),
+                state.untold_asks(),
+                state.untold_of_places(),
+                self.untold_keepsakes(state),
+            ]
+            .concat()
         };
         if self.is_seated()? { self.tell_of_stores(untold).await } else { Ok(()) }
     }

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     Db, Result, tables,
-    vault::{Custody, Part},
+    vault::{Asks, Custody, Part},
 };
 
 /// The vaults of a space. Most spaces have none.
@@ -44,6 +44,7 @@ pub(crate) struct Vaults {
     /// The stores that this device has found restored, each with the newest epoch at the time. What
     /// lenders had said of a vault by then may be undone.
     pub restores: BTreeMap<(VaultId, StoreId), EpochId>,
+    pub asks: Asks,
 }
 
 /// A device that is no admin has swept a restored store while this epoch was the newest. It goes only
@@ -117,6 +118,7 @@ impl Vaults {
             words: words.collect::<Result<_>>()?,
             bytes: tables::get(&**db, &Part::Bytes.key(()))?.unwrap_or(0),
             custody: Custody::load(&**db)?,
+            asks: Asks::load(&**db)?,
             restores: tables::get(&**db, &Part::Restores.key(()))?.unwrap_or_default(),
             ..Self::default()
         };

@@ -25,8 +25,9 @@ use crate::{
 };
 
 /// The numbers of the kinds that are wrapped: a full look, a restore and its sweep, a gap, qualms, stepping
-/// down, four on stores' places, and a used invite. No older program needs to obey any of them.
-const KINDS: [u16; 11] = [210, 211, 212, 213, 214, 222, 250, 251, 253, 271, 375];
+/// down, four on stores' places, an ask of the keepers and its answer, and a used invite. No older program
+/// needs to obey any of them.
+const KINDS: [u16; 13] = [210, 211, 212, 213, 214, 222, 250, 251, 253, 271, 357, 358, 375];
 const NO_STORE: StoreId = StoreId([u8::MAX; _]);
 /// A piece begins with this much of the hash of the whole, and two bytes for its position.
 const DIGEST_BYTES: usize = 8;

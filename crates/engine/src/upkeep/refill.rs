@@ -5,7 +5,12 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use cranny_format::{DocPath, StoreId, document::BlobId, epoch::EpochId, layout::Layout};
+use cranny_format::{
+    DocPath, StoreId,
+    document::{BlobId, UploadId},
+    epoch::EpochId,
+    layout::Layout,
+};
 use futures::{StreamExt, TryStreamExt, future, stream};
 
 use super::{check::Scope, witness::Witness};
@@ -183,15 +188,41 @@ impl Space {
         self.remake_blobs(&mut lost).await?;
         let mut damaged = self.note_damage(&lost)?;
         self.share_losses().await?;
-        // Only their lender's move has asked for the vaulted ones, and has told of those that are gone.
+        // Only their keeper has asked for the vaulted ones, and has told of those that are gone.
+        damaged.extend(self.note_damage(&self.lost_from_vaults()?)?);
         damaged.extend(self.lost_files()?);
         damaged.sort();
         damaged.dedup();
+        if damaged.is_empty() && self.has_unconfirmed_vaulted_loss()? {
+            return Err(Error::Waiting(
+                "some older files were reported lost, and a keeper must be running to say which",
+            ));
+        }
         Ok(damaged)
     }
 
+    /// The vaulted blobs that some kept version needs, and that are known to be lost.
+    fn lost_from_vaults(&self) -> Result<BTreeSet<BlobId>> {
+        let mut lost = BTreeSet::new();
+        for blob in self.lost_blobs()? {
+            let row = self.upload_row(blob.upload)?;
+            lost.extend((row.vaulted().is_some() && row.is_kept(blob.index)).then_some(blob));
+        }
+        Ok(lost)
+    }
+
+    /// Whether another device has told of a loss in a vault, about which no keeper has answered this one.
+    fn has_unconfirmed_vaulted_loss(&self) -> Result<bool> {
+        for upload in tables::values::<UploadId>(&self.db, Table::Unvouched.key(())) {
+            if self.is_in_anothers_vault(&*self.upload_row(upload?)?) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Reads every piece that a store should hold, and mends those that do not open. A restore may have
-    /// cut some short.
+    /// cut some short. So it does for the links that this device keeps.
     #[boxed]
     pub async fn mend_spoiled(&self, store: StoreId) -> Result<()> {
         let look = |blob: Result<BlobId>| async move {
@@ -202,7 +233,10 @@ impl Space {
         let looks = stream::iter(self.expected_blobs()).map(look).buffer_unordered(BLOBS_AT_ONCE);
         let is_any =
             looks.boxed().try_fold(false, |any, one| future::ready(Ok(any || one))).await?;
-        if is_any { self.replenish().await } else { Ok(()) }
+        if is_any {
+            self.replenish().await?;
+        }
+        self.mend_links().await
     }
 
     /// Whether some epoch shows enough pieces to read a blob, if that is still wanted.

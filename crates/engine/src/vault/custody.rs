@@ -49,6 +49,8 @@ pub(crate) enum Part {
     Surplus,
     /// Vault, store: the store. It had no room for a piece that the others took.
     Cramped,
+    /// No key: what this admin has last asked of the keepers about each store.
+    Asks,
 }
 
 impl Part {

@@ -35,7 +35,7 @@ impl Space {
     /// The same for the stores that take blobs of up to `size`, and it may raise them.
     #[boxed]
     pub(super) async fn mark_each_store(&self, vault: &Kept, size: Size, raises: bool) {
-        let mut stores = self.with(|state| state.vault_stores(vault));
+        let mut stores = self.with(|state| state.vault_stores(vault.id));
         stores.retain(|store| size == Size::Large || !self.reach.is_content_only(*store));
         let stores = self.answering(stores).await;
         let marking = if raises { Marking::RaiseGuarded } else { Marking::Read };
@@ -53,7 +53,7 @@ impl Space {
     #[boxed]
     pub(super) async fn inspect_for_word(&self, vault: &Kept) -> Result<()> {
         let in_use = self.reach.existing(&self.top().stratum.stores);
-        let mut retired = self.with(|state| state.vault_stores(vault));
+        let mut retired = self.with(|state| state.vault_stores(vault.id));
         retired.retain(|store| !in_use.contains(store));
         let _ = self.mark_stores(vault, self.answering(retired).await, Marking::Read).await;
         self.mark_stores(vault, in_use, Marking::Read).await
@@ -87,6 +87,7 @@ impl Space {
     }
 
     async fn mark_store(&self, vault: &Kept, store: StoreId, marking: Marking) -> Result<()> {
+        self.take_asks(&[store])?;
         let is_marked = self.held(vault.id, |held| held.marks.contains_key(&store));
         if is_marked && marking == Marking::Read {
             self.read_count(store).await?;
@@ -118,7 +119,7 @@ impl Space {
 impl State {
     /// Whether this device has the key of a vault that may have used a store.
     pub(crate) fn keeps_a_vault_on(&self, store: StoreId) -> bool {
-        self.kept_vaults().iter().any(|vault| self.vault_stores(vault).contains(&store))
+        self.kept_vaults().iter().any(|vault| self.vault_stores(vault.id).contains(&store))
     }
 
     /// The count that an earlier release has put on a store for a vault.
@@ -129,20 +130,32 @@ impl State {
     /// Has this lender sweep and refill a store that has gone back.
     pub(crate) fn doubt_kept_vaults_on(&mut self, update: &mut Update, store: StoreId) {
         for vault in self.kept_vaults() {
-            if self.vault_stores(&vault).contains(&store)
-                && let Some(held) = self.vaults.custody.held.get_mut(&vault.id)
-            {
-                held.restored.insert(store);
-                held.depleted.insert(store);
-                held.spread.retain(|(_, home), _| *home != store);
-                update.tx.put(Part::Custody.key(()), &self.vaults.custody);
+            if self.vault_stores(vault.id).contains(&store) {
+                self.doubt_vault_on(update, vault.id, store, true);
             }
         }
     }
 
+    /// The same for one vault. Another keeper, or an earlier run, may have made the sweep.
+    pub(super) fn doubt_vault_on(
+        &mut self,
+        update: &mut Update,
+        vault: VaultId,
+        store: StoreId,
+        sweeps: bool,
+    ) {
+        let Some(held) = self.vaults.custody.held.get_mut(&vault) else { return };
+        held.restored.extend(sweeps.then_some(store));
+        held.depleted.insert(store);
+        held.spread.retain(|(_, home), _| *home != store);
+        self.vaults.asks.doubts += 1;
+        update.tx.put(Part::Custody.key(()), &self.vaults.custody);
+        update.standing_changed = true;
+    }
+
     /// Every store that a vault may have used.
-    fn vault_stores(&self, vault: &Kept) -> BTreeSet<StoreId> {
-        let known = &self.vaults.all[&vault.id];
+    pub(super) fn vault_stores(&self, vault: VaultId) -> BTreeSet<StoreId> {
+        let known = &self.vaults.all[&vault];
         let since = self.epochs.strata.values().filter(|it| known.predates(it.id));
         since
             .chain(self.epochs.strata.get(&self.standing.top.id()))

@@ -44,14 +44,18 @@ impl Space {
             if self.with(|state| state.is_recalled(vault.id)) {
                 let _ = self.complete_short_blobs(&vault).await;
             }
-            let depleted = self.held(vault.id, |held| held.depleted.clone());
+            let doubts = || self.with(|state| state.vaults.asks.doubts);
+            let (before, depleted) = (doubts(), self.held(vault.id, |held| held.depleted.clone()));
             let is_swept = self.held(vault.id, |held| held.restored.is_empty());
             if !depleted.is_empty() && is_swept && self.with(|state| state.is_recalled(vault.id)) {
                 self.reach.rare("a store was refilled with vaulted blobs");
                 self.spread_ledgers(&vault).await?;
                 let is_due = |_, store| depleted.contains(&store);
                 let (check, lost) = self.check_vault(&vault, &is_due, true).await?;
-                if check.unchecked == 0 && check.repaired + lost.len() as u64 >= check.bad_copies {
+                self.note_lost(lost.iter().copied())?;
+                let is_whole = check.repaired + lost.len() as u64 >= check.bad_copies;
+                // A store that has gone back meanwhile may have lost what this has put.
+                if check.unchecked == 0 && is_whole && doubts() == before {
                     self.edit_held(vault.id, |held| held.depleted = &held.depleted - &depleted)?;
                 }
             }

@@ -14,6 +14,7 @@
 //! | `surplus` | deleting what an unfinished vaulting has left |
 //! | `mend` | checks, repairs, and deleting what compaction has freed |
 //! | `markers`, `restored` | noticing a store that was wiped or restored; sweeping it |
+//! | `asks` | having a keeper see to such a store, and hearing that it has |
 //! | `latecomers` | noticing a put that has landed at a place which was given up |
 //! | `rescue` | keeping the only copy from that sweep, and from a move |
 //! | `places`, `custody` | a blob's objects on the stores; what a lender's disk holds |
@@ -24,6 +25,7 @@
 mod age;
 mod appoint;
 mod arrears;
+mod asks;
 mod borrow;
 mod custody;
 mod empty;
@@ -48,7 +50,10 @@ use std::time::Duration;
 
 use cranny_format::epoch::EpochId;
 
-pub(crate) use self::custody::{Custody, Part};
+pub(crate) use self::{
+    asks::Asks,
+    custody::{Custody, Part},
+};
 pub use self::{
     custody::vault_keys,
     report::{Lent, Loans, VaultStatus},

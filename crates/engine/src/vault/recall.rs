@@ -72,6 +72,7 @@ impl State {
             .held
             .iter()
             .any(|(id, held)| !held.restored.is_empty() && self.lenders(*id).contains(&self.me))
+            || self.owes_answer()
     }
 
     /// Whether a revocation waits for this lender, and it can go on.
@@ -130,6 +131,8 @@ impl Space {
             return Ok(next);
         }
         let mut recalls = self.desk.recalling.lock().await;
+        // Those about a removed store are taken on whenever it answers.
+        self.take_asks(&self.top().stratum.stores)?;
         for vault in &vaults {
             if self.with(|state| !state.knows_roster() || state.check_writable().is_err()) {
                 break;
@@ -137,6 +140,7 @@ impl Space {
             if !self.sweep_restored_stores(vault).await? {
                 next = Next::Again;
             }
+            self.answer_asks().await?;
             let is_live = self.with(|state| state.live_vaults().any(|(id, _)| id == vault.id));
             let step = match self.with(|state| state.is_vault_open(vault.id)) {
                 true => self.recall_step(vault, &mut recalls).await?,
@@ -268,6 +272,7 @@ impl Space {
         below: EpochId,
         recall: Recall,
     ) -> Result<()> {
+        self.take_asks(&self.top().stratum.stores)?;
         if self.held(vault.id, |held| held.restored.is_empty()) {
             self.publish(vec![Fact::Vault(vault.id, Statement::Recalled(below, recall))]).await?;
         }

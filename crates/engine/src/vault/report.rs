@@ -114,8 +114,10 @@ impl State {
             !held.restored.is_disjoint(&held.depleted)
         };
         let bound = self.kept_vaults().iter().any(is_restored).then_some(Exposure::Loans);
-        let since_restores = self.vaults_since_restores();
-        let bounds = since_restores.map(|(_, it)| it.exposure(device, self.authority.roster()));
+        let unswept = self.unswept_vaults().into_iter();
+        let unswept = unswept.map(|id| self.vaults.all[&id].as_heard_after(self.standing.top.id()));
+        let since_restores = self.vaults_since_restores().map(|(_, it)| it).chain(unswept);
+        let bounds = since_restores.map(|it| it.exposure(device, self.authority.roster()));
         let unheard =
             self.unheard_lenders(device, Recall::Moved).first().map(|_| Exposure::Fetched);
         bounds.chain(bound).chain(unheard).fold(self.vault_exposure(device), Ord::min)

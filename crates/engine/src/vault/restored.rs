@@ -157,24 +157,26 @@ impl Space {
     /// It is not if a store has gone back meanwhile.
     #[boxed]
     pub(super) async fn sweep_restored_stores(&self, vault: &Kept) -> Result<bool> {
-        let total = || self.with(|state| state.restores.total);
+        let total = || self.with(|state| state.vaults.asks.doubts);
         let (before, stores) = (total(), self.held(vault.id, |held| held.restored.clone()));
         if stores.is_empty() {
             return Ok(true);
         }
-        let existing = self.reach.existing(&Vec::from_iter(stores.iter().copied()));
+        let due = Vec::from_iter(stores.iter().copied());
+        let _answering = self.need_vacated_that_answer(&due).await;
+        let existing = self.reach.existing(&due);
         let lossy = self.held(vault.id, |held| &held.depleted & &stores);
         let lossy = self.reach.existing(&Vec::from_iter(lossy));
+        let mut read = Ok(());
         if self.with(|state| state.is_vault_open(vault.id)) {
-            if self.with(|state| state.last_recall(vault.id).is_none()) {
-                let read = self.read_ledgers(vault).await;
-                read.or_else(|error| (error == LEDGER_LOST).then_some(()).ok_or(error))?;
-            }
+            // This disk may be a backup, or have slept through another keeper's recall.
+            read = self.read_ledgers(vault).await;
             self.doubt_ledgers(vault, &lossy).await?;
             self.shelve_again(vault, &lossy).await?;
         }
         self.sweep_loans(vault, &existing).await?;
         self.sweep_shelves(vault, &existing).await?;
+        read.or_else(|error| (error == LEDGER_LOST).then_some(()).ok_or(error))?;
         let is_emptied = self.with(|state| state.live_vaults().all(|(id, _)| id != vault.id));
         let homes = self.top().stratum.homes.clone();
         let former =

@@ -7,10 +7,19 @@ use cranny_api::{
 };
 use cranny_device::Session;
 use cranny_engine::{Check, Dependant, Error};
-use cranny_format::epoch::{StoreSpec, StoreState};
+use cranny_format::{
+    StoreId,
+    epoch::{StoreSpec, StoreState},
+};
 
 use super::{Age, carry_out, locate, restate, take_back, try_store, typed_store_for};
-use crate::{context::Context, describe, failure::Failure, words, workflows::check::save_again};
+use crate::{
+    context::Context,
+    describe,
+    failure::{Failure, Kind},
+    words,
+    workflows::check::save_again,
+};
 
 const NOT_COPIED: &str = "a keeper has yet to copy the older files to that store";
 const NOT_MOVED: &str = "a keeper has yet to move the older files off that store";
@@ -105,12 +114,14 @@ pub async fn remove(args: Place, cx: &Context) -> Result<()> {
     }
     let is_due = || is_in_use(&session, &store.url) && session.space.status().vault.is_moving;
     let moved = cx.retry(|| await_lender(&session, is_due, NOT_MOVED));
-    cx.showing(|| Progress::MovingVaultOff, moved).await?;
+    cx.showing(|| Progress::MovingVaultOff, moved)
+        .await
+        .map_err(|it| name_keepers(&session, it))?;
     if is_in_use(&session, &store.url) {
         let failure = Failure::unfinished("some data is still on that store");
         return Err(failure.hint("Keep it running, and run this again.").into());
     }
-    require_nothing_lost(&session, "that store is emptied", cx).await?;
+    require_all_safe(&session, store.id, "that store is emptied", cx).await?;
     cx.reply(Reply::Removed(Text::of(&store.url)));
     if was_home && session.space.is_vacated(store.id) {
         cx.reply(Reply::Vacated);
@@ -148,6 +159,44 @@ fn advise_backup(session: &Session, leaving: &StoreSpec, cx: &Context) {
     if let [last] = &others[..] {
         cx.reply(Reply::LastStore(Text::of(&last.url)));
     }
+}
+
+/// Ends a command that has emptied, written off or mended a store. It waits for the keepers' part, since
+/// only they can ask for vaulted files. What is known to be lost is named even if they do not answer.
+pub(super) async fn require_all_safe(
+    session: &Session,
+    store: StoreId,
+    done: &str,
+    cx: &Context,
+) -> Result<()> {
+    let finished = cx.retry(|| session.space.require_keepers_finished(store));
+    let finished = cx.showing(|| Progress::LookingForEveryFile, finished).await;
+    let finished = finished.map_err(|failure| name_keepers(session, failure));
+    let looked = require_nothing_lost(session, done, cx).await.map_err(Failure::from);
+    Ok(Failure::unless_all([finished, looked])?)
+}
+
+/// Adds to a wait for a keeper which devices could end it.
+pub(super) fn name_keepers(session: &Session, failure: Failure) -> Failure {
+    let (vault, roster) = (session.space.status().vault, session.space.devices());
+    let mut keepers = vault.lenders;
+    keepers.extend(vault.sweepers.into_iter().flatten());
+    if failure.kind != Kind::Unfinished || keepers.contains(&session.space.device()) {
+        return failure;
+    }
+    let names =
+        Vec::from_iter(keepers.iter().map(|id| describe::name_in(&roster, *id).to_string()));
+    let hint = match names.join(" or ") {
+        _ if vault.needs_kit => {
+            "No keeper is left. Run `cranny keeper on` with the recovery kit.".into()
+        }
+        names if names.is_empty() => return failure,
+        names => format!(
+            "Have `cranny run` running on {names}, and repeat this with a longer `--timeout`. Until \
+             then, keep your backups and change no other store."
+        ),
+    };
+    failure.and_hint(hint)
 }
 
 /// Fails, naming the files, unless the stores have every version or this device can save it again.
@@ -214,5 +263,5 @@ pub async fn destroyed(args: Place, cx: &Context) -> Result<()> {
     )
     .await?;
     cx.reply(Reply::Destroyed(Text::of(&store.url)));
-    require_nothing_lost(&session, "that store is written off", cx).await
+    require_all_safe(&session, store.id, "that store is written off", cx).await
 }

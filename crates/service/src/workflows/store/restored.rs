@@ -6,7 +6,10 @@ use cranny_api::{
     stores::{Place, Reply},
 };
 
-use super::{locate, membership::require_nothing_lost};
+use super::{
+    locate,
+    membership::{name_keepers, require_all_safe},
+};
 use crate::{context::Context, describe, workflows::signpost};
 
 const REMEMBERED: &str = "This device remembers the restore, and calls no revocation done until the \
@@ -19,11 +22,11 @@ pub async fn run(args: Place, cx: &Context) -> Result<()> {
     let mended = cx.retry(|| session.space.mend_restored(store.id));
     let mended = cx.showing(|| Progress::Sweeping, mended).await;
     session.note_errands()?;
-    mended.map_err(|failure| failure.and_hint(REMEMBERED.into()))?;
+    mended.map_err(|failure| name_keepers(&session, failure.and_hint(REMEMBERED.into())))?;
     signpost::show_if_owed(&session, cx).await?;
     let read = cx.retry(|| session.space.mend_spoiled(store.id));
     cx.showing(|| Progress::ReadingEveryCopy, read).await?;
-    require_nothing_lost(&session, "that store is swept", cx).await?;
+    require_all_safe(&session, store.id, "that store is swept", cx).await?;
     cx.reply(Reply::Restored(Text::of(&store.url)));
     let roster = session.space.devices();
     for revocation in session.space.status().revocations {

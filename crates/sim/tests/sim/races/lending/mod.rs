@@ -1,5 +1,6 @@
 //! Races in a space with lenders, `v01` to `v13`. The twelfth is among the forgeries.
 
+mod asks;
 mod copies;
 mod deeds;
 mod gone_back;
