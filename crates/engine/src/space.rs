@@ -195,6 +195,7 @@ impl Space {
             desk: Desk::default(),
         }));
         space.guard_logins();
+        space.reach.note_litter_with(crate::leased::litter::of_trials(space.downgrade()));
         Ok(space)
     }
 

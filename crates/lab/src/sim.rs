@@ -33,8 +33,11 @@ pub struct Args {
     /// Runs every second device in a browser, which sends puts and deletions twice, does no optional work, and may be evicted.
     #[arg(long)]
     browsers: bool,
+    /// Now and then has a proxy spoil a device's downloads: all of them, or those above some size.
+    #[arg(long)]
+    proxies: bool,
     /// Draws runs in which a device falls asleep at some request, and others finish whole operations.
-    #[arg(long, conflicts_with_all = ["against", "dense", "lenders", "keepers", "drives", "browsers"])]
+    #[arg(long, conflicts_with_all = ["against", "dense", "lenders", "keepers", "drives", "browsers", "proxies"])]
     naps: bool,
     /// How many seeds run at once [default: one for each core].
     #[arg(long)]
@@ -55,7 +58,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // Each failure is printed once, with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let Args { dense, lenders, keepers, drives, browsers, narrate, .. } = args;
+    let Args { dense, lenders, keepers, drives, browsers, proxies, narrate, .. } = args;
     let naps = args.naps.then(Naps::default);
     let options = Options {
         threat: args.against,
@@ -64,6 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         keepers,
         drives,
         browsers,
+        proxies,
         naps,
         narrate,
         adapt: None,
@@ -83,9 +87,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let keepers = if args.keepers { " --keepers" } else { "" };
         let drives = if args.drives { " --drives" } else { "" };
         let browsers = if args.browsers { " --browsers" } else { "" };
+        let proxies = if args.proxies { " --proxies" } else { "" };
         let naps = if args.naps { " --naps" } else { "" };
         eprintln!(
-            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{keepers}{drives}{browsers}{naps} --narrate`."
+            "Hint: replay one with `cranny-lab sim --seeds {seed}{against}{dense}{lenders}{keepers}{drives}{browsers}{proxies}{naps} --narrate`."
         );
     }
     if args.fingerprints {

@@ -289,8 +289,8 @@ impl<'a> Cut<'a> {
 
     async fn has_caveat(&self, home: StoreId) -> Result<bool> {
         let Some(place) = self.alarm.as_ref().map(|it| it.caveat(home)) else { return Ok(false) };
-        let found = self.reach.get(home, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-        Ok(found.await?.is_some_and(|bytes| place.open::<()>(bytes).is_ok()))
+        let open = |bytes| place.open::<()>(bytes).ok();
+        Ok(self.reach.read_small(home, place.name, open).await?.is_some())
     }
 
     /// The names of each pickup's share and notice on a store.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use super::Grants;
 use crate::{
     Result, Traffic,
-    reach::{Found, Need},
+    reach::{Found, Need, Stakes},
     state::authority::Branch,
 };
 
@@ -58,7 +58,10 @@ impl Grants {
             Some(commit)
         };
         let need = self.reach.for_absence(need);
-        let found = self.reach.find(&homes, place.name, need, Traffic::Control, open).await?;
+        let found = self
+            .reach
+            .find_for(Stakes::Final, &homes, place.name, need, Traffic::Control, open)
+            .await?;
         Ok((longest.into_inner(), found))
     }
 }

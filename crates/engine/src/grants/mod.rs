@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 pub(crate) use self::leads::{Granted, Lead, Trail, follow_leads};
 use crate::{
     Error, Result, Traffic,
-    reach::{Cover, Found, Need, Reach},
+    reach::{Cover, Found, Need, Reach, Stakes},
     state::authority::Branch,
 };
 
@@ -165,14 +165,20 @@ impl Grants {
             offer => Some((offer, None)),
         };
         let need = self.reach.for_absence(need);
-        let found = self.reach.find(&lead.homes, place.name, need, Traffic::Control, open).await?;
+        let found = self
+            .reach
+            .find_for(Stakes::Grant, &lead.homes, place.name, need, Traffic::Control, open)
+            .await?;
         let (offers, holds): (Vec<_>, Vec<_>) = found.values.into_iter().unzip();
         let mut offers = Vec::from_iter(offers.into_iter().flatten());
         let holds = Vec::from_iter(holds.into_iter().flatten());
         if !holds.is_empty() {
             let name = pair.held_grant(lead.issuer.id(), me, lead.number);
             let open = |bytes: bytes::Bytes| offer_in(name, &bytes);
-            let behind = self.reach.find(&lead.homes, name, need, Traffic::Control, open).await?;
+            let behind = self
+                .reach
+                .find_for(Stakes::Grant, &lead.homes, name, need, Traffic::Control, open)
+                .await?;
             offers.extend(behind.values);
             offers.dedup();
         }

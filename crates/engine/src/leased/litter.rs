@@ -8,12 +8,16 @@ use cranny_format::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Result, Space,
+    Error, Result, Space,
     leases::EpochLease,
-    reach::{Named, Object},
+    reach::{LitterNote, Named, Object},
     state::{State, Update},
     tables::{Key, Table, Tx},
 };
+
+/// An interrupted trial's object is deleted after so many seconds, and the time that it takes on a link this slow.
+const TRIAL_SECONDS: u64 = 600;
+const SLOW_BYTES_A_SECOND: u64 = 4 << 10;
 
 /// An object to delete.
 #[derive(Serialize, Deserialize)]
@@ -80,6 +84,17 @@ impl<N: Named> Litter<N> {
         }
         update.standing_changed = true;
     }
+}
+
+/// Records the objects of a space's trials.
+pub(crate) fn of_trials(space: impl Fn() -> Option<Space> + Send + Sync + 'static) -> LitterNote {
+    Box::new(move |store, name, size| {
+        space().ok_or(Error::Closed)?.update(|_, update| {
+            let when = When::After(update.wall + TRIAL_SECONDS + size as u64 / SLOW_BYTES_A_SECOND);
+            Litter { name, stores: vec![store], when }.record(update);
+            Ok(())
+        })
+    })
 }
 
 impl State {

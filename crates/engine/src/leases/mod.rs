@@ -12,14 +12,14 @@ use cranny_format::{
     Name,
     epoch::{Epoch, EpochId, Stratum},
 };
-use futures::{FutureExt, future::BoxFuture};
+use futures::{FutureExt, TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 
 use self::holds::Holds;
 pub(crate) use self::slow::SLOW_EPOCH_LEASE;
 use crate::{
     Error, Result, Safeguard, Traffic, Urgency,
-    reach::{Cover, Reach},
+    reach::{Cover, Reach, skips_trials},
     state::{lease_lengths::sure_part, standing::FORKED},
     tasks::SingleFlight,
 };
@@ -123,7 +123,25 @@ impl Leases {
     /// than `margin`. A drain does not wait for this lease, and `done` does.
     #[boxed]
     pub async fn hold_epoch_for(self: &Arc<Self>, margin: Duration) -> Result<()> {
-        self.hold_epoch_of(self.holder()?.reading_lease_length(), margin).await.map(drop)
+        let lease = self.hold_epoch_of(self.holder()?.reading_lease_length(), margin);
+        self.for_reading(lease.map_ok(drop)).await
+    }
+
+    /// Waits for a look on which only reads rest. A cut-off waits for no trial, so if that look meets a record
+    /// that does not open, it makes another by itself, which gives no lease.
+    pub async fn for_reading(&self, look: impl Future<Output = Result<()>>) -> Result<()> {
+        if !skips_trials() {
+            return look.await;
+        }
+        let outcome = tokio::select! {
+            biased;
+            outcome = look => Some(outcome),
+            () = self.reach.until_a_trial_runs() => None,
+        };
+        match outcome.filter(|it| !it.as_ref().is_err_and(Error::is_unreadable)) {
+            Some(outcome) => outcome,
+            None => self.holder()?.look().await.map(drop),
+        }
     }
 
     async fn hold_epoch_of(

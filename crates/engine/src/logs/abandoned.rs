@@ -8,9 +8,12 @@ use std::collections::BTreeSet;
 
 use cranny_format::{
     DeviceId, Name, StoreId,
+    chain::Commit,
+    envelope::Place,
     epoch::{Epoch, EpochId},
 };
 use futures::future::join_all;
+use serde::de::DeserializeOwned;
 
 use crate::{
     Error, Obstacle, Result, Space, Traffic,
@@ -51,7 +54,7 @@ impl Space {
             return true;
         }
         let (sent, stratum) = (self.now(), &epoch.stratum);
-        let shows = self.shows(&stratum.homes, stratum.key.marker().name, Need::One).await;
+        let shows = self.opens::<()>(&stratum.homes, stratum.key.marker(), Need::One).await;
         if shows == Ok(true) {
             *self.lookout.seen_alive.lock() = Some(sent);
         }
@@ -101,10 +104,10 @@ impl Space {
         let (stratum, earlier) = (&epoch.stratum, epoch.ancestors.iter().rev());
         let markers = earlier.take(EARLIER_EPOCHS_MAX).chain([stratum]).map(|it| it.key.marker());
         // Mostly the epoch is only too new to have its marker.
-        if self.shows(&stratum.homes, stratum.key.commit().name, Need::Quorum).await? {
+        if self.opens::<Commit>(&stratum.homes, stratum.key.commit(), Need::Quorum).await? {
             return Ok(true);
         }
-        let looks = markers.map(|place| self.shows(&stratum.homes, place.name, Need::Quorum));
+        let looks = markers.map(|place| self.opens::<()>(&stratum.homes, place, Need::Quorum));
         let is_marked = try_concurrently(EARLIER_EPOCHS_MAX + 2, looks).await?.contains(&true);
         Ok(is_marked
             || self.is_marked_on_a_former_home(epoch).await
@@ -119,12 +122,26 @@ impl Space {
         for it in earlier.take(EARLIER_EPOCHS_MAX) {
             let mut former = self.reach.existing(&it.homes);
             former.retain(|home| !epoch.stratum.homes.contains(home));
-            places.extend(former.into_iter().map(|home| ([home], it.key.marker().name)));
+            places.extend(former.into_iter().map(|home| ([home], it.key.marker())));
         }
-        let looks = places.iter().map(|(home, name)| self.shows(home, *name, Need::One));
+        let looks =
+            places.iter().map(|(home, place)| self.opens::<()>(home, place.clone(), Need::One));
         join_all(looks).await.contains(&Ok(true))
     }
 
+    /// A gateway can serve bytes for what is gone, so only those that open are a sign of life.
+    async fn opens<T: DeserializeOwned>(
+        &self,
+        homes: &[StoreId],
+        place: Place,
+        need: Need,
+    ) -> Result<bool> {
+        let open = |bytes| place.open::<T>(bytes).ok().map(drop);
+        let found = Box::pin(self.reach.find(homes, place.name, need, Traffic::Control, open));
+        Ok(!found.await?.values.is_empty())
+    }
+
+    /// Whether the homes serve anything at all under a name.
     #[boxed]
     pub(crate) async fn shows(&self, homes: &[StoreId], name: Name, need: Need) -> Result<bool> {
         let found = self.reach.find(homes, name, need, Traffic::Control, |_| Some(())).await?;

@@ -45,8 +45,8 @@ impl Space {
                 self.doubt_uploads(&lost.manifest)?;
             }
             // No put goes in a contested epoch, and the reset must not wait for one. What its
-            // closing lacks is carried.
-            if self.with(|state| state.is_contested()) {
+            // closing lacks is carried. Nor does any go in one that was emptied, whose keys a thief may have.
+            if self.with(|state| state.is_contested() || state.is_abandoned()) {
                 return Ok(());
             }
             self.reach.rare("an erased manifest was put again");

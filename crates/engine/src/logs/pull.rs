@@ -22,7 +22,7 @@ use crate::{
     Error, Result, Safeguard, Space, Traffic, Urgency,
     placement::{Placement, Site},
     promise::{PROMISE, wait_for_promise},
-    reach::Need,
+    reach::{Need, Stakes},
     state::{State, chains::Verified, drops},
     tasks::{concurrently, try_concurrently},
 };
@@ -522,7 +522,7 @@ impl Space {
     }
 
     /// Reads one position of a log. Anything but that device's signed entry for that very place
-    /// counts as absent.
+    /// counts as absent, once it is known to be what the store holds.
     #[boxed]
     pub(crate) async fn read_entry(
         &self,
@@ -543,7 +543,8 @@ impl Space {
         let need = self.reach.for_absence(need);
         let vital = (device == self.me && self.writer.knows_own_log()).then(|| self.reach.vital());
         let reach = vital.as_ref().unwrap_or(&self.reach);
-        let find = |need| reach.find(stores, place.name, need, Traffic::Control, open);
+        let stakes = if need == Need::All { Stakes::Final } else { Stakes::Usual };
+        let find = |need| reach.find_for(stakes, stores, place.name, need, Traffic::Control, open);
         // A disk that is a backup may not know it, and one home may have lost its last entries.
         let is_settling = device == self.me && !self.writer.knows_own_log();
         let asks_all = is_settling && !stores.iter().any(|it| self.reach.is_shunned(*it));

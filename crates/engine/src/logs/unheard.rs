@@ -18,7 +18,7 @@ use crate::{
     Error, Result, Space, Traffic,
     leased::shortfalls::Shortfall,
     leases::EpochLease,
-    reach::{Found, Need, Rest},
+    reach::{Found, Need, Rest, Stakes},
     state::{State, Update, chains::ManifestRow},
     tables::{self, Table},
     tasks::try_concurrently,
@@ -119,13 +119,14 @@ impl Space {
         lease: &EpochLease,
         name: Name,
         found: &mut Found<T>,
-        open: impl Fn(Bytes) -> Option<T>,
+        open: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Result<Option<Rest>> {
         let mut unheard = self.reach.existing(&lease.epoch.stratum.homes);
         unheard.retain(|home| !found.holders.contains(home) && !found.lacking.contains(home));
         let mut failure = None;
         for home in unheard.chunks(1) {
-            let look = self.reach.find(home, name, Need::All, Traffic::Control, &open);
+            let look =
+                self.reach.find_for(Stakes::Usual, home, name, Need::All, Traffic::Control, &open);
             match self.clock().timeout(self.reach.lease_length(), look).await {
                 Some(Ok(Found { values, .. })) if values.is_empty() => found.lacking.extend(home),
                 Some(Ok(Found { mut values, .. })) => {

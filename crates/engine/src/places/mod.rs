@@ -24,7 +24,6 @@ use cranny_format::{
     enrolment::Role,
     envelope::Place,
     epoch::{EpochId, Stratum},
-    limits::SMALL_RECORD_BYTES_MAX,
     manifest::Fact,
     pickup::write_quorum,
 };
@@ -356,8 +355,8 @@ impl Space {
         let paired = finders.into_iter().filter_map(|(finder, tag)| self.pair_tag(finder, tag));
         names.extend(paired.map(|tag| tag_name(&tag)));
         for name in names {
-            let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-            if self.reach.promptly(store, get).await?.is_some_and(|it| tag_name(&it) == name) {
+            let open = |tag: Bytes| (tag_name(&tag) == name).then_some(());
+            if self.reach.read_small(store, name, open).await?.is_some() {
                 let has_own_tag = own == Some(name);
                 return Ok(Glimpse { sight: Sight::Blank, has_own_tag, has_tag: true });
             }
@@ -402,14 +401,14 @@ impl Space {
             || shows_a_marker(false).await?)
     }
 
-    /// Junk under a sign's name is no sign.
+    /// Junk under a sign's name is no sign. It is an outage if it may have been made on the way.
     async fn serves_intact<T: DeserializeOwned>(
         &self,
         store: StoreId,
         place: &Place,
     ) -> Result<bool> {
-        let get = || self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-        Ok(self.reach.promptly(store, get).await?.is_some_and(|it| place.open::<T>(it).is_ok()))
+        let open = |bytes| place.open::<T>(bytes).ok().map(drop);
+        Ok(self.reach.read_small(store, place.name, open).await?.is_some())
     }
 
     /// Whether a thief explains a store's lack of markers. Some of the homes that lack them too give this

@@ -156,7 +156,7 @@ impl Reach {
         outcome
     }
 
-    async fn put_once(
+    pub(super) async fn put_once(
         &self,
         cover: &Cover,
         store: StoreId,

@@ -12,6 +12,8 @@ mod repeat;
 mod survey;
 mod testify;
 mod thrift;
+mod trial;
+mod unreadable;
 mod vacated;
 
 use std::{
@@ -42,6 +44,8 @@ pub(crate) use self::{
     object::{Named, Object},
     quorum::{Found, Rest},
     survey::Need,
+    trial::LitterNote,
+    unreadable::{Stakes, skips_trials, without_trials},
     vacated::Needed,
 };
 use self::{
@@ -88,6 +92,8 @@ pub(crate) struct Shared {
     troubled_at: Mutex<Option<Duration>>,
     is_far: AtomicBool,
     large_reads: Semaphore,
+    trials: trial::Trials,
+    garbage: unreadable::Garbage,
     stopped: Signal<Option<Error>>,
     /// Changes whenever a duty may have something new to do.
     pub changed: Signal<u64>,
@@ -122,6 +128,12 @@ struct Room<'a> {
     turn: OnceCell<SemaphorePermit<'a>>,
 }
 
+impl Room<'_> {
+    fn is_wanted(&self) -> bool {
+        self.is_wanted.load(Relaxed)
+    }
+}
+
 impl Deref for Reach {
     type Target = Shared;
 
@@ -149,6 +161,8 @@ impl Reach {
             troubled_at: Mutex::default(),
             is_far: AtomicBool::default(),
             large_reads: Semaphore::new(LARGE_READS_AT_ONCE),
+            trials: Default::default(),
+            garbage: Mutex::default(),
             stopped: Signal::new(None),
             changed: Signal::new(0),
             bound_falls: Signal::new(0),

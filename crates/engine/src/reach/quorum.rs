@@ -17,7 +17,10 @@ use cranny_format::{
 use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use tokio::sync::oneshot;
 
-use super::{Cover, Need, Reach, Room, USUAL_RECORD_BYTES, survey::Survey};
+use super::{
+    Cover, Need, Reach, Room, Stakes, USUAL_RECORD_BYTES,
+    unreadable::{Query, Sifted},
+};
 use crate::{Error, Result, Traffic, tasks::concurrently};
 
 /// The pauses before each further try of a put. Together they come close to a request's time-out.
@@ -28,7 +31,7 @@ const RETRY_PAUSES: [Duration; 4] = [
     Duration::from_secs(8),
 ];
 
-/// An object as the home stores gave it.
+/// An object as the home stores gave it. A store whose answer may have been spoiled on its way is in neither list.
 pub(crate) struct Found<T> {
     /// The distinct authentic values. Two mean that a write-once name was put twice.
     pub values: Vec<T>,
@@ -38,6 +41,27 @@ pub(crate) struct Found<T> {
     pub lacking: Vec<StoreId>,
     /// Why a store could not be asked for what another had only a corrupt copy of.
     pub doubt: Option<Error>,
+}
+
+impl<T: PartialEq> Found<T> {
+    /// `None` if some copy does not open.
+    fn of(
+        copies: &[(StoreId, Bytes)],
+        lacking: &[StoreId],
+        open: impl Fn(Bytes) -> Option<T>,
+    ) -> Option<Self> {
+        let (mut values, bytes) = (Vec::new(), copies.first().map(|it| it.1.clone()));
+        for (_, copy) in copies {
+            if values.is_empty() || Some(copy) != bytes.as_ref() {
+                let value = open(copy.clone())?;
+                if !values.contains(&value) {
+                    values.push(value);
+                }
+            }
+        }
+        let (holders, lacking) = (copies.iter().map(|it| it.0).collect(), lacking.to_vec());
+        Some(Self { values, bytes: bytes.unwrap_or_default(), holders, lacking, doubt: None })
+    }
 }
 
 /// Says in the end what became of the copies of a put.
@@ -72,14 +96,29 @@ impl Reach {
         if need == Need::Quorum && self.anchor().is_none() { Need::Wary } else { need }
     }
 
-    /// Reads a control object. Bytes that `open` refuses are reported, and count as absent.
-    pub async fn find<T: PartialEq>(
+    /// Reads a control object. Bytes that `open` refuses are reported, and are [no sign of absence](super::unreadable).
+    /// Whoever asks every store is taken to rest something final on the answer.
+    pub fn find<T: PartialEq>(
         &self,
         homes: &[StoreId],
         name: Name,
         need: Need,
         traffic: Traffic,
-        open: impl Fn(Bytes) -> Option<T>,
+        open: impl Fn(Bytes) -> Option<T> + Sync,
+    ) -> impl Future<Output = Result<Found<T>>> {
+        let stakes = if need == Need::All { Stakes::Final } else { Stakes::Usual };
+        self.find_for(stakes, homes, name, need, traffic, open)
+    }
+
+    /// [`Self::find`], with what rests on the object's absence.
+    pub async fn find_for<T: PartialEq>(
+        &self,
+        stakes: Stakes,
+        homes: &[StoreId],
+        name: Name,
+        need: Need,
+        traffic: Traffic,
+        open: impl Fn(Bytes) -> Option<T> + Sync,
     ) -> Result<Found<T>> {
         if let Some(home) = homes.first() {
             self.give_way(*home, traffic).await;
@@ -88,55 +127,17 @@ impl Reach {
         let need = if need == Need::Wary && self.hears_every_home() { Need::All } else { need };
         let room = Room::default();
         let ask = |store| self.get_record(store, (name, USUAL_RECORD_BYTES), traffic, &room);
-        let Survey { found, lacking, error } =
-            self.survey_sparing(homes, need, ask, || room.is_wanted.load(Relaxed)).await;
-        error.map_or(Ok(()), Err)?;
-        let mut result = Found {
-            values: Vec::new(),
-            bytes: Bytes::new(),
-            holders: Vec::new(),
-            lacking,
-            doubt: None,
-        };
-        let mut forged = false;
-        for (store, bytes) in found {
-            if result.values.is_empty() || bytes != result.bytes {
-                let Some(value) = open(bytes.clone()) else {
-                    self.report_tampering(store);
-                    result.lacking.push(store);
-                    forged = true;
-                    continue;
-                };
-                if result.values.is_empty() {
-                    result.bytes = bytes;
-                }
-                if !result.values.contains(&value) {
-                    result.values.push(value);
-                }
-            }
-            result.holders.push(store);
+        let mut survey = self.survey_sparing(homes, need, ask, || room.is_wanted()).await;
+        survey.error.take().map_or(Ok(()), Err)?;
+        if let Some(found) = Found::of(&survey.found, &survey.lacking, &open) {
+            return Ok(found);
         }
-        // A corrupt copy says nothing of what the store was given, so the others must speak.
-        if forged && result.values.is_empty() {
-            let mut others = self.existing(homes);
-            others.retain(|id| !result.lacking.contains(id));
-            for store in others {
-                let bytes = match ask(store).await {
-                    Ok(Some(bytes)) => bytes,
-                    Err(error) => {
-                        result.doubt = Some(error);
-                        continue;
-                    }
-                    Ok(None) => continue,
-                };
-                if let Some(value) = open(bytes.clone()) {
-                    (result.values, result.bytes, result.holders) =
-                        (vec![value], bytes, vec![store]);
-                    break;
-                }
-            }
-        }
-        Ok(result)
+        let opens = |bytes: &Bytes| open(bytes.clone()).is_some();
+        let query = Query { name, stakes, traffic, opens: &opens };
+        let Sifted { copies, lacking, doubt } =
+            self.sift((homes, need), query, survey, &room).await?;
+        let found = Found::of(&copies, &lacking, &open);
+        Ok(Found { doubt, ..found.ok_or(Error::Waiting("a record changed while it was read"))? })
     }
 
     /// Puts a control object on every home store, and returns once a quorum has it.
@@ -296,7 +297,7 @@ impl Reach {
         &self,
         homes: &[StoreId],
         name: Name,
-        is_authentic: impl Fn(Bytes) -> bool,
+        is_authentic: impl Fn(Bytes) -> bool + Sync,
     ) -> Option<bool> {
         let (quorum, open) = (read_quorum(homes.len()), |bytes| is_authentic(bytes).then_some(()));
         let recount = async {

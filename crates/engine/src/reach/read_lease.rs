@@ -19,7 +19,11 @@ use cranny_format::{
 };
 use futures::FutureExt;
 
-use super::{Need, Reach, survey::Survey};
+use super::{
+    Need, Reach, Stakes,
+    survey::Survey,
+    unreadable::{Answer, Query},
+};
 use crate::{Error, Result, Runtime, Safeguard, Traffic, Urgency, tasks::concurrently};
 
 /// The lease that paces a device with no pickup.
@@ -34,6 +38,8 @@ const TIGHT_RENEWALS_MAX: usize = 6;
 const FORWARDS_MAX: usize = 16;
 
 const TESTIMONY_PAUSE: Duration = Duration::from_secs(600);
+
+const TOO_SLOW: Error = Error::Waiting("the stores answer too slowly to be used");
 
 pub(super) struct ReadLease {
     anchor: Option<Anchor>,
@@ -51,6 +57,8 @@ pub(super) struct ReadLease {
     hears_every_home: bool,
     /// The parity that each repaired home store last served, sealed and opened.
     parities: BTreeMap<StoreId, (Bytes, Piece)>,
+    /// What each home store last served for the share, if that did not open.
+    unreadable: BTreeMap<StoreId, Bytes>,
     /// How long the latest renewals took.
     round_trips: VecDeque<Duration>,
     /// How many in a row left less than a quarter of the lease.
@@ -67,7 +75,7 @@ impl ReadLease {
         let doubt = |anchor: &Anchor| staleness(anchor) + anchor.ticket.lease;
         let doubt_until = runtime.now() + anchor.as_ref().map(doubt).unwrap_or_default();
         let owes_flag = anchor.as_ref().is_some_and(|anchor| anchor.ticket.lease == SLOW_LEASE);
-        let (discounted, parities, round_trips) = Default::default();
+        let (discounted, parities, unreadable, round_trips) = Default::default();
         Self {
             anchor,
             doubt_until,
@@ -77,6 +85,7 @@ impl ReadLease {
             discounted,
             hears_every_home: false,
             parities,
+            unreadable,
             round_trips,
             tight_renewals: 0,
             quickest: Duration::MAX,
@@ -227,7 +236,7 @@ impl Reach {
                 return Ok(());
             }
         }
-        Err(Error::Waiting("the stores answer too slowly to be used"))
+        Err(TOO_SLOW)
     }
 
     /// Whether renewals leave too little of each lease to work in, and a longer one can be had.
@@ -392,7 +401,70 @@ impl Reach {
         }
         // A store that is out cannot make up for more than its own share.
         let hopeless = survey.lacking.len() >= write_quorum(ticket.homes.len());
-        Err(survey.error.filter(|_| !hopeless).unwrap_or(Error::PickupLost))
+        if let Some(error) = survey.error.filter(|_| !hopeless) {
+            return Err(error);
+        }
+        self.rule_out_spoiled_shares(&anchor, &survey.lacking).await.and(Err(Error::PickupLost))
+    }
+
+    /// Fails if the pickup may be whole, and the shares of these stores only spoiled on their way here.
+    #[boxed]
+    async fn rule_out_spoiled_shares(&self, anchor: &Anchor, lacking: &[StoreId]) -> Result<()> {
+        let homes = &anchor.ticket.homes;
+        let unreadable = self.lease.lock().unreadable.clone();
+        let suspects = unreadable.into_iter().filter(|(store, _)| lacking.contains(store));
+        let trials = suspects.map(|(store, bytes)| async move {
+            let index = homes.iter().position(|home| *home == store).unwrap_or_default();
+            let place = anchor.ticket.share(index, &anchor.unwrap_key);
+            let opens = |bytes: &Bytes| place.open::<Share>(bytes.clone()).is_ok();
+            let (name, stakes, traffic) = (place.name, Stakes::Small, Traffic::Lease);
+            match self
+                .judge(store, Query { name, stakes, traffic, opens: &opens }, Ok(Some(bytes)))
+                .await
+            {
+                Answer::Absent | Answer::Garbage | Answer::Untried => None,
+                Answer::Opens(_) | Answer::Unreadable(_) => Some(self.arrives_spoiled(store)),
+                Answer::Failed(error) => Some(error),
+            }
+        });
+        let mut doubts =
+            Vec::from_iter(concurrently(homes.len(), trials).await.into_iter().flatten());
+        let is_lost = lacking.len() - doubts.len() >= write_quorum(homes.len());
+        doubts.pop().filter(|_| !is_lost).map_or(Ok(()), Err)
+    }
+
+    /// Drives a request of that trial, for which no lease can be had. A cut-off deletes the shares and then waits out a
+    /// lease, so it is not over while a quorum has just served something under their names.
+    pub(super) async fn while_shares_are_served<T>(
+        &self,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let until = self.see_shares_served().await?;
+        tokio::select! {
+            biased;
+            () = self.runtime().sleep_until(until) => Err(TOO_SLOW),
+            result = request => result,
+        }
+    }
+
+    /// Returns the end of the lease that the shares would give if they opened.
+    #[boxed]
+    async fn see_shares_served(&self) -> Result<Duration> {
+        let (ticket, sent) = (self.anchor().ok_or(Error::PickupLost)?.ticket, self.now());
+        let ask = |store| {
+            let index = ticket.homes.iter().position(|home| *home == store).unwrap_or_default();
+            self.get_unleased(
+                store,
+                ticket.share_name(index),
+                SMALL_RECORD_BYTES_MAX,
+                Traffic::Lease,
+            )
+        };
+        let survey = self.survey(&ticket.homes, Need::Present, ask).await;
+        if survey.found.len() < read_quorum(ticket.homes.len()) {
+            return Err(survey.error.unwrap_or(Error::PickupLost));
+        }
+        Ok(sent + ticket.lease.saturating_sub(self.runtime().unseen_suspend_max()))
     }
 
     /// Asks for this device's shares, and takes a parity in place of one that was lost.
@@ -424,10 +496,28 @@ impl Reach {
         let index = ticket.homes.iter().position(|home| *home == store).unwrap_or_default();
         let get = |name| self.get_unleased(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
         let place = ticket.share(index, &anchor.unwrap_key);
-        let Some(sealed) = get(place.name).await? else { return Ok(None) };
-        if let Some(share) = Piece::of_share(&sealed) {
-            return Ok(place.open::<Share>(sealed).is_ok().then_some(share));
-        }
+        let sealed = get(place.name).await?;
+        let piece = match sealed.clone() {
+            None => None,
+            Some(sealed) => match Piece::of_share(&sealed) {
+                Some(share) => place.open::<Share>(sealed).is_ok().then_some(share),
+                None => self.open_parity(ticket, (store, index), sealed, takes_parity).await?,
+            },
+        };
+        let mut lease = self.lease.lock();
+        lease.unreadable.remove(&store);
+        lease.unreadable.extend(sealed.filter(|_| piece.is_none()).map(|it| (store, it)));
+        Ok(piece)
+    }
+
+    async fn open_parity(
+        &self,
+        ticket: &Ticket,
+        (store, index): (StoreId, usize),
+        sealed: Bytes,
+        takes_parity: bool,
+    ) -> Result<Option<Piece>> {
+        let get = |name| self.get_unleased(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Lease);
         let known = self.lease.lock().parities.get(&store).filter(|it| it.0 == sealed).cloned();
         if known.is_some() || !takes_parity {
             return Ok(known.map(|(_, piece)| piece).filter(|_| takes_parity));

@@ -9,7 +9,7 @@ use std::{
     sync::Arc,
 };
 
-use cranny_format::{StoreId, envelope::Place, limits::SMALL_RECORD_BYTES_MAX};
+use cranny_format::{StoreId, envelope::Place};
 use parking_lot::Mutex;
 use tokio::sync::OwnedMutexGuard;
 
@@ -120,10 +120,7 @@ impl Space {
         place: &Place,
         expected: Option<u64>,
     ) -> Result<Option<u64>> {
-        let read = async || {
-            let get = self.reach.get(store, place.name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
-            Ok::<_, Error>(get.await?.and_then(|bytes| place.open::<u64>(bytes).ok()))
-        };
+        let read = || self.reach.read_small(store, place.name, |it| place.open::<u64>(it).ok());
         let found = read().await?;
         if found >= expected {
             return Ok(found);

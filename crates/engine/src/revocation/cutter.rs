@@ -12,7 +12,7 @@ use cranny_revocation::cut_off::{Pass, Pickups, ReadBack, Revoker, Share};
 
 use crate::{
     Error, Power, Result, Safeguard, Space, Traffic,
-    reach::{Cover, Need},
+    reach::{Cover, Need, without_trials},
     state::State,
     tasks::try_concurrently,
 };
@@ -27,6 +27,34 @@ pub(super) struct Cutter {
 impl Cutter {
     pub fn new(space: &Space, device: DeviceId) -> Self {
         Self { space: space.clone(), device }
+    }
+
+    async fn read_moves(&self, pickups: &Pickups, pass: Pass) -> Result<bool> {
+        let (space, device, is_first) = (&self.space, self.device, pass == Pass::Quorum);
+        // A track is left after its announcement shows, so it is looked for first.
+        let track = space.has_moved_on(
+            device,
+            if is_first { &pickups.due } else { &[] },
+            pickups.announced,
+        );
+        let leads = space.read_waymarks(device, &pickups.due, !is_first);
+        let look = space.leases.for_reading(space.leases.look_afresh());
+        let ((), has_moved_on, leads) = tokio::try_join!(biased; look, track, leads)?;
+        space.look_for_closings().await?;
+        // The announcement may survive only in a closing by an admin that is revoked too.
+        let logs = |state: &State| {
+            let admins = state.open_records().flat_map(|epoch| &epoch.admins).map(Identity::id);
+            state.logs_of(admins.filter(|id| state.standing.revoked.contains(id)).chain([device]))
+        };
+        space.scan(space.with(logs), Need::Quorum).await?;
+        space.read_closings().await?;
+        // A gap shows that a quorum has lost something. The other store may have an announcement.
+        let has_gap = |state: &State| state.chains.waiting.iter().any(|(id, ..)| *id == device);
+        if is_first && space.with(has_gap) {
+            space.reach.rare("a cut-off asked every store about a gap");
+            space.scan(space.with(logs), Need::All).await?;
+        }
+        Ok(space.note_waymarks(device, leads)? || has_moved_on)
     }
 }
 
@@ -110,35 +138,11 @@ impl Revoker for Cutter {
     }
 
     async fn look_for_moves(&self, pickups: &Pickups, pass: Pass) -> Result<bool> {
-        let (space, device, is_first) = (&self.space, self.device, pass == Pass::Quorum);
-        // A track is left after its announcement shows, so it is looked for first.
-        let track = space.has_moved_on(
-            device,
-            if is_first { &pickups.due } else { &[] },
-            pickups.announced,
-        );
-        let leads = space.read_waymarks(device, &pickups.due, !is_first);
-        let ((), has_moved_on, leads) =
-            tokio::try_join!(biased; space.leases.look_afresh(), track, leads)?;
-        space.look_for_closings().await?;
-        // The announcement may survive only in a closing by an admin that is revoked too.
-        let logs = |state: &State| {
-            let admins = state.open_records().flat_map(|epoch| &epoch.admins).map(Identity::id);
-            state.logs_of(admins.filter(|id| state.standing.revoked.contains(id)).chain([device]))
-        };
-        space.scan(space.with(logs), Need::Quorum).await?;
-        space.read_closings().await?;
-        // A gap shows that a quorum has lost something. The other store may have an announcement.
-        let has_gap = |state: &State| state.chains.waiting.iter().any(|(id, ..)| *id == device);
-        if is_first && space.with(has_gap) {
-            space.reach.rare("a cut-off asked every store about a gap");
-            space.scan(space.with(logs), Need::All).await?;
-        }
-        Ok(space.note_waymarks(device, leads)? || has_moved_on)
+        without_trials(self.read_moves(pickups, pass)).await
     }
 
     async fn ask_every_home(&self, deadline: Duration) -> Result<()> {
-        self.space.ask_every_home_about(self.device, deadline).await
+        without_trials(self.space.ask_every_home_about(self.device, deadline)).await
     }
 
     fn has_found_more(&self, pickups: &Pickups) -> Result<bool> {

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use cranny_format::{
     Name, StoreId,
     epoch::StoreSpec,
+    limits::SMALL_RECORD_BYTES_MAX,
     manifest::Job,
     pickup::{Ticket, read_quorum},
 };
@@ -35,6 +36,9 @@ const AGE_MIN: Duration = Duration::from_millis(500);
 const AGE_MAX: Duration = Duration::from_secs(60);
 /// The same for a store for content only, whose bound slows nothing but moves.
 const CONTENT_AGE_MAX: Duration = Duration::from_secs(900);
+
+/// What is put under the fresh names that show how stale a store is.
+const CANARY: Bytes = Bytes::from_static(&[0]);
 
 const STILL_SERVED: Error =
     Error::Waiting("a store still serves an object that it confirmed deleting");
@@ -241,7 +245,7 @@ impl Reach {
         kept.extend(self.never_absent(blobs, traffic).await?);
         // Each try has a name of its own, since one that landed after its deletion would pass for a stale answer.
         let put = || async {
-            let (name, bytes) = (Name::random(&mut self.runtime().rng()), Bytes::from_static(&[0]));
+            let (name, bytes) = (Name::random(&mut self.runtime().rng()), CANARY);
             self.put(&Cover::READ_LEASE, store.id, name, bytes, traffic).await?;
             Ok((store.id, name.into()))
         };
@@ -288,7 +292,7 @@ impl Reach {
         let (changed, mut age) = (self.now(), store.staleness);
         loop {
             self.runtime().sleep_until(changed + age).await;
-            if self.still_served(copies.clone(), traffic).await?.len() == expected {
+            if self.count_canaries(copies, traffic).await? == expected {
                 return Ok(age);
             }
             if age >= if store.content_only { CONTENT_AGE_MAX } else { AGE_MAX } {
@@ -296,6 +300,18 @@ impl Reach {
             }
             age = 2 * age.max(AGE_MIN);
         }
+    }
+
+    /// How many of these canaries are served. Other bytes are not the store's, and say nothing of its staleness.
+    async fn count_canaries(&self, canaries: &Copies, traffic: Traffic) -> Result<usize> {
+        let looks = canaries.iter().map(|&(store, name)| async move {
+            let get = || self.get(store, name, SMALL_RECORD_BYTES_MAX, traffic);
+            match self.promptly(store, get).await? {
+                Some(bytes) if bytes != CANARY => Err(self.arrives_spoiled(store)),
+                answer => Ok(usize::from(answer.is_some())),
+            }
+        });
+        Ok(try_concurrently(REQUESTS_AT_ONCE, looks).await?.into_iter().sum())
     }
 
     /// Those of these copies that every one of many looks is served. Records are deleted again in between.

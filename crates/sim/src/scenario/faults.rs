@@ -4,7 +4,7 @@ use cranny_engine::StoreErrorKind;
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Run, plan::one_of};
-use crate::{Action, Node, SimStore, Verb};
+use crate::{Action, Lie, Node, SimStore, Verb};
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Fault {
@@ -26,6 +26,8 @@ pub(super) enum Fault {
     /// Backs a store up or, if it has a backup, restores it.
     RollBack,
     Corrupt,
+    /// For a while, one device's downloads above some size are spoiled, from one store or from all.
+    Proxy,
 }
 
 impl Run {
@@ -73,6 +75,7 @@ impl Run {
                 Some(format!("store {} for {:?}", store.index(), self.later(move || store.start())))
             }
             Fault::LatePuts => self.delay_puts(),
+            Fault::Proxy => self.spoil_downloads(),
             Fault::Wipe => self.fragile_store().map(|store| {
                 store.wipe();
                 format!("store {}", store.index())
@@ -137,6 +140,17 @@ impl Run {
             caught
         });
         Some(format!("{node}: {action:?} for {:?}", self.later(move || rule.release())))
+    }
+
+    fn spoil_downloads(&mut self) -> Option<String> {
+        let (node, store) = (self.pick(is_member)?, self.pick_working_store()?.index());
+        let (from, only) = (node.machine().id(), self.rng.random_bool(0.3).then_some(store));
+        let lie = one_of(&mut self.rng, &[Lie::Page, Lie::Short, Lie::Flip]);
+        let action = Action::LieAbove(lie, one_of(&mut self.rng, &[0, 300, 600, 1500, 4000]));
+        let rule = self.world.rule(action, move |it| {
+            (it.from, it.verb) == (from, Verb::Get) && only.is_none_or(|store| it.store == store)
+        });
+        Some(format!("{node}: {action:?} on {only:?} for {:?}", self.later(move || rule.release())))
     }
 
     /// The store that may lose data, if the space has others to make up for it.

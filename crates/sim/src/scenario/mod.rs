@@ -62,6 +62,8 @@ pub struct Options {
     pub drives: bool,
     /// As [`crate::Setup::browsers`], with evictions in half of all runs.
     pub browsers: bool,
+    /// Now and then has a proxy spoil a device's downloads: all of them, or those above some size.
+    pub proxies: bool,
     /// Draws more kinds of step into each run, and the uncommon ones more often.
     pub dense: bool,
     /// Draws another kind of run, in which devices sleep across whole operations. It meets no threat,
@@ -95,6 +97,9 @@ pub fn run_seed(seed: u64, options: &Options) -> Summary {
         plan.setup.narrate = options.narrate;
         if options.browsers {
             plan.draw_browsers(seed);
+        }
+        if options.proxies {
+            plan.add_proxies();
         }
         plan.setup.adapt = options.adapt.clone().unwrap_or(plan.setup.adapt);
         let has_lenders = options.lenders || options.keepers;

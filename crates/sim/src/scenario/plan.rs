@@ -82,6 +82,9 @@ const HUGE_WEIGHT: u32 = 4;
 /// The weight of [`Fault::Evict`] in the runs that have it.
 const EVICTION_WEIGHT: u32 = 2;
 
+/// The weight of [`Fault::Proxy`] in the runs that have it.
+const PROXY_WEIGHT: u32 = 8;
+
 pub(super) struct Plan {
     pub setup: Setup,
     pub devices: usize,
@@ -188,6 +191,10 @@ impl Plan {
         if self.setup.evictions {
             self.menu.push((Step::Fault(Fault::Evict), EVICTION_WEIGHT));
         }
+    }
+
+    pub fn add_proxies(&mut self) {
+        self.menu.push((Step::Fault(Fault::Proxy), PROXY_WEIGHT));
     }
 
     /// Switches on a subset of one more menu.

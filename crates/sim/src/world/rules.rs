@@ -29,6 +29,8 @@ pub enum Action {
     Watch,
     /// A get of an object that is there is answered wrongly.
     Lie(Lie),
+    /// The same, if the object has more than so many bytes.
+    LieAbove(Lie, usize),
 }
 
 /// What something between a device and a store may answer in place of an object.
@@ -40,17 +42,24 @@ pub enum Lie {
     Page,
     /// The first half.
     Short,
+    /// The object, with its last bit changed.
+    Flip,
 }
 
 impl Lie {
     /// Every kind.
-    pub const ALL: [Self; 3] = [Self::Absent, Self::Page, Self::Short];
+    pub const ALL: [Self; 4] = [Self::Absent, Self::Page, Self::Short, Self::Flip];
 
     pub(super) fn told_of(self, object: Bytes) -> Option<Bytes> {
         match self {
             Self::Absent => None,
             Self::Page => Some(Bytes::from_static(b"Please sign in")),
             Self::Short => Some(object.slice(..object.len() / 2)),
+            Self::Flip => {
+                let mut bytes = Vec::from(object);
+                bytes.last_mut().into_iter().for_each(|last| *last ^= 1);
+                Some(bytes.into())
+            }
         }
     }
 }

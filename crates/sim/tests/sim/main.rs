@@ -67,6 +67,7 @@ mod signpost;
 mod signs;
 mod silence;
 mod snapshots;
+mod spoiled;
 mod takeovers;
 mod traced;
 mod transfers;

@@ -180,7 +180,9 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
         cluster.node(0).write("plan", "another space").await.unwrap();
         cluster.store(0).backup()
     });
-    for stores in [3, 1] {
+    // With no marker that opens, a sole store's epoch is abandoned. So it tells each lie in a space of its own.
+    let alone = (0..3).flat_map(|lie| [true, false].map(|keeps| (1, keeps, lie..lie + 1)));
+    for (stores, keeps_trials, told) in [(3, false, 0..3)].into_iter().chain(alone) {
         play(Setup { stores, ..setup() }, async |cluster| {
             let (admin, [laptop]) = team(cluster, [Writer]).await;
             admin.write("plan", "secret").await.unwrap();
@@ -193,7 +195,7 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
             admin.sync().await.unwrap();
             cluster.world().sleep(STALENESS).await;
             let truth = cluster.store(0).backup();
-            for lies in [truth.clone(), old_epoch, foreign.clone()] {
+            for lies in &[truth.clone(), old_epoch, foreign.clone()][told.clone()] {
                 let lies = lies.values().cycle().skip(1).cloned();
                 let mut served: cranny_sim::Backup = truth.keys().copied().zip(lies).collect();
                 served.extend(
@@ -205,7 +207,12 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
                 let store = cluster.store(0);
                 store.restore(served.clone());
                 let lying = on(cluster, Action::Watch, (&admin, Verb::Get), move |_| {
-                    store.restore(served.clone());
+                    // No sealed object has such a length.
+                    let kept = store
+                        .backup()
+                        .into_iter()
+                        .filter(|it| keeps_trials && it.1.len().is_power_of_two());
+                    store.restore(kept.chain(served.clone()).collect());
                     true
                 });
                 let read = admin.call(async |space| space.read(version).await).await;
@@ -213,8 +220,19 @@ fn r26_a_store_swaps_objects_and_serves_another_spaces() {
                     read,
                     if stores == 1 { Err(Error::Missing) } else { Ok(b"names".to_vec()) }
                 );
-                let check = admin.call(async |space| space.check(false).await).await.unwrap();
-                assert!(check.objects > 0 && check.bad_copies >= check.objects, "{check:?}");
+                match admin.call(async |space| space.check(false).await).await {
+                    // A sole store that also drops the trial's object cannot be told from a proxy.
+                    Err(error) if stores == 1 && !keeps_trials => {
+                        assert!(error.to_string().contains("arrive spoiled"), "{error}")
+                    }
+                    check => {
+                        let check = check.unwrap();
+                        assert!(
+                            check.objects > 0 && check.bad_copies >= check.objects,
+                            "{check:?}"
+                        );
+                    }
+                }
                 lying.release();
             }
             assert!(took(cluster, "tampering reported"));
