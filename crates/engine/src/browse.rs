@@ -5,7 +5,11 @@ mod listing;
 
 use std::{cmp::Reverse, collections::BTreeSet};
 
-use cranny_format::{DeviceId, DocId, DocPath, enrolment::Role};
+use cranny_format::{
+    DeviceId, DocId, DocPath,
+    enrolment::Role,
+    manifest::{Fact, LogEntry},
+};
 
 use crate::{
     Batch, Children, Db, DeletedFile, Entry, Result, Revision, Space, VersionRef,
@@ -33,6 +37,22 @@ impl Space {
     /// [`crate::Status::saved`] alone.
     pub fn saved(&self) -> u64 {
         self.with(|state| self.vouched_part(state.chains.surely_saved()))
+    }
+
+    /// How many manifests are not saved yet, apart from those that only tell what this device has opened or read.
+    pub fn unsaved_changes(&self) -> u64 {
+        let is_no_change = |entry: &LogEntry| {
+            let is_reading = |fact: &Fact| matches!(fact, Fact::Holds(_) | Fact::View { .. });
+            let mut signed = entry.carried.iter().chain([&entry.manifest]);
+            signed.all(|it| it.unverified().is_ok_and(|it| it.facts.iter().all(is_reading)))
+        };
+        // Under the lock, no manifest is written or saved between the two counts.
+        self.with(|state| {
+            let saved = self.vouched_part(state.chains.surely_saved());
+            let outbox = tables::values(&self.db, Table::Outbox.key(())).map_while(Result::ok);
+            let readings = outbox.filter(is_no_change).map(|it| 1 + it.carried.len() as u64);
+            state.chains.get(self.me).head.sequence.saturating_sub(saved + readings.sum::<u64>())
+        })
     }
 
     /// Changes whenever a device enters, gets another role or is revoked. It costs next to nothing,

@@ -55,12 +55,10 @@ impl Bare {
         std::future::pending().await
     }
 
-    /// It counts the manifests that the stores have not acknowledged.
+    /// It counts the changes that the stores have not acknowledged. Opening a file is none.
     pub fn status(&self) -> FolderStatus {
-        let files = FolderStatus {
-            queued: self.space.written().saturating_sub(self.space.saved()),
-            ..FolderStatus::default()
-        };
+        let files =
+            FolderStatus { queued: self.space.unsaved_changes(), ..FolderStatus::default() };
         match self.conflicts.list(&self.space) {
             Ok(Some(conflicts)) => FolderStatus { conflicts, ..files },
             Ok(None) => FolderStatus { scanning: true, ..files },

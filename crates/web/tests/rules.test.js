@@ -115,6 +115,20 @@ test("a file is saved only once the stores have it", async (scope) => {
   });
 });
 
+test("opening a file is no unsaved change", async (scope) => {
+  const { ana } = await newsroom(scope, { "notes.md": "one" });
+  const phone = await Phone.admitted(scope, ana);
+  await phone.upload("first.txt", "first");
+  await phone.inWorker(spy);
+  await phone.inWorker(() => Object.assign(self, { isHeld: (it) => it.method === "PUT" }) && 0);
+  const download = await phone.begin({ Download: { path: `${SPACE}/notes.md` } });
+  // A put that is held is tried again, so by the third the record of the opening is surely among them.
+  await until("the opening is being recorded", async () => (await puts(phone)).length >= 3);
+  assert.deepEqual(await download.get("replies"), []);
+  assert.deepEqual((await phone.only("Desktop", "About", "About"))[0].unsaved, []);
+  assert.notEqual((await phone.status()).state, "queued");
+});
+
 test("an admin moves data only on storage that is persistent, and distrusts each deletion", async (scope) => {
   const { ana } = await newsroom(scope, { "notes.md": "one" });
   await admit(scope, ana, "cy", "laptop");
