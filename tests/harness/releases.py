@@ -7,7 +7,7 @@ from folders import put, stop, use_program
 from rig import need, program
 from world import Device, World
 
-FORMAT = 4
+FORMAT = 5
 STOPPED = "needs-a-newer-version"
 
 

@@ -237,7 +237,8 @@ impl Epoch {
             encode(&("epoch", fixed))
         });
         let deeds = self.lending.deeds.iter().map(|deed| encode(&("deed", deed)));
-        let upgrades = [Format::Three, Format::Four].into_iter().filter(|it| *it <= self.format);
+        let upgrades =
+            [Format::Three, Format::Four, Format::Five].into_iter().filter(|it| *it <= self.format);
         let described = stores.chain(strata).chain(deeds).map(|bytes| Hash::of(&bytes));
         described
             .chain(upgrades.map(Self::mark_of))

@@ -30,13 +30,15 @@ pub enum Format {
     Two,
     /// The last that an admin had to ask for.
     Three,
-    /// That of every new space. An admin raises an older one to it unasked.
+    /// Has no mirrors or volumes of the news, and no organisation.
     Four,
+    /// That of every new space. An admin raises an older one to it unasked.
+    Five,
 }
 
 impl Format {
     /// The newest that this program knows.
-    pub const LATEST: Self = Self::Four;
+    pub const LATEST: Self = Self::Five;
 }
 
 impl fmt::Display for Format {
@@ -127,6 +129,11 @@ pub enum ByFormat<W = Warden> {
         /// As in [`Epoch::warden`].
         warden: Option<W>,
     },
+    /// Format 5.
+    Five {
+        /// As in [`Epoch::warden`].
+        warden: Option<W>,
+    },
 }
 
 impl From<StoredEpoch> for Epoch {
@@ -136,6 +143,7 @@ impl From<StoredEpoch> for Epoch {
             ByFormat::TwoWithWarden(warden) => (Format::Two, Some(warden)),
             ByFormat::Three { warden } => (Format::Three, warden),
             ByFormat::Four { warden } => (Format::Four, warden),
+            ByFormat::Five { warden } => (Format::Five, warden),
         };
         Self {
             stratum: stored.stratum,
@@ -169,6 +177,7 @@ impl Serialize for Epoch {
             format,
         } = self;
         let by_format = match (format, warden.as_ref()) {
+            (Format::Five, warden) => ByFormat::Five { warden },
             (Format::Four, warden) => ByFormat::Four { warden },
             (Format::Three, warden) => ByFormat::Three { warden },
             (Format::One | Format::Two, Some(warden)) => ByFormat::TwoWithWarden(warden),
@@ -196,9 +205,12 @@ mod tests {
 
     #[test]
     fn a_grant_stops_just_the_programs_that_do_not_know_its_format() {
-        for (format, stops_format_2) in
-            [(Format::Two, false), (Format::Three, true), (Format::Four, true)]
-        {
+        for (format, stops_format_2) in [
+            (Format::Two, false),
+            (Format::Three, true),
+            (Format::Four, true),
+            (Format::Five, true),
+        ] {
             let bytes = encode(&grant(format));
             assert_eq!(decode(&bytes), Ok(grant(format)));
             assert_eq!(decode::<StoredGrant>(&bytes).unwrap().offer.is_stop(), stops_format_2);

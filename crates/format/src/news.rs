@@ -28,7 +28,7 @@ pub const ROUND_UP_BULLETINS: u32 = 4;
 /// The number of names through which a lane's round-ups cycle.
 pub const ROUND_UP_SLOTS: u32 = 16;
 
-/// The number of an epoch's names for volumes, which only format 4 has. A volume is a [`Bulletin`] of no
+/// The number of an epoch's names for volumes, which only format 5 has. A volume is a [`Bulletin`] of no
 /// term. Its number counts the closed volumes before it, and its logs say how far those go.
 pub const VOLUME_SLOTS: u32 = 16;
 
@@ -130,7 +130,7 @@ pub struct Digest {
     pub logs: Vec<(EpochId, Vector)>,
     /// Whether `logs` gives every log, so that a reader needs no earlier digest.
     pub complete: bool,
-    /// Closings that `logs` lists. Only format 4 has any, and without them nothing is stored for the list.
+    /// Closings that `logs` lists. Only format 5 has any, and without them nothing is stored for the list.
     #[serde(skip_serializing_if = "Vec::is_empty", deserialize_with = "if_stored")]
     pub closings: Vec<AbridgedEntry>,
 }

@@ -1,4 +1,4 @@
-"""Ana updates, which raises her space to format 4, and then runs the earlier program again. It called the database damaged, and advised `forget --force`.
+"""Ana updates, which raises her space to the newest format, and then runs the earlier program again. It called the database damaged, and advised `forget --force`.
 
 Right: each command tells her to install the latest and changes nothing, and this program then saves as before.
 """

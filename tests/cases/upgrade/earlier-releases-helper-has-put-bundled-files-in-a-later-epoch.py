@@ -1,5 +1,5 @@
 """On release 0.3.0, a helper sleeps through its move, a bundling and another move. It wakes, and puts bundled files under the newest
-keys. Everyone then updates. A member's names end at its bundling only from format 4 on.
+keys. Everyone then updates. A member's names end at its bundling only from format 5 on.
 
 Right: after the next `done`, the revoked device's live keys gain nothing. CONTROL=1 restarts the helper instead of waking it.
 """

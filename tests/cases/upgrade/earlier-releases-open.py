@@ -117,7 +117,7 @@ def opens(old: str) -> str:
 
 @bar
 def check() -> str:
-    programs = [release(1), release(2), last_release(), need("cranny-0.3.0"), release(3)]
+    programs = [release(1), release(2), last_release(), need("cranny-0.3.0"), release(3), release(4)]
     with ThreadPoolExecutor() as pool:
         outcomes = dict(zip(map(os.path.basename, programs), pool.map(opens, programs), strict=True))
     return f"devices, history, link, revocations and kit all work; the old programs' later writes: {outcomes}"

@@ -88,7 +88,7 @@ def upgrades(world: World, old: str, earlier: int) -> None:
 
 @bar
 def check() -> str:
-    releases = (release(2), 2), (last_release(), 2), (need("cranny-0.3.0"), 3), (release(3), 3)
+    releases = (release(2), 2), (last_release(), 2), (need("cranny-0.3.0"), 3), (release(3), 3), (release(4), 4)
     with ExitStack() as worlds, ThreadPoolExecutor() as pool:
         for story in [pool.submit(upgrades, worlds.enter_context(World(3)), old, earlier) for old, earlier in releases]:
             story.result()

@@ -142,7 +142,7 @@ impl Device {
         if space.id() == org {
             return Err(Error::Invalid("the office takes no orders".into()));
         }
-        if space.format() < Format::Four {
+        if space.format() < Format::Five {
             return Err(Error::Invalid(
                 "that needs an upgraded space; run `cranny upgrade`".into(),
             ));

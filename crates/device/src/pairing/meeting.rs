@@ -136,7 +136,7 @@ impl Meeting {
     pub fn written_code(&self) -> String {
         let newest = self.device.open_sessions().iter().map(|it| it.space.format()).max();
         let is_enrolled = self.device.enrolment().is_ok_and(|it| it.is_some());
-        let newest = newest.max(is_enrolled.then_some(Format::Four));
+        let newest = newest.max(is_enrolled.then_some(Format::Five));
         write_code_for(newest.unwrap_or(Format::Two), "pair", &self.code)
     }
 

@@ -50,9 +50,9 @@ pub(super) struct Holding {
 impl State {
     /// In a small space a revoked device's last saves hold the closing up for nearly as long as the drain.
     pub(crate) fn may_have_had_holds(&self) -> bool {
-        // Programs of format 3 counted the revoked devices too.
+        // Programs before format 5 counted the revoked devices too.
         let founded = self.authority.roster().epochs().next();
-        let devices = match self.authority.first_in(Format::Four) == founded {
+        let devices = match self.authority.first_in(Format::Five) == founded {
             true => self.headcount_of(self.standing.top.id()),
             false => self.roster.devices.len(),
         };

@@ -277,11 +277,11 @@ impl Space {
     }
 
     /// Whether the admin's look, which asks for every name, is the only one at the deletions that stores have
-    /// confirmed. Before format 4, the admin may be of a release that asks only for a sample.
+    /// confirmed. Before format 5, the admin may be of a release that counts on its helpers for that.
     fn leaves_to_look(&self, job: &Job) -> bool {
         job.moves
             && job.helpers.len() >= LARGE_CREW
-            && self.with(State::format) >= Format::Four
+            && self.with(State::format) >= Format::Five
             && self.last_stores_of(job).is_empty()
             && job.from.iter().all(|it| self.stratum(*it).content_only.is_empty())
     }

@@ -25,7 +25,7 @@ const SAVED_BYTES_MIN: usize = 1 << 10;
 impl State {
     /// The other relay follows that lane, and boards carry few entries. Older programs expect neither.
     pub(super) fn has_quick_lane(&self) -> bool {
-        self.is_crowd() && self.standing.top.format >= Format::Four
+        self.is_crowd() && self.standing.top.format >= Format::Five
     }
 
     /// Whether this device has yet to read what its sponsor had.

@@ -270,7 +270,7 @@ impl State {
         later.find(is_awaited).map(|it| it.id).filter(|_| !self.is_astray(named))
     }
 
-    /// Whether all who have put in `epoch` had applied a closing of `last`. Programs before format 4 did not wait
+    /// Whether all who have put in `epoch` had applied a closing of `last`. Programs before format 5 did not wait
     /// for that, and the sides of a fork that begins at `last` have each closed it in their own way.
     fn is_beyond(&self, epoch: EpochId, last: EpochId) -> bool {
         let is_or_follows = |earlier| epoch == earlier || self.epochs.follows(epoch, earlier);
@@ -279,6 +279,6 @@ impl State {
         self.epochs.follows(epoch, last)
             && !self.is_astray(epoch)
             && next.filter(|it| it.depth > last.depth && !self.is_astray(*it)).all(is_or_follows)
-            && self.authority.first_in(Format::Four).is_some_and(is_or_follows)
+            && self.authority.first_in(Format::Five).is_some_and(is_or_follows)
     }
 }

@@ -238,7 +238,7 @@ impl State {
         };
         earlier.moves
             && later.moves
-            && self.format() >= Format::Four
+            && self.format() >= Format::Five
             && !self.jobs.is_solitary
             && self.epochs.follows(later.below, earlier.below)
             && earlier.from.iter().chain(&later.from).all(stays)

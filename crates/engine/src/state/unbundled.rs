@@ -60,7 +60,7 @@ impl State {
     pub fn may_be_a_member(&self, row: &UploadRow) -> bool {
         // Members' names end only with an epoch that receives no moves.
         let mut later = self.epochs.strata.values().filter(|it| Some(&it.id) > row.epochs.first());
-        self.format() >= Format::Four
+        self.format() >= Format::Five
             && row.size_as_member().is_some()
             && later.any(|it| !it.receives_moves)
             && !self.archive_uploads().contains(&row.id)

@@ -11,7 +11,7 @@ use crate::{
 impl Space {
     /// Makes a [personal](Invite::is_personal) invite. [`crate::OtherSpaces::introduce`] says who may use it.
     pub fn invite_person(&self, terms: InviteTerms) -> Result<Invite> {
-        self.with(|state| state.require_format(Format::Four, "an invite for a person"))?;
+        self.with(|state| state.require_format(Format::Five, "an invite for a person"))?;
         self.offer(InviteTerms { mine: false, ..terms }, Invitee::Person)
     }
 
