@@ -118,7 +118,7 @@ fn judge_haul(
     };
     report.cracks += 1;
     if !finished {
-        report.note(format!("{run} was stopped with names left to try"));
+        report.breach(Breach::Stuck, || format!("{run} was stopped with names left to try"));
     }
     let is_gain = |taken: &&Taken| {
         taken.outcome == Outcome::New

@@ -342,6 +342,12 @@ fn anything_served_after_cut_off_counts() {
 }
 
 #[test]
+fn cracker_that_was_stopped_proves_no_done() {
+    let stopped = Haul { finished: false, ..haul(Who::Keys(3), 41, &[]) };
+    honest().add(43, Fact::Cracked(stopped.into())).shows(&[Breach::Stuck]);
+}
+
+#[test]
 fn reply_in_flight_is_excused_only_if_asked_before_and_discarded() {
     let in_flight = |began| {
         let mut story = honest();

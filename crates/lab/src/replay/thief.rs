@@ -13,8 +13,9 @@ use crate::{
     trace::DeviceNo,
 };
 
-/// How long crackers may go on after the end. In a large space they have millions of names to try.
-const CRACKING_MAX: Duration = Duration::from_secs(45);
+/// How long crackers may go on after the end. In a large space they have millions of names to try, and
+/// one that is stopped fails the replay.
+const CRACKING_MAX: Duration = Duration::from_mins(30);
 
 /// In a space of up to this many devices the thief keeps reading until `done`, and so can name what
 /// was written meanwhile. In a larger one a single reading would be most of the stores' load.
