@@ -44,6 +44,8 @@ export const edit = ({ folder, path, version, text }) => {
   };
   const target = () => (name ? join(path, name.value.trim()) : path);
   let isSaved = false;
+  /** @type {Slip | undefined} */
+  let waiting;
   const hasChanges = () => !isSaved && area.value !== unchanged;
   const noteChanges = () => noteUnsaved(area, hasChanges() ? folder : null);
   area.oninput = noteChanges;
@@ -57,6 +59,8 @@ export const edit = ({ folder, path, version, text }) => {
     /** @type {(reply: import("#api").Reply) => boolean} */
     const takes = (reply) => {
       isSaved ||= only(only([reply], "Edits"), "Saved").length > 0;
+      // The dialog may have been closed meanwhile.
+      if (isSaved) waiting?.remove();
       return false;
     };
     // What was typed from now on would go with the dialog.
@@ -70,6 +74,7 @@ export const edit = ({ folder, path, version, text }) => {
     noteUnsaved(area, null);
     if (!hasChanges()) return;
     const slip = new Slip();
+    waiting = slip;
     noteUnsaved(slip, folder);
     const resume = () => {
       slip.remove();

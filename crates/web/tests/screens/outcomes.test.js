@@ -108,3 +108,17 @@ test("a revocation is named on the lock screen, and a draft is saved after joini
   await phone.press("Save");
   await until("it arrives", () => ana.read("leads.txt") === "a\r\nnew\r\nb\nc\rd\n");
 });
+
+test("an edit whose editor is closed while it is being saved does not stay to be edited in vain", async (t) => {
+  const { ana, phone } = await joined(t, { "leads.txt": "one" });
+  await phone.presses("leads.txt", "Edit");
+  await phone.enter({ Text: "two" });
+  await phone.front.locator("form").evaluate((/** @type {HTMLFormElement} */ form) => {
+    form.requestSubmit();
+    form.closest("dialog")?.close();
+  });
+  await phone.finish("Saved leads.txt");
+  await until("it arrives", () => ana.read("leads.txt") === "two");
+  assert.doesNotMatch(await phone.page.innerText("body"), /Go on editing/);
+  await until("nothing is left to warn of", async () => !(await phone.warnsOfClosing()));
+});
