@@ -250,6 +250,17 @@ impl Folder {
         Ok(changed.as_ref().unwrap_or(&known).covers(path.as_str(), is_folder))
     }
 
+    /// Whether a folder, or one below it, has ignore rules of its own.
+    pub fn has_rules_within(&self, folder: &DocPath) -> Result<bool> {
+        if !self.has_directory() {
+            return Ok(false);
+        }
+        let (known, prefix) = (self.0.state.lock().ignores.clone(), format!("{folder}/"));
+        let own = DocPath::new(&format!("{prefix}{}", crate::IGNORE_FILE));
+        let changed = known.changed_for(&self.0.root, &own)?;
+        Ok(changed.as_ref().unwrap_or(&known).paths().any(|it| it.starts_with(&prefix)))
+    }
+
     /// The synced files that the disk has at or below a path.
     #[boxed]
     pub async fn copies_within(&self, scope: &DocPath) -> Result<Vec<LocalCopy>> {

@@ -109,7 +109,7 @@ cfg_if::cfg_if! {
         pub use filling::Filling;
         pub use folder::Folder;
         pub use hold::{Answer, Answered, Question};
-        pub use ignores::{IGNORE_FILE, holds_rules};
+        pub use ignores::holds_rules;
         pub use policy::vetting;
         pub use succession::{is_object, is_of_git_operation, repository};
         pub use tally::count_unsaved;
@@ -125,7 +125,7 @@ pub use conflicts::conflicts_at;
 pub use edits::{Edit, Editor, Job, Watchlist};
 pub use error::{Error, Result};
 pub use held::{HeldChange, Hold};
-pub use ignores::is_ignored_by_default;
+pub use ignores::{IGNORE_FILE, is_ignored_by_default};
 pub use limits::{BRAKE_FILES_MAX, BRAKE_WINDOW, REWRITE_GAP_MAX};
 pub use past::{
     Exposure, Fate, Outset, Restored, Rewind, Rewrite, Suspects, Tampered, declare_mount,

@@ -40,3 +40,25 @@ test("a page that is opened in an outage lists the devices that it knows, and sa
   await tab.page.goto(`${tab.page.url().split("#")[0]}#people`);
   await tab.sees(tab.page.getByLabel("Remove: ben/laptop"));
 });
+
+test("the page parts no folder from its ignore rules", async (t) => {
+  const { ana } = await newsroom(t, { "Leak/.crannyignore": "*.wav\n", "Leak/notes.txt": "one" });
+  const tab = await open(t, await ana.url());
+  await tab.press("Files");
+  await tab.press("Add");
+  const from = `${ana.dir}/Harbour`;
+  fs.cpSync(`${ana.space}/Leak`, from, { recursive: true });
+  fs.writeFileSync(`${from}/source.wav`, "a voice");
+  const [chooser] = await Promise.all([tab.page.waitForEvent("filechooser"), tab.press("Upload a folder")]);
+  await chooser.setFiles(from);
+  await tab.sees(/Skipped|Saved \d|Not saved:/);
+  assert.match(await tab.page.locator(".tray").innerText(), /cannot follow the rules/);
+  await tab.press("Give up");
+
+  await tab.press("More: Leak");
+  await tab.press("Rename");
+  await tab.enter({ "New name": "Quay" });
+  await tab.press("Rename");
+  await tab.sees(/Moved|rules of its own/);
+  assert.doesNotMatch(await ana.command("ls", ana.space), /Harbour|Quay/);
+});

@@ -41,6 +41,12 @@ pub async fn move_to(Move { from, to }: Move, cx: &Context) -> Result<()> {
     let (session, paths) = locate([&*from.path, &*to], cx).await?;
     let edits = Edit::moving(&session.space, &paths[0], from.version.as_deref(), &paths[1])?;
     ensure!(!is_ignored(&session, &paths[1], from.version.is_none())?, "{IGNORED}");
+    #[cfg(unix)]
+    ensure!(
+        !session.folder.has_rules_within(&paths[0])?,
+        "{} has ignore rules of its own, which would stay behind; move it with your file manager",
+        paths[0]
+    );
     let list = Watchlist::of(&session.space, &edits, &paths[..1])?;
     let files = save_all(&session, edits, cx).await?;
     let aftermath = aftermath::learn(&session, &list, cx).await?;

@@ -13,7 +13,7 @@ use cranny_api::{
 };
 use cranny_device::Session;
 use cranny_engine::{Source, VersionRef, Written};
-use cranny_folder::{Edit, Job, Watchlist};
+use cranny_folder::{Edit, IGNORE_FILE, Job, Watchlist};
 use cranny_format::DocPath;
 use parking_lot::Mutex;
 
@@ -34,6 +34,11 @@ struct Asked {
 
 pub async fn upload(args: Upload, cx: &Context) -> Result<()> {
     let session = super::open(args.files.first().map(|it| &*it.path), cx).await?;
+    let is_rules = |file: &NewFile| file.path.file_name().is_some_and(|it| it == IGNORE_FILE);
+    ensure!(
+        args.files.len() == 1 || !args.files.iter().any(is_rules),
+        "nothing was uploaded, since an upload cannot follow the rules in {IGNORE_FILE}; choose the files without it, or copy the folder into a synced one"
+    );
     let mut failed = 0;
     let mut fail = |path: Text, why: String| {
         failed += 1;
