@@ -8,9 +8,9 @@ use std::{
 use cranny_format::{
     DeviceId, DocId, Format, Hash, VersionId,
     document::{Body, Chunk, Content, Node, Version},
-    encode,
+    encode, encoded_size,
     enrolment::Role,
-    limits::FILE_BYTES_MAX,
+    limits::{FILE_BYTES_MAX, MANIFEST_BYTES_MAX, MANIFEST_FACTS_MAX},
     manifest::Fact,
 };
 use futures::future::OptionFuture;
@@ -32,8 +32,14 @@ use crate::{
 /// busy file must not be asked twice in a row.
 const ANSWER_LASTS: std::time::Duration = std::time::Duration::from_millis(500);
 
+/// The room for one save's versions. The rest of its manifest is for its uploads, and whatever else is due.
+const VERSION_BYTES_MAX: usize = MANIFEST_BYTES_MAX / 8 * 7;
+/// Each version counts for at least this much, which leaves as many facts again for the rest.
+const VERSION_BYTES_MIN: usize = 2 * VERSION_BYTES_MAX / MANIFEST_FACTS_MAX;
+
 impl Space {
-    /// Uploads the changes' content, then writes one manifest. Calls may overlap.
+    /// Uploads the changes' content, then writes one manifest. Calls may overlap. The outcome of the
+    /// changes for which that has no room is [`Error::NO_ROOM`].
     ///
     /// `remember` runs once, when the manifest enters this device's chain, and its batch is
     /// committed with it. It must not call back into the space.
@@ -149,6 +155,10 @@ impl Space {
                 }
             }
             rank_in_order(&mut ready, knot);
+        }
+        let size = |it: &Result<(Plan, _)>| it.as_ref().map_or(0, |(plan, node)| plan.size(node));
+        for at in beyond_one_manifest(&Vec::from_iter(ready.iter().map(size)), knots) {
+            ready[at] = Err(Error::NO_ROOM);
         }
         let nodes = ready.iter().flatten().filter_map(|(_, node)| node.as_ref());
         let chunks = nodes.flat_map(|node| match &node.body {
@@ -383,6 +393,10 @@ impl Space {
 impl Error {
     /// The outcome of a [`Target::Copy`] that has to be saved as a [`Target::File`].
     pub const NEEDS_BYTES: Self = Self::Waiting("the file's content has to be saved anew");
+
+    /// The outcome of a change that has to go in a later save.
+    pub const NO_ROOM: Self =
+        Self::Waiting("too many changes for one save; the rest go in the next");
 }
 
 /// In a base, the start of a document that may have no version yet.
@@ -436,6 +450,28 @@ fn rank_in_order(ready: &mut [Result<(Plan, Option<Node>)>], knot: &[usize]) {
     }
 }
 
+/// The positions of the changes that are left for a later save, given the size of each. No knot is parted, so one that
+/// is too large by itself leaves out nothing, and the whole save is refused.
+fn beyond_one_manifest(sizes: &[usize], knots: &[Vec<usize>]) -> Vec<usize> {
+    if sizes.iter().sum::<usize>() <= VERSION_BYTES_MAX {
+        return Vec::new();
+    }
+    let tied = BTreeSet::from_iter(knots.iter().flatten().copied());
+    let single = (0..sizes.len()).filter(|at| !tied.contains(at)).map(|at| vec![at]);
+    let mut groups = Vec::from_iter(single.chain(knots.iter().cloned()));
+    groups.sort_by_key(|group| group.iter().min().copied());
+    let (mut bytes, mut left) = (0, Vec::new());
+    for group in groups {
+        let size: usize = group.iter().map(|at| sizes[*at]).sum();
+        if size > VERSION_BYTES_MAX {
+            return Vec::new();
+        }
+        bytes += size;
+        left.extend(group.into_iter().filter(|at| bytes > VERSION_BYTES_MAX && sizes[*at] > 0));
+    }
+    left
+}
+
 /// The versions that one change will supersede.
 struct Plan {
     doc: DocId,
@@ -448,6 +484,12 @@ struct Plan {
 impl Plan {
     fn of_new(doc: DocId) -> Self {
         Self { doc, parents: BTreeMap::from([(doc, Vec::new())]), generation: 0, copied: None }
+    }
+
+    /// About how much of a manifest [`Self::write`] takes.
+    fn size(&self, node: &Option<Node>) -> usize {
+        let ids = self.parents.len() * (size_of::<VersionId>() + 8);
+        (ids + encoded_size(&(&self.parents, node))).max(self.parents.len() * VERSION_BYTES_MIN)
     }
 
     /// Adds the new version, and a deletion for each other document that it replaces.
@@ -481,5 +523,20 @@ impl Plan {
             }));
         }
         written
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_save_that_is_too_large_keeps_its_first_changes_and_parts_no_knot() {
+        let third = VERSION_BYTES_MAX / 3;
+        assert_eq!(beyond_one_manifest(&[third; 3], &[]), [0; 0]);
+        assert_eq!(beyond_one_manifest(&[third, third, third, 0, third, 1], &[]), [4, 5]);
+        assert_eq!(beyond_one_manifest(&[third; 5], &[vec![4, 1], vec![]]), [2, 3]);
+        assert_eq!(beyond_one_manifest(&[third; 4], &[vec![2, 3]]), [2, 3]);
+        assert_eq!(beyond_one_manifest(&[third; 5], &[vec![1, 2, 3, 4]]), [0; 0]);
     }
 }

@@ -13,12 +13,15 @@ use crate::FormatError;
 /// Serializes a record.
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring first is cheaper than growing, and leaves no copies of a secret in freed memory.
-    let filled = postcard::serialize_with_flavor(value, Size::default()).and_then(|size| {
-        let mut bytes = vec![0; size];
-        postcard::to_slice(value, &mut bytes)?;
-        Ok(bytes)
-    });
-    filled.expect("records hold only serializable fields")
+    let mut bytes = vec![0; encoded_size(value)];
+    postcard::to_slice(value, &mut bytes).expect("the record was measured");
+    bytes
+}
+
+/// The length of what [`encode`] gives.
+pub fn encoded_size<T: Serialize + ?Sized>(value: &T) -> usize {
+    let size = postcard::serialize_with_flavor(value, Size::default());
+    size.expect("records hold only serializable fields")
 }
 
 /// Parses a record, refusing trailing bytes.

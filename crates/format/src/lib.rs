@@ -45,7 +45,7 @@ mod signed;
 
 pub use arena::secrets_are_locked;
 pub use bond::Bond;
-pub use encoding::{decode, encode};
+pub use encoding::{decode, encode, encoded_size};
 pub use error::FormatError;
 pub use gate::Format;
 pub use ids::{

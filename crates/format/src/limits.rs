@@ -6,6 +6,19 @@ use std::time::Duration;
 /// allocate.
 pub const RECORD_BYTES_MAX: usize = 64 << 20;
 
+/// The most that a writer puts in one control object. The rest of [`RECORD_BYTES_MAX`] is room for padding, and for the
+/// empty manifests that carry a log entry into later epochs.
+pub const WRITTEN_BYTES_MAX: usize = RECORD_BYTES_MAX / 8 * 7;
+
+/// The largest manifest. The rest of a log entry is room for those that it carries.
+pub const MANIFEST_BYTES_MAX: usize = RECORD_BYTES_MAX / 2;
+
+/// The largest remark. Every device holds them all in memory.
+pub const REMARK_BYTES_MAX: usize = 64 << 10;
+
+/// The most devices that one remark lists, with room for its other fields.
+pub const REMARK_DEVICES_MAX: usize = 4000;
+
 /// The largest pickup share, notice or bell. These are read constantly and hold a few fields.
 pub const SMALL_RECORD_BYTES_MAX: usize = 4 << 10;
 

@@ -7,10 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{decode, encode, enrolment::Role, manifest::Fact};
-
-/// The largest remark. Every device holds them all in memory.
-const REMARK_BYTES_MAX: usize = 64 << 10;
+use crate::{decode, encode, enrolment::Role, limits::REMARK_BYTES_MAX, manifest::Fact};
 
 /// Something that devices tell each other in their logs. Once released, its encoding never changes.
 pub trait Remark: Serialize + DeserializeOwned {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use cranny_format::{Format, Hash, Signed, enrolment::Enrolment, manifest::Chore};
+use cranny_format::{
+    Format, Hash, Signed, encoded_size, enrolment::Enrolment, limits::WRITTEN_BYTES_MAX,
+    manifest::Chore,
+};
 use cranny_protocol::{
     agreement::{Ballot, Outcome, Tally, Vote, is_unopposed},
     letter::Records,
@@ -289,6 +292,16 @@ impl Space {
                 false => Ok(None),
             }
         })?;
+        // The commit holds the epoch and the whole chain. No device could follow one that it cannot open.
+        let size = |it: &Motion| {
+            let history = self.with(|state| encoded_size(state.authority.own.chain.history()));
+            history + encoded_size(&(&it.record, &it.epoch, &it.papers))
+        };
+        if motion.as_ref().is_some_and(|it| size(it) > WRITTEN_BYTES_MAX) {
+            return Err(Error::Invalid(
+                "this space has had too many changes of devices and roles to take another; move its files to a new space".into(),
+            ));
+        }
         Ok(motion.map(|Motion { record, epoch, papers }| Records {
             after: record.previous,
             records: vec![Signed::new(&record, self.space, &self.keys)],

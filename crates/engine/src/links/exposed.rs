@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use cranny_format::{
     DeviceId, DocPath,
     enrolment::Role,
+    limits::REMARK_DEVICES_MAX,
     link::LinkId,
     manifest::Fact,
     remark::{Keep, Kind, Remark},
@@ -21,7 +22,7 @@ const REMINDER_SECONDS: u64 = 7 * 24 * 3600;
 #[derive(Serialize, Deserialize)]
 struct Exposed {
     link: LinkId,
-    /// The revoked devices that knew it.
+    /// The revoked devices that knew it, or as many as fit.
     to: Vec<DeviceId>,
     /// In seconds from 1970.
     ended_at: u64,
@@ -33,6 +34,12 @@ impl Remark for Exposed {
 
     fn subject(&self) -> LinkId {
         self.link
+    }
+}
+
+impl Exposed {
+    fn new(link: LinkId, to: impl Iterator<Item = DeviceId>, ended_at: u64) -> Self {
+        Self { link, to: to.take(REMARK_DEVICES_MAX).collect(), ended_at }
     }
 }
 
@@ -64,9 +71,9 @@ impl Space {
         let ended_at = self.wall();
         self.with(|state| {
             let revoked = state.standing.revoked.iter().copied();
-            let to = revoked.filter(|device| state.could_know(*device, &kept.row)).collect();
+            let to = revoked.filter(|device| state.could_know(*device, &kept.row));
             (kept.row.stage == LinkStage::Open && state.takes_remarks())
-                .then(|| Fact::remark(&Exposed { link: kept.id, to, ended_at }))
+                .then(|| Fact::remark(&Exposed::new(kept.id, to, ended_at)))
         })
     }
 
@@ -90,6 +97,12 @@ mod tests {
     use cranny_format::encode;
 
     use super::*;
+
+    #[test]
+    fn the_word_on_a_link_that_thousands_knew_can_be_read() {
+        let to = (0..10_000_u128).map(|it| DeviceId(it.to_be_bytes()));
+        assert!(Fact::remark(&Exposed::new(DeviceId([4; _]), to, u64::MAX)).is_valid());
+    }
 
     #[test]
     fn the_stored_remark_is_frozen() {

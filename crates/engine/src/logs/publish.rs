@@ -7,8 +7,9 @@ use cranny_format::{
     Format, Signed,
     checkpoint::Closing,
     document::UploadId,
+    encoded_size,
     enrolment::Role,
-    limits::{MANIFEST_FACTS_MAX, RECORD_BYTES_MAX},
+    limits::{MANIFEST_BYTES_MAX, MANIFEST_FACTS_MAX, WRITTEN_BYTES_MAX},
     manifest::{Fact, LogEntry, Manifest},
 };
 
@@ -24,9 +25,6 @@ use crate::{
     },
     tables::{self, Table},
 };
-
-/// The largest manifest. The rest of a record is room to carry it into a later epoch.
-const MANIFEST_BYTES_MAX: usize = RECORD_BYTES_MAX / 2;
 
 /// What a new manifest is to say.
 #[derive(Default)]
@@ -50,6 +48,20 @@ impl Draft {
 impl From<Vec<Fact>> for Draft {
     fn from(facts: Vec<Fact>) -> Self {
         Self { facts, ..Self::default() }
+    }
+}
+
+/// Fails unless every reader would take a manifest. One that they refuse would hide all of its author's later ones.
+fn check_limits(manifest: &Manifest) -> Result<()> {
+    if encoded_size(manifest) > MANIFEST_BYTES_MAX || manifest.facts.len() > MANIFEST_FACTS_MAX {
+        Err(Error::Invalid("too many changes for one save; save fewer at a time".into()))
+    } else if !manifest.is_valid() {
+        Err(Error::Invalid(
+            "a record is beyond what other devices can read, so it was not saved; please report this"
+                .into(),
+        ))
+    } else {
+        Ok(())
     }
 }
 
@@ -310,12 +322,16 @@ impl Space {
         let epoch = state.standing.top.id();
         let head = state.chains.get(self.me).head;
         let sequence = head.sequence + 1;
+        let only_carries_the_outbox =
+            draft.facts.is_empty() && draft.closing.is_none() && draft.carried.is_empty();
+        let mut queued_bytes = encoded_size(&draft.carried);
         state.wrap_remarks(&mut draft.facts, sequence, update.wall)?;
         if draft.facts.iter().any(|fact| matches!(fact, Fact::Remark(_))) {
             state.require_format(Format::Three, "this")?;
         }
         for entry in tables::values::<LogEntry>(&self.db, Table::Outbox.key(())) {
             let entry = entry?;
+            queued_bytes += encoded_size(&entry);
             let old = entry.manifest.unverified()?;
             if old.epoch != epoch {
                 update.rare.push("an unsaved manifest was carried into a new epoch");
@@ -352,11 +368,11 @@ impl Space {
             facts: draft.facts,
             closing: draft.closing,
         };
+        check_limits(&manifest)?;
         let signed = Signed::new(&manifest, self.space, &self.keys);
-        if signed.size() > MANIFEST_BYTES_MAX || manifest.facts.len() > MANIFEST_FACTS_MAX {
-            return Err(Error::Invalid(
-                "too many changes for one save; save fewer at a time".into(),
-            ));
+        // After a change of keys, one entry has to carry the whole outbox.
+        if queued_bytes + signed.size() > WRITTEN_BYTES_MAX && !only_carries_the_outbox {
+            return Err(Error::Waiting("earlier changes have to be saved first"));
         }
         let verified =
             Verified { entry: LogEntry { manifest: signed, carried: draft.carried }, manifest };

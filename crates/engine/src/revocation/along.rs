@@ -1,11 +1,12 @@
 //! Who goes along with a lost device. [`cranny_protocol::lineage`] has the rule.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_format::{
     DeviceId, Format,
     enrolment::Role,
     epoch::{EpochId, Revocations},
+    limits::REMARK_DEVICES_MAX,
     manifest::Fact,
     remark::{Keep, Kind, Remark},
 };
@@ -13,12 +14,12 @@ use cranny_protocol::lineage::{Lineage, accumulate};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Space,
+    Said, Space,
     state::local::RECENT_SECONDS,
     state::{State, calendar::Reading, local::Intent, pleas::PleaStage, roster::Device},
 };
 
-/// The strangers that an admin's user was being asked about when they revoked a device.
+/// Strangers that an admin's user was being asked about when they revoked a device. All of an admin's lists count.
 #[derive(Serialize, Deserialize)]
 struct Weighed {
     lost: DeviceId,
@@ -31,6 +32,25 @@ impl Remark for Weighed {
 
     fn subject(&self) -> DeviceId {
         self.lost
+    }
+}
+
+impl Weighed {
+    /// As many remarks as these strangers need. An empty list takes one too.
+    fn facts(lost: DeviceId, strangers: &[DeviceId]) -> Vec<Fact> {
+        let lists =
+            strangers.chunks(REMARK_DEVICES_MAX).chain(strangers.is_empty().then_some(strangers));
+        let word = |list: &[DeviceId]| Self { lost, strangers: list.iter().copied().collect() };
+        lists.map(|list| Fact::remark(&word(list))).collect()
+    }
+
+    /// All that each admin has listed. A word can list thousands, so each is decoded only once.
+    fn by_admin(words: impl Iterator<Item = Said<Self>>) -> BTreeMap<DeviceId, BTreeSet<DeviceId>> {
+        let mut lists = BTreeMap::<_, BTreeSet<_>>::new();
+        for mut word in words {
+            lists.entry(word.author).or_default().append(&mut word.value.strangers);
+        }
+        lists
     }
 }
 
@@ -168,11 +188,11 @@ impl State {
         // An admin may only have heeded a card.
         let is_a_persons = self.first_card(lost).is_none()
             || self.is_answered_by(lost, |by| !met.suspects.contains(&by));
+        let weighed = Weighed::by_admin(self.remarks.about(&lost));
         let is_open = |(id, met_in): &(&DeviceId, &Option<EpochId>)| {
             let has_weighed = |(admin, said_in): (&DeviceId, &Option<EpochId>)| {
-                let words = self.remarks.about::<Weighed>(&lost).filter(|it| it.author == *admin);
                 // Older programs do not say what they knew.
-                words.map(|it| it.value.strangers.contains(id)).max().unwrap_or(said_in >= *met_in)
+                weighed.get(admin).map_or(said_in >= *met_in, |list| list.contains(id))
             };
             !(self.standing.revoked.contains(id)
                 || is_a_persons && met.admins_words.iter().any(has_weighed))
@@ -193,9 +213,9 @@ impl State {
     pub(super) fn weighing(&self, intents: &[(DeviceId, Intent)]) -> Vec<Fact> {
         let may_say = self.role(self.me) == Role::Admin && self.format() >= Format::Three;
         let sparing = intents.iter().filter(|(id, it)| may_say && !self.spared(*id, it).is_empty());
-        let weighed = sparing.map(|(lost, intent)| {
+        let weighed = sparing.flat_map(|(lost, intent)| {
             let strangers = self.strangers(*lost).into_iter().filter(|_| intent.since.is_some());
-            Fact::remark(&Weighed { lost: *lost, strangers: strangers.collect() })
+            Weighed::facts(*lost, &Vec::from_iter(strangers))
         });
         weighed.collect()
     }
@@ -300,5 +320,27 @@ impl State {
         let mut along = self.put_out_by(lost, intent);
         along.retain(|id| is_vouched(id) && is_vouched(&self.me));
         along
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_word_on_any_number_of_strangers_is_read_back_whole() {
+        let (admin, lost) = (DeviceId([0xfe; _]), DeviceId([0xff; _]));
+        for (count, remarks) in [(0, 1), (1, 1), (4000, 1), (4200, 2), (10_000, 3)] {
+            let strangers = Vec::from_iter((0..count).map(|it: u128| DeviceId(it.to_be_bytes())));
+            let facts = Weighed::facts(lost, &strangers);
+            assert_eq!(facts.iter().filter(|it| it.is_valid()).count(), remarks);
+            let words = facts.iter().filter_map(|fact| match fact {
+                Fact::Remark(it) => {
+                    Some(Said { author: admin, sequence: 1, time: 0, value: it.open()? })
+                }
+                _ => None,
+            });
+            assert_eq!(Weighed::by_admin(words), [(admin, BTreeSet::from_iter(strangers))].into());
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Shards, and the move: its use of local files, its bandwidth limit and its helpers.
 
+mod sizes;
+
 use std::{collections::BTreeSet, io, num::NonZeroU64, sync::Arc};
 
 use cranny_crack::{Reach, crack};
