@@ -3,7 +3,7 @@
 //! Requests leave a device in order. So a look that has more on their way than the line carries in a round trip gains
 //! nothing, and makes a ballot or a save queue behind it. All of a device's looks therefore share one window.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cranny_format::StoreId;
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -30,6 +30,9 @@ const ROUTINE_PART: usize = 16;
 /// its queue by little.
 const DEVICES_PER_REQUEST: usize = 4;
 const STORES_AT_ONCE: usize = 128;
+
+/// The names that have been served so far.
+pub(super) type Hits = Arc<Mutex<Names>>;
 
 /// What all of a device's looks share.
 #[derive(Default)]
@@ -128,8 +131,24 @@ impl Space {
     /// The names that their stores serve.
     #[boxed]
     pub(crate) async fn served_of(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
-        let holds = |space: Space, store, name| async move {
-            space.reach.holds(store, name, Traffic::Move).await
+        self.served_noting(names, Hits::default()).await
+    }
+
+    /// The same. Each is added to `hits` at once, where it stays if another request fails.
+    pub(super) async fn served_noting(
+        &self,
+        names: Names,
+        hits: Hits,
+    ) -> Result<Vec<(StoreId, Object)>> {
+        let holds = move |space: Space, store, name| {
+            let hits = hits.clone();
+            async move {
+                let is_served = space.reach.holds(store, name, Traffic::Move).await?;
+                if is_served {
+                    hits.lock().entry(store).or_default().push(name);
+                }
+                Ok(is_served)
+            }
         };
         self.for_each_name(names, holds).await
     }
@@ -138,7 +157,7 @@ impl Space {
     pub(super) async fn for_each_name<F: Future<Output = Result<bool>> + Send + 'static>(
         &self,
         mut names: Names,
-        request: fn(Space, StoreId, Object) -> F,
+        request: impl Fn(Space, StoreId, Object) -> F + Clone + Send + Sync + 'static,
     ) -> Result<Vec<(StoreId, Object)>> {
         names.retain(|_, names| !names.is_empty());
         let all: usize = names.values().map(Vec::len).sum();
@@ -155,7 +174,9 @@ impl Space {
             let most = (STORE_WINDOW * count).div_ceil(longest);
             let least = (crowd / DEVICES_PER_REQUEST * count).div_ceil(longest);
             let (space, mut leeway) = (self.clone(), Leeway::new(all / count, &self.reach));
+            let request = request.clone();
             self.reach.apart(async move {
+                let request = &request;
                 let (space, _list) = (&space, Share::take(&space, User::List(store)));
                 let ask = |name| async move {
                     let sent = space.now();

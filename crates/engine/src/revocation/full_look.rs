@@ -172,7 +172,7 @@ impl Space {
             .all(|it| self.keeps(*it));
         let stores = &if is_kept { self.reach.existing(scope.stores) } else { Vec::new() };
         let looker = self.looker(scope.leaving);
-        let empty = look::look_and_sweep(&looker, Scope { stores, ..scope }).await?;
+        let empty = looker.look_and_sweep(Scope { stores, ..scope }).await?;
         self.revoker.recent.record(&empty);
         Ok(empty)
     }

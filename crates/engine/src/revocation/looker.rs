@@ -4,9 +4,12 @@ use std::{collections::BTreeSet, time::Duration};
 
 use async_trait::async_trait;
 use cranny_format::{DeviceId, StoreId, epoch::EpochId, manifest::Vector};
-use cranny_revocation::look::{self, Pieces};
+use cranny_revocation::look::{self, Empty, Pieces, Scope};
 
-use super::batches::{Batch, Names};
+use super::{
+    asking::Hits,
+    batches::{Batch, Names},
+};
 use crate::{
     Error, Result, Safeguard, Space, Traffic,
     reach::Object,
@@ -17,12 +20,64 @@ use crate::{
 pub(super) struct Looker {
     space: Space,
     leaving: Vec<EpochId>,
+    hits: Hits,
+}
+
+/// Withdraws `done` for what a look was served, if that fails or is given up before it has swept it.
+struct Unswept<'a>(&'a Looker, &'a BTreeSet<EpochId>);
+
+impl Drop for Unswept<'_> {
+    fn drop(&mut self) {
+        let hits = std::mem::take(&mut *self.0.hits.lock());
+        for (store, served) in hits.into_iter().filter(|_| !std::thread::panicking()) {
+            // The look has failed already, and its caller has that error.
+            let _ = self.0.space.doubt_epochs_of(&served, store, self.1);
+        }
+    }
+}
+
+impl Looker {
+    /// Makes a look, and sweeps what shows. Nothing that it is served is forgotten, however it ends.
+    pub async fn look_and_sweep(&self, scope: Scope<'_>) -> Result<Empty> {
+        let _unswept = Unswept(self, scope.epochs);
+        look::look_and_sweep(self, scope).await.inspect(|_| self.hits.lock().clear())
+    }
 }
 
 impl Space {
     /// `leaving` are the epochs that an unfinished job is emptying.
     pub(super) fn looker(&self, leaving: &[EpochId]) -> Looker {
-        Looker { space: self.clone(), leaving: leaving.to_vec() }
+        Looker { space: self.clone(), leaving: leaving.to_vec(), hits: Hits::default() }
+    }
+
+    /// Puts on record that a store serves some names of these epochs. An unfinished move looks at its own again anyway.
+    fn doubt_epochs_of(
+        &self,
+        served: &[Object],
+        store: StoreId,
+        among: &BTreeSet<EpochId>,
+    ) -> Result<()> {
+        let mut epochs = BTreeSet::from_iter(served.iter().filter_map(|it| Some(it.blob()?.epoch)));
+        let mut records = BTreeSet::from_iter(served.iter().filter_map(|it| it.record()));
+        for stratum in among.iter().map(|id| self.stratum(*id)) {
+            if records.is_empty() {
+                break;
+            }
+            let places = stratum.key.commits().into_iter().chain([stratum.key.marker()]);
+            for name in self.log_names(&stratum)?.into_iter().chain(places.map(|it| it.name)) {
+                epochs.extend(records.remove(&name).then_some(stratum.id));
+            }
+        }
+        // What is left is a mirror's, and may be of any of them.
+        epochs.extend(among.iter().filter(|_| !records.is_empty()));
+        self.with(|it| {
+            epochs.retain(|id| it.standing.emptied.contains(id) && it.standing.closed.contains(id))
+        });
+        if epochs.is_empty() {
+            return Ok(());
+        }
+        self.reach.rare("a look ended before it had swept what it was served");
+        self.edit_local(|local| epochs.iter().for_each(|id| local.resurfaced.doubt(*id, store)))
     }
 }
 
@@ -96,7 +151,7 @@ impl look::Stores for Looker {
     }
 
     async fn served(&self, names: Names) -> Result<Vec<(StoreId, Object)>> {
-        self.space.served_of(names).await
+        self.space.served_noting(names, self.hits.clone()).await
     }
 
     async fn read_back(&self, copies: Vec<(StoreId, Object)>) -> Result<()> {

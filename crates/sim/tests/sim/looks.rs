@@ -207,3 +207,32 @@ fn a_sync_asks_after_old_revocations_hourly_and_at_once_if_a_store_has_gone_back
         });
     }
 }
+
+#[test]
+fn a_look_that_fails_or_is_given_up_forgets_nothing_that_it_was_served() {
+    for action in [Action::Fail(cranny_engine::StoreErrorKind::Unreachable), Action::Defer] {
+        play(setup(), async |cluster| {
+            let (admin, [laptop]) = team(cluster, [Writer]).await;
+            let commit = named([epoch_key(&admin).commit().name]);
+            let late = leave_a_put_on_its_way(cluster, &laptop).await;
+            revoke(&admin, &laptop).await;
+            admin.crash();
+            admin.start_idle();
+            let space = admin.opened().await.unwrap();
+            let name = land(cluster, &late).await;
+            cluster.world().sleep(STALENESS).await;
+
+            let trouble = on(cluster, action, (&admin, Verb::Get), commit);
+            let lost = [laptop.id()];
+            let look = tokio::time::timeout(secs(20), space.look_again_if_done(&lost)).await;
+            assert!(!matches!(look, Ok(Ok(()))) && is_stored(cluster, name));
+            assert_ne!(space.revocation(laptop.id()).unwrap().stage, Stage::Done);
+            trouble.release();
+            admin.crash();
+            admin.start();
+            admin.opened().await.unwrap();
+            admin.reach(&laptop, Stage::Done).await;
+            assert!(!is_stored(cluster, name), "the put is still there");
+        });
+    }
+}
