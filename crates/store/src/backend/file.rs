@@ -138,7 +138,7 @@ impl Backend for Files {
                 .await
             }
         };
-        Ok(Answer { object: object.map_err(Failure::last)?, doubt: None })
+        Ok(Answer { object: object.map_err(Failure::last)?, ..Answer::DONE })
     }
 
     async fn make_place(&self) -> Result<(), StoreError> {

@@ -182,6 +182,8 @@ pub(crate) struct Answer {
     pub object: Option<Bytes>,
     /// Why it may not mean what it seems to.
     pub doubt: Option<Doubt>,
+    /// Whether it has one of the headers that web servers send with an object, such as its date.
+    pub is_marked: bool,
 }
 
 /// What else could be behind an answer.
@@ -258,12 +260,12 @@ impl Verb {
 }
 
 impl Answer {
-    const DONE: Self = Self { object: None, doubt: None };
-    const DOUBTFUL: Self = Self { object: None, doubt: Some(Doubt::Unproven) };
-    const FORBIDDEN: Self = Self { object: None, doubt: Some(Doubt::Forbidden) };
+    pub const DONE: Self = Self { object: None, doubt: None, is_marked: false };
+    const DOUBTFUL: Self = Self { doubt: Some(Doubt::Unproven), ..Self::DONE };
+    const FORBIDDEN: Self = Self { doubt: Some(Doubt::Forbidden), ..Self::DONE };
 
     fn found(object: Bytes) -> Self {
-        Self { object: Some(object), doubt: None }
+        Self { object: Some(object), ..Self::DONE }
     }
 }
 

@@ -194,7 +194,9 @@ pub(super) fn object(reply: Reply) -> Result<Answer, Failure> {
     }
     // A gateway with no route answers so. So does a store that has lost an object's bytes.
     let doubt = reply.body.is_empty().then_some(Doubt::Unproven);
-    Ok(Answer { doubt, ..Answer::found(reply.body) })
+    let marks = [header::CACHE_CONTROL, header::ETAG, header::LAST_MODIFIED];
+    let is_marked = marks.iter().any(|name| reply.headers.contains_key(name));
+    Ok(Answer { doubt, is_marked, ..Answer::found(reply.body) })
 }
 
 /// Whether a reply is of a type in which programs explain themselves.

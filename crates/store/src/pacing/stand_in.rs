@@ -40,7 +40,7 @@ impl Backend for StandIn {
             Verb::Get { limit } => self.store.get(name, *limit, traffic).await,
             Verb::Delete => self.store.delete(name, traffic).await.map(|()| None),
         };
-        outcome.map(|object| Answer { object, doubt: None }).map_err(|error| match error.kind {
+        outcome.map(|object| Answer { object, ..Answer::DONE }).map_err(|error| match error.kind {
             StoreErrorKind::Throttled => {
                 let retry = Retry::After(self.retry_after.unwrap_or_default());
                 Failure { retry, pause: self.retry_after, ..Failure::last(error) }

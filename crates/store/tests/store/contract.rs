@@ -644,3 +644,20 @@ async fn an_s3_deletion_that_finds_nothing_is_read_back() {
     });
     assert!(server.await.client(S3).delete(NAME, Control).await.is_err());
 }
+
+#[tokio::test]
+async fn an_empty_answer_is_an_object_only_if_it_comes_as_the_stores_objects_do() {
+    const TAG: &str = "etag: \"1\"\r\n";
+    for (usual, empty, is_object) in [(TAG, "", false), (TAG, TAG, true), ("", "", true)] {
+        let server = Scripted::start(move |_, head| match head.contains("/cranny-store") {
+            true => reply(200, usual, KNOWN),
+            false => reply(200, empty, ""),
+        });
+        let server = server.await;
+        for url in [PLAIN, S3, WEBDAV] {
+            let answer = server.client(url).get(NAME, 99, Control).await;
+            let expected = if is_object { Ok(Some("".into())) } else { Err(Unreachable) };
+            assert_eq!(answer.map_err(|error| error.kind), expected, "{url} {usual} {empty}");
+        }
+    }
+}
