@@ -661,3 +661,18 @@ async fn an_empty_answer_is_an_object_only_if_it_comes_as_the_stores_objects_do(
         }
     }
 }
+
+#[tokio::test]
+async fn an_object_that_minio_cannot_read_pauses_no_other_request() {
+    for code in ["SlowDownRead", "SlowDown"] {
+        let words = "Resource requested is unreadable, please reduce your request rate";
+        let body = format!("<Error><Code>{code}</Code><Message>{words}</Message></Error>");
+        let server = Scripted::start(move |_, head| match head.contains(&NAME.to_string()) {
+            true => reply(503, "retry-after: 60\r\n", &body),
+            false => reply(200, "", "x"),
+        });
+        let store = server.await.client(S3);
+        assert_eq!(store.get(NAME, 9, Control).await.unwrap_err().kind, Unreachable);
+        assert_eq!(store.get(Default::default(), 9, Control).await, Ok(Some("x".into())));
+    }
+}

@@ -51,6 +51,9 @@ pub(super) fn interpret(verb: &Verb, reply: Reply) -> Result<Answer, Failure> {
             Err(Failure::of(StoreErrorKind::Refused, why))
         }
         (Verb::Get { .. }, 403, "AccessDenied") => Ok(Answer::FORBIDDEN),
+        (Verb::Get { .. }, 503, _) if is_unreadable(&reply) => {
+            Err(unreachable(format!("it cannot read an object from its disks ({code})")).into())
+        }
         (Verb::Put(..), 400, _) if denies_the_checksum(&reply) => Err(checksum::spoiled()),
         _ => Err(failure(&reply)),
     }
@@ -181,6 +184,16 @@ pub(super) fn is_throttling(reply: &Reply) -> bool {
         "TooManyRequests",
     ];
     reply.status.as_u16() == 429 || CODES.contains(&code_of(reply))
+}
+
+/// Whether MinIO has too few sound parts of an object. It says that in the words of throttling, with a
+/// pause, though it serves every other object.
+fn is_unreadable(reply: &Reply) -> bool {
+    let says_so = || {
+        element(&reply.body, "Code") == "SlowDown"
+            && raw_element(&reply.body, "Message").is_some_and(|it| it.contains("unreadable"))
+    };
+    code_of(reply) == "SlowDownRead" || says_so()
 }
 
 /// Whether the answer is that of `rclone serve s3`, which says "not found" when a lookup fails. It
