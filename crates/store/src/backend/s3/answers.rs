@@ -65,7 +65,7 @@ pub(super) fn failure(reply: &Reply) -> Failure {
     let code = code_of(reply);
     let say = |kind, words: &str| Failure::of(kind, format!("{words} ({code})"));
     match (reply.status.as_u16(), code) {
-        (400 | 403, _) if is_clock_trouble(code, &reply.body) => {
+        (400 | 401 | 403, _) if is_clock_trouble(code, &reply.body) => {
             say(Unreachable, "this device's clock is wrong, or the key has expired")
         }
         _ if is_throttling(reply) => web::throttled(reply, true),
@@ -217,10 +217,20 @@ pub(super) fn clock_lead(reply: &Reply) -> Option<i64> {
     Some(Timestamp::try_from(date).ok()?.as_second() - Timestamp::now().as_second())
 }
 
+/// Whether a request fared worse for being signed at another time.
+pub(super) fn is_worse(reply: &Reply, before: &Reply) -> bool {
+    let is_untimely =
+        |it: &Reply| it.status.as_u16() == 400 || is_clock_trouble(code_of(it), &it.body);
+    is_untimely(reply) && !is_untimely(before)
+}
+
 /// An expired signature shares its code with a refusal, and differs only in its message.
 pub(super) fn is_clock_trouble(code: &str, body: &[u8]) -> bool {
     let message = element(body, "Message");
+    // Backblaze quotes the time in its message.
+    let has_expired = |text: &str| text.starts_with("Request has expired");
     code == "RequestTimeTooSkewed"
+        || code == "UnauthorizedAccess" && raw_element(body, "Message").is_some_and(has_expired)
         || code == "AccessDenied"
             && ["has expired", "not valid yet", "not yet valid"].iter().any(|s| message.contains(s))
 }

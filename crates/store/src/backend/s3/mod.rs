@@ -24,7 +24,7 @@ use url::{Position, Url};
 
 pub(crate) use self::answers::wants_bucket_in_host;
 use self::answers::{
-    DELETE_MARKER, announces_expiry, clock_lead, code_of, interpret, is_clock_trouble,
+    DELETE_MARKER, announces_expiry, clock_lead, code_of, interpret, is_clock_trouble, is_worse,
 };
 use super::{
     Answer, Backend, Failure, Flaw, Power, Presigning, Signs, Trial, Verb, Web,
@@ -51,6 +51,8 @@ pub(super) struct S3 {
     keys: Keys,
     /// How many seconds the store's clock is ahead of this device's.
     clock_lead: AtomicI64,
+    /// A lead that the store has refused. A gateway dates the answers by its own clock.
+    false_lead: AtomicI64,
     signs: Arc<Signs>,
     software: Software,
 }
@@ -83,8 +85,17 @@ impl S3 {
         let bucket = Bucket::new(endpoint.clone(), style, bucket.to_owned(), region.to_owned())
             .map_err(|error| explain(&error))?;
         let client = Client::new(bucket.base_url(), dialer.clone())?;
-        let (clock_lead, software) = Default::default();
-        Ok(Self { client, bucket, prefix: prefix.to_owned(), keys, clock_lead, signs, software })
+        let (clock_lead, false_lead, software) = Default::default();
+        Ok(Self {
+            client,
+            bucket,
+            prefix: prefix.to_owned(),
+            keys,
+            clock_lead,
+            false_lead,
+            signs,
+            software,
+        })
     }
 
     fn url_of(&self, key: &str) -> Url {
@@ -116,18 +127,35 @@ impl S3 {
         };
         let lead = self.clock_lead.load(Relaxed);
         let mut reply = send(lead).await?;
-        if matches!(reply.status.as_u16(), 400 | 403)
-            && !code_of(&reply).is_empty()
-            && let Some(seen) = clock_lead(&reply)
-            && (seen - lead).abs() > CLOCK_ERROR_SECONDS_MAX
-        {
-            self.clock_lead.store(seen, Relaxed);
-            reply = send(seen).await?;
+        if let Some(other) = self.other_lead(&reply, lead) {
+            let again = send(other).await?;
+            if is_worse(&again, &reply) {
+                self.false_lead.store(other, Relaxed);
+            } else {
+                self.clock_lead.store(other, Relaxed);
+                reply = again;
+            }
         }
         if reply.headers.get(DELETE_MARKER).is_some_and(|value| value == "true") {
             self.signs.keeps_versions.store(true, Relaxed);
         }
         Ok(reply)
+    }
+
+    /// Another lead to sign with, if the one that was `used` could explain a refusal.
+    fn other_lead(&self, reply: &Reply, used: i64) -> Option<i64> {
+        if !matches!(reply.status.as_u16(), 400 | 401 | 403) || code_of(reply).is_empty() {
+            return None;
+        }
+        let differ = |one: i64, other: i64| (one - other).abs() > CLOCK_ERROR_SECONDS_MAX;
+        let seen = clock_lead(reply).filter(|seen| differ(*seen, used));
+        match is_clock_trouble(code_of(reply), &reply.body) {
+            true => seen.or(differ(0, used).then_some(0)),
+            false => seen.filter(|seen| {
+                let refused = self.false_lead.load(Relaxed);
+                refused == 0 || differ(*seen, refused)
+            }),
+        }
     }
 
     /// A request that is signed for a clock `lead` seconds ahead of this device's.
