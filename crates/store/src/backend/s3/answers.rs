@@ -204,6 +204,12 @@ fn is_gateway(reply: &Reply) -> bool {
     second.zip(header("x-amz-request-id")).is_some_and(|(second, id)| second == id.repeat(4))
 }
 
+/// Whether SeaweedFS says that there is no such object.
+pub(super) fn is_seaweeds_absence(reply: &Reply) -> bool {
+    let mut names = reply.headers.get_all(header::SERVER).iter();
+    code_of(reply) == "NoSuchKey" && names.any(|name| name.as_bytes().starts_with(b"SeaweedFS"))
+}
+
 /// Amazon names the action that it denies. For a missing name, that is listing.
 fn denies_the_object(body: &[u8]) -> bool {
     let text = String::from_utf8_lossy(body);

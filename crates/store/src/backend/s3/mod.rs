@@ -20,11 +20,13 @@ use cranny_format::snapshot::WEEK;
 use hyper::header::{HeaderName, HeaderValue};
 use jiff::{SignedDuration, Timestamp};
 use rusty_s3::{Bucket, Method, UrlStyle};
+use tokio::time::Instant;
 use url::{Position, Url};
 
 pub(crate) use self::answers::wants_bucket_in_host;
 use self::answers::{
-    DELETE_MARKER, announces_expiry, clock_lead, code_of, interpret, is_clock_trouble, is_worse,
+    DELETE_MARKER, announces_expiry, clock_lead, code_of, interpret, is_clock_trouble,
+    is_seaweeds_absence, is_worse,
 };
 use super::{
     Answer, Backend, Failure, Flaw, Power, Presigning, Signs, Trial, Verb, Web,
@@ -43,6 +45,9 @@ const SIGNATURE_LIFE: Duration = Duration::from_secs(3600);
 
 /// How far a signature's time may be from the store's before that can explain a refusal.
 const CLOCK_ERROR_SECONDS_MAX: i64 = 60;
+
+/// SeaweedFS tries a filer that is down for 13 s, and may then say that the object is missing.
+const LOOK_UP_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub(super) struct S3 {
     client: Client,
@@ -206,7 +211,12 @@ impl S3 {
 #[async_trait]
 impl Backend for S3 {
     async fn send(&self, key: &str, verb: &Verb, _: Traffic) -> Result<Answer, Failure> {
+        let sent_at = Instant::now();
         let reply = self.request(&self.url_of(key), verb, &[], verb.terms()).await?;
+        if is_seaweeds_absence(&reply) && sent_at.elapsed() > LOOK_UP_TIME_MAX {
+            let why = "it took so long to find nothing that its filer may be down";
+            return Err(Failure::last(unreachable(why)));
+        }
         if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
             self.software.note(&reply);
         }
