@@ -67,7 +67,7 @@ const LEASE_CHECK_PAUSE: Duration = Duration::from_millis(250);
 /// The most objects of one name that one delete removes. The next try goes on from there.
 const NAMESAKES_MAX: usize = 8;
 
-/// An rclone that has answered nothing for this long gets no more requests. It keeps connections
+/// An rclone that has served nothing for this long gets no more requests. It keeps connections
 /// that a change of network has silenced, and only a new process makes new ones.
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 
@@ -87,13 +87,18 @@ struct Process {
     asked_at: parking_lot::Mutex<Option<Instant>>,
     /// When it started, or last served a request.
     served_at: parking_lot::Mutex<Instant>,
+    /// When it first failed a request since then.
+    failing_since: parking_lot::Mutex<Option<Instant>>,
     complaints: Complaints,
 }
 
 impl Process {
     fn is_of_use(&self) -> bool {
         let is_silent = self.asked_at.lock().is_some_and(|at| at.elapsed() >= SILENCE_MAX);
-        !self.sender.is_closed() && (!is_silent || self.is_pausing())
+        // It read its login as it started, and the user may have mended that since.
+        let fails = self.failing_since.lock().is_some_and(|at| at.elapsed() >= SILENCE_MAX)
+            && !self.complaints.is_throttled();
+        !self.sender.is_closed() && (!(is_silent || fails) || self.is_pausing())
     }
 
     /// Only this process knows how long its drive has asked it to stay away.
@@ -180,6 +185,7 @@ impl Rclone {
             sender,
             asked_at: Default::default(),
             served_at: Instant::now().into(),
+            failing_since: Default::default(),
             complaints,
         })
     }
@@ -212,6 +218,9 @@ impl Rclone {
             let response = response.map_err(|_| self.stopped())?;
             if response.status().is_success() {
                 *process.served_at.lock() = Instant::now();
+                process.failing_since.lock().take();
+            } else {
+                process.failing_since.lock().get_or_insert_with(Instant::now);
             }
             http::read(response, &terms).await
         };
