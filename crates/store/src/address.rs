@@ -258,11 +258,19 @@ pub(crate) fn is_amazon_s3(endpoint: &Url) -> bool {
 /// URLs arrive in invites, and rclone's inline settings can run commands, so only a name will do.
 fn rclone_location(remote: &str) -> Result<Location, AddressError> {
     match remote.split_once(':') {
-        Some((name, path)) if is_word(name) && !path.split('/').any(|part| part == "..") => {
+        Some((name, path)) if is_remote_name(name) && !path.split('/').any(|part| part == "..") => {
             Ok(Location::Rclone(remote.to_owned()))
         }
         _ => Err(invalid("name a remote from `rclone config`, as in rclone:REMOTE:FOLDER")),
     }
+}
+
+/// Whether rclone allows a remote this name. No such name holds a setting, or passes for an option.
+fn is_remote_name(name: &str) -> bool {
+    !name.is_empty()
+        && !name.starts_with(['-', ' '])
+        && !name.ends_with(' ')
+        && name.chars().all(|it| it.is_alphanumeric() || "_-.+@ ".contains(it))
 }
 
 fn web_base(text: &str) -> Result<Url, AddressError> {
