@@ -9,7 +9,10 @@ const VARIABLES: [&str; 4] = ["all_proxy", "http_proxy", "https_proxy", "no_prox
 pub fn proxy_settings() -> BTreeMap<String, String> {
     let read = |name: &str| {
         let values = [name, &name.to_uppercase()].map(env::var);
-        Some((name.to_owned(), values.into_iter().flatten().find(|value| !value.is_empty())?))
+        let value = values.into_iter().flatten().find(|value| !value.is_empty())?;
+        // GNOME writes a SOCKS5 proxy in this way.
+        let socks = value.strip_prefix("socks://").map(|rest| format!("socks5://{rest}"));
+        Some((name.to_owned(), socks.unwrap_or(value)))
     };
     let settings: BTreeMap<_, _> = VARIABLES.into_iter().filter_map(read).collect();
     if settings.keys().all(|name| name == "no_proxy") { BTreeMap::new() } else { settings }
