@@ -60,6 +60,17 @@ pub fn origin_of(url: &str) -> Option<String> {
     Some(Address::parse(url).ok()?.location.server()).filter(|server| server.contains("://"))
 }
 
+/// Every origin under which that server may serve the store. A bucket can be named in the host too.
+pub fn origins_of(url: &str) -> Vec<String> {
+    let Some(origin) = origin_of(url) else { return Vec::new() };
+    match Address::parse(url).map(|address| address.location) {
+        Ok(Location::S3 { bucket, .. }) => {
+            vec![origin.replacen("://", &format!("://{}.", bucket.to_lowercase()), 1), origin]
+        }
+        _ => vec![origin],
+    }
+}
+
 /// The directory that holds the store at `url`, if it is a `file://` store.
 pub fn directory_of(url: &str) -> Option<PathBuf> {
     match Address::parse(url).ok()?.location {

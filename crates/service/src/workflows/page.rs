@@ -87,8 +87,8 @@ fn checked(text: &str, stores: &[StoreSpec]) -> Result<Url, Failure> {
             "Without HTTPS, anyone on the way could change the page and read what is opened on it.",
         )
     })?;
-    let origin = Some(url.origin().ascii_serialization());
-    if stores.iter().any(|store| cranny_store::origin_of(&store.url) == origin) {
+    let origin = url.origin().ascii_serialization();
+    if stores.iter().any(|store| cranny_store::origins_of(&store.url).contains(&origin)) {
         return Err(Failure::error(
             "the page is on a store's server, where anyone with that store's key may replace it",
         )
