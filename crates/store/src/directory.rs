@@ -4,6 +4,7 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io::{self, ErrorKind, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, chown},
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -154,8 +155,9 @@ impl Directory {
         Ok(())
     }
 
-    /// Removes what crashed puts left behind at least `age` ago.
+    /// Removes what crashed puts left behind at least `age` ago, and mends the mode of their folder.
     pub fn sweep(&self, age: Duration) {
+        self.open_up(&self.root.join(SCRATCH));
         for entry in fs::read_dir(self.root.join(SCRATCH)).into_iter().flatten().flatten() {
             let modified = entry.metadata().and_then(|metadata| metadata.modified());
             if modified.is_ok_and(|time| time.elapsed().is_ok_and(|elapsed| elapsed >= age)) {
@@ -179,7 +181,23 @@ impl Directory {
         self.make_folder(parent)?;
         match fs::create_dir(folder) {
             Err(error) if error.kind() != ErrorKind::AlreadyExists => Err(error),
-            _ => File::open(parent)?.sync_all(),
+            _ => {
+                self.open_up(folder);
+                File::open(parent)?.sync_all()
+            }
+        }
+    }
+
+    /// Lets the accounts that share the root write to a folder too, whatever this one's umask is. Only
+    /// the folder's owner can, and some file systems have no modes.
+    fn open_up(&self, folder: &Path) {
+        let (Ok(root), Ok(own)) = (fs::metadata(&self.root), fs::symlink_metadata(folder)) else {
+            return;
+        };
+        if own.is_dir() && root.mode() & 0o022 & !own.mode() != 0 {
+            let is_groups = chown(folder, None, Some(root.gid())).is_ok();
+            let mode = root.mode() & if is_groups { 0o3777 } else { 0o1707 };
+            let _ = fs::set_permissions(folder, fs::Permissions::from_mode(own.mode() | mode));
         }
     }
 }
