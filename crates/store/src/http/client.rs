@@ -22,6 +22,9 @@ use super::{Dialer, Reply, Request, Terms, pool::Pool, unreachable};
 /// Some gateways turn away a client that has no name. A version would help to tell devices apart.
 const USER_AGENT: HeaderValue = HeaderValue::from_static("cranny");
 
+/// How often a request is sent again whose connection was closed. Only a host that takes no more gets over one.
+const REPEATS_MAX: u32 = 3;
+
 pub(crate) struct Client {
     origin: Uri,
     host: HeaderValue,
@@ -58,21 +61,36 @@ impl Client {
         request.headers_mut().insert(header::ACCEPT_ENCODING, HeaderValue::from_static("identity"));
         let dial = || {
             let (dialer, origin) = (self.dialer.clone(), self.origin.clone());
-            async move { dialer.dial(&origin).await }.boxed()
+            let seat = self.pool.crowding.seat();
+            async move {
+                let mut connection = dialer.dial(&origin).await?;
+                connection.seat = Some(seat);
+                Ok(connection)
+            }
+            .boxed()
         };
         self.first_use.call_once(|| {
             (0..self.dialer.spares_for(&self.origin)).for_each(|_| self.pool.open_spare(dial()));
         });
-        let connection = self.pool.get(dial).await?;
+        let mut connection = self.pool.get(dial).await?;
         // The server may have closed it just now. Only a put is unsafe to send again.
-        let spare = (request.method() != Method::PUT).then(|| request.clone());
-        match (connection.exchange(request, terms.clone(), &self.pool).await, spare) {
-            (Err(broken), Some(spare)) if broken.was_closed => {
-                self.resent_deletions.fetch_add((spare.method() == Method::DELETE).into(), Relaxed);
-                dial().await?.exchange(spare, terms, &self.pool).await
-            }
-            (outcome, _) => outcome,
+        let mut repeats = if request.method() == Method::PUT { 0..0 } else { 0..REPEATS_MAX };
+        loop {
+            let is_new = connection.is_new;
+            let broken = match connection.exchange(request.clone(), terms.clone(), &self.pool).await
+            {
+                Err(broken) if broken.was_closed => broken,
+                outcome => return outcome.map_err(|broken| broken.error),
+            };
+            let is_crowded = is_new && self.pool.crowding.note_refusal();
+            let Some(repeat) = repeats.next() else { return Err(broken.error) };
+            let freed = if is_crowded { self.pool.take_freed().await } else { None };
+            connection = match freed {
+                Some(freed) => freed,
+                None if repeat == 0 => dial().await?,
+                None => return Err(broken.error),
+            };
+            self.resent_deletions.fetch_add((request.method() == Method::DELETE).into(), Relaxed);
         }
-        .map_err(|broken| broken.error)
     }
 }

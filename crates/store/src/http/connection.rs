@@ -27,7 +27,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Reply, Request, Terms, outgoing, pool::Pool, read};
+use super::{Reply, Request, Terms, crowding::Seat, outgoing, pool::Pool, read};
 use crate::trouble::{STALL_MAX, explain, time_allowed, timed_out, unreachable};
 
 /// How long the reply to an abandoned get is awaited, to save its connection.
@@ -63,6 +63,9 @@ pub(super) struct Connection {
     forward: Option<Forward>,
     /// How long it took to open.
     pub dial_time: Duration,
+    pub seat: Option<Seat>,
+    /// Whether it has yet to bring an answer.
+    pub is_new: bool,
 }
 
 /// An exchange that brought no reply.
@@ -106,7 +109,15 @@ impl Connection {
         let stream = TokioIo::new(Metered(stream, meter.clone()));
         let handshake = http1::Builder::new().max_buf_size(BUFFER_BYTES_MAX).handshake(stream);
         let (sender, driver) = handshake.await.map_err(|error| explain(&error))?;
-        Ok(Box::new(Self { sender, driver, meter, forward, dial_time: Duration::ZERO }))
+        Ok(Box::new(Self {
+            sender,
+            driver,
+            meter,
+            forward,
+            dial_time: Duration::ZERO,
+            seat: None,
+            is_new: true,
+        }))
     }
 
     /// Whether it can take a request, as far as is known without waiting.
@@ -159,6 +170,8 @@ impl Connection {
             ended = &mut self.driver => ended,
             reply = &mut reply => {
                 if reply.is_ok() {
+                    self.is_new = false;
+                    self.seat.iter().for_each(Seat::note_answer);
                     pool.give(self);
                 }
                 return reply;

@@ -12,10 +12,16 @@ use std::{
 use cranny_env::StoreError;
 use futures::{TryFutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, time::Instant};
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
 
-use super::connection::Connection;
-use crate::descriptors::{Budget, Descriptor};
+use super::{connection::Connection, crowding::Crowding};
+use crate::{
+    descriptors::{Budget, Descriptor},
+    trouble::{STALL_MAX, timed_out},
+};
 
 /// How long a connection is kept. Common servers close theirs after 60 to 75 seconds.
 const IDLE_MAX: Duration = Duration::from_secs(50);
@@ -42,6 +48,9 @@ const IDLE_PER_DIAL: u32 = 10;
 /// frees none, and no window counts these.
 const ORPHANS_MAX: usize = 8;
 
+/// How long a request waits for a connection of a host that takes no more, while none of them brings an answer.
+const TURN_PATIENCE: Duration = Duration::from_secs(2);
+
 type Dial = BoxFuture<'static, Result<Box<Connection>, StoreError>>;
 
 /// Counts the idle connections of all of one device's pools, and bounds those that serve no request.
@@ -54,6 +63,7 @@ pub(super) struct Pool {
     state: Mutex<State>,
     freed: Notify,
     orphans: AtomicUsize,
+    pub crowding: Arc<Crowding>,
 }
 
 /// A connection that is being opened. Dropped early, it finishes opening and joins the pool.
@@ -85,10 +95,10 @@ impl Pool {
     /// An idle connection, or else whichever comes first: a new one, or one that is freed.
     pub async fn get(
         self: &Arc<Self>,
-        dial: impl FnOnce() -> Dial,
+        dial: impl Fn() -> Dial,
     ) -> Result<Box<Connection>, StoreError> {
         self.state.lock().note_request(Instant::now());
-        if let Some(connection) = self.take() {
+        if let Some(connection) = self.take_while(|| self.crowding.is_full()).await {
             return Ok(connection);
         }
         let mut opening = Opening(Some(dial()), self);
@@ -97,12 +107,35 @@ impl Pool {
                 biased;
                 opened = opening.0.as_mut().expect("it is set until it ends") => {
                     opening.0 = None;
-                    return opened;
+                    return match opened {
+                        Err(error) if error != timed_out() && self.crowding.note_refusal() => self.take_freed().await.ok_or(error),
+                        opened => opened,
+                    };
                 }
                 () = self.freed.notified() => if let Some(connection) = self.take() {
                     return Ok(connection);
                 },
             }
+        }
+    }
+
+    /// The next connection that is freed, if any is soon.
+    pub async fn take_freed(&self) -> Option<Box<Connection>> {
+        self.take_while(|| !self.crowding.is_empty()).await
+    }
+
+    /// An idle connection. It waits for one while `waits` holds, and the others bring answers.
+    async fn take_while(&self, waits: impl Fn() -> bool) -> Option<Box<Connection>> {
+        let began = Instant::now();
+        loop {
+            let changed = self.crowding.changed.notified();
+            let (connection, headway) =
+                (self.take(), self.crowding.served_at().map_or(began, |at| at.max(began)));
+            let deadline = (headway + TURN_PATIENCE).min(began + STALL_MAX);
+            if connection.is_some() || !waits() || Instant::now() >= deadline {
+                return connection;
+            }
+            let _ = timeout_at(deadline, changed).await;
         }
     }
 
@@ -151,6 +184,7 @@ impl Pool {
         let idling = Idling { since: Instant::now(), all: self.tally.clone(), _descriptor };
         state.idle.push_back((idling, connection));
         self.freed.notify_one();
+        self.crowding.changed.notify_waiters();
         if !std::mem::replace(&mut state.is_watched, true) {
             tokio::spawn(close_idle(Arc::downgrade(self)));
         }
