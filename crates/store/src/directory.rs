@@ -8,7 +8,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -24,12 +24,14 @@ const EAGER_BYTES_MAX: u64 = 64 << 10;
 
 /// A directory of objects. A key is a relative path that the caller has checked.
 ///
-/// While the directory itself is missing, every call fails.
+/// While the directory itself is missing, every call fails. So it does once a disk that was mounted there is gone.
 pub(crate) struct Directory {
     root: PathBuf,
     flushers: Mutex<HashMap<PathBuf, Arc<Flusher>>>,
     /// Names change one at a time. The kernel would make them, but its waiters spin.
     naming: Mutex<()>,
+    /// Whether a disk has been seen mounted on the root.
+    was_mounted: AtomicBool,
 }
 
 /// One state of an object. It stays readable after the name is replaced or removed.
@@ -51,7 +53,7 @@ struct Flusher {
 
 impl Directory {
     pub fn new(root: PathBuf) -> Self {
-        Self { root, flushers: Mutex::default(), naming: Mutex::new(()) }
+        Self { root, flushers: Mutex::default(), naming: Mutex::new(()), was_mounted: false.into() }
     }
 
     pub fn root(&self) -> &Path {
@@ -79,6 +81,7 @@ impl Directory {
 
     /// Writes the bytes of a put. It fails if the root is gone, as when a drive is unmounted.
     pub fn stage(&self, bytes: &[u8]) -> io::Result<Staged> {
+        self.require_root()?;
         let scratch = self.root.join(SCRATCH);
         let path = scratch.join(format!("{:032x}", rand::random::<u128>()));
         let turn = self.naming.lock();
@@ -93,6 +96,8 @@ impl Directory {
         let staged = Staged(Some(path));
         file.write_all(bytes)?;
         file.sync_data()?;
+        // If the disk was away in between and is back, these bytes cannot be found to get their name.
+        self.require_root()?;
         Ok(staged)
     }
 
@@ -168,7 +173,15 @@ impl Directory {
 
     /// Everything is absent from a drive that is not mounted, and that proves nothing.
     fn require_root(&self) -> io::Result<()> {
-        fs::metadata(self.root.join(".")).map(drop)
+        let device = fs::metadata(self.root.join("."))?.dev();
+        match fs::metadata(self.root.join("..")).map(|parent| parent.dev() != device) {
+            Ok(true) => self.was_mounted.store(true, Ordering::Relaxed),
+            Ok(false) if self.was_mounted.load(Ordering::Relaxed) => {
+                return Err(ErrorKind::NotFound.into());
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     fn folder_of(&self, key: &str) -> PathBuf {
