@@ -97,6 +97,11 @@ pub trait Store: Send + Sync {
         Overwrite::Whole
     }
 
+    /// What its acknowledgement of a put proves.
+    fn receipt(&self) -> Receipt {
+        Receipt::Sure
+    }
+
     /// Destroys the copies that the store keeps of a deleted object. Says whether it then shows none.
     async fn purge(&self, _: Name, _: Traffic) -> Result<bool, StoreError> {
         Ok(false)
@@ -117,6 +122,28 @@ pub enum Overwrite {
     Deletes,
     /// It spoils it until it is complete, and for good if two puts overlap.
     InPlace,
+}
+
+/// What a store's acknowledgement of a put proves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Receipt {
+    /// The store has these very bytes, as a bucket does that has checked their sum.
+    Sure,
+    /// They have arrived whole, but maybe on the mount point of a disk that was away.
+    Intact,
+    /// Not even that. Whoever puts [content](Traffic::Content) reads it back, under the user's limits.
+    /// The client reads anything else back by itself.
+    Unchecked,
+}
+
+impl Receipt {
+    /// Whether what is `served` is a put that was cut short or spoiled. An answer that is stale, or
+    /// another device's, resembles nothing that was just sealed.
+    pub fn belies(sent: &[u8], served: &[u8]) -> bool {
+        let same = || sent.iter().zip(served).filter(|(one, other)| one == other).count();
+        let is_alike = || served.len() == sent.len() && same() > sent.len() / 2;
+        served != sent && (sent.starts_with(served) || is_alike())
+    }
 }
 
 /// Something that a store may allow beyond put, get and delete. Notes store it by position.
@@ -165,6 +192,14 @@ pub struct StoreError {
     pub kind: StoreErrorKind,
     /// The cause, for people. It holds no credential and no object name.
     pub message: String,
+}
+
+impl StoreError {
+    /// The failure of a put that did not arrive as it was sent.
+    pub fn spoiled() -> Self {
+        let message = "an upload was spoiled or cut short: try another network, and see that the store has room";
+        Self { kind: StoreErrorKind::Unreachable, message: message.into() }
+    }
 }
 
 /// What sort of failure a [`StoreError`] is.

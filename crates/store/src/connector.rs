@@ -183,7 +183,7 @@ impl Connector {
         };
         let allowance = self.accounts.lock().entry((location.server(), user)).or_default().clone();
         let mut client = Client::new(backend, &address, allowance, &self.descriptors);
-        client.may_hedge = self.may_hedge;
+        (client.may_hedge, client.is_content_only) = (self.may_hedge, spec.content_only);
         Ok(Arc::new(client))
     }
 }

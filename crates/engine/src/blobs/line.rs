@@ -126,6 +126,18 @@ impl Space {
         line.pay(self, (total.max(1).ilog2(), line.next_age()), cost, false).await;
     }
 
+    pub(super) fn is_download_limited(&self) -> bool {
+        self.freight.down.0.get().bytes_per_second.is_some()
+    }
+
+    /// Waits until the user's limit lets a save read `cost` bytes back.
+    pub(super) async fn pay_for_download(&self, lane: &Lane, cost: u64) {
+        let (line, total) = (&self.freight.down, lane.bytes.get().copied().unwrap_or(u64::MAX));
+        if cost > 0 && self.is_download_limited() {
+            line.pay(self, (total.max(1).ilog2(), line.next_age()), cost, lane.is_prompt()).await;
+        }
+    }
+
     /// Counts such bytes under the limit with no wait. What follows waits for them.
     pub(crate) fn charge_for_upload(&self, cost: u64) {
         self.freight.up.charge(self.now(), cost, false);

@@ -16,6 +16,7 @@ mod losses;
 mod members;
 mod permit;
 mod put;
+mod read_back;
 mod receipts;
 mod remains;
 mod resume;

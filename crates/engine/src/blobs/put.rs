@@ -4,7 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     future::pending,
     pin::pin,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -24,7 +27,7 @@ use super::{
     permit::{NOT_KEPT, Permit, Warrant},
 };
 use crate::{
-    Error, Obstacle, Result, Safeguard, Space, Traffic,
+    Error, Obstacle, Overwrite, Result, Safeguard, Space, Traffic,
     content::{SMALL_SHIFT, offload},
     leased::{
         litter::{Litter, When},
@@ -58,6 +61,8 @@ pub(crate) struct Sealed {
     ranks: VecDeque<usize>,
     /// The pieces of as many of them as are kept.
     pieces: Arc<Pieces>,
+    /// Whether a store has acknowledged a piece that it then [did not show](super::read_back).
+    is_unproved: Arc<AtomicBool>,
 }
 
 impl Sealed {
@@ -115,15 +120,15 @@ impl Space {
         }
     }
 
-    /// Stores a blob under the newest epoch, and returns that epoch. It sits out failures for as
-    /// long as `keep_trying` says.
+    /// Stores a blob under the newest epoch. It returns that epoch, and whether the blob is still to be
+    /// [read back](super::read_back). It sits out failures for as long as `keep_trying` says.
     pub(crate) async fn put_blob(
         &self,
         blob: BlobId,
         mut plain: Bytes,
         (traffic, write): (Traffic, &Clearance),
         keep_trying: impl Fn(&Error) -> bool,
-    ) -> Result<EpochId> {
+    ) -> Result<(EpochId, bool)> {
         let mut tried = BTreeMap::new();
         let sit_out = async |error: Error| {
             if !error.is_transient() || !keep_trying(&error) {
@@ -146,7 +151,8 @@ impl Space {
             match self.spread_blob(sealed.clone(), traffic).await {
                 Ok(true) => {
                     tried.remove(&epoch);
-                    return self.discard_tries(tried.into_values().collect()).map(|()| epoch);
+                    self.discard_tries(tried.into_values().collect())?;
+                    return Ok((epoch, sealed.is_unproved.load(Relaxed)));
                 }
                 Ok(false) => {}
                 Err(error) if error.is_waiting() && self.top().id() != epoch => {}
@@ -238,14 +244,20 @@ impl Space {
         let (layout, mut rng) = (Layout::new(&lease.epoch.stratum, blob), self.rng());
         let ranks = self.ranks_to_try(&layout);
         let _copy = self.freight.budget.admit_copy(blob).await;
-        let kept = ranks.len().min(layout.scheme.kept);
+        let (kept, is_unproved) = (ranks.len().min(layout.scheme.kept), Arc::default());
         if let Some(cipher) = self.runtime().cipher() {
             let pieces = layout.seal_with(cipher, &plain, &ranks[..kept], &mut rng).await.into();
-            return Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces };
+            return Sealed {
+                permit,
+                layout: layout.into(),
+                ranks: ranks.into(),
+                pieces,
+                is_unproved,
+            };
         }
         self.work_on(plain.len(), move || {
             let pieces = layout.seal(&plain, &ranks[..kept], &mut rng).into();
-            Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces }
+            Sealed { permit, layout: layout.into(), ranks: ranks.into(), pieces, is_unproved }
         })
         .await
     }
@@ -301,6 +313,7 @@ impl Space {
 
     async fn put_piece(self, sealed: Sealed, rank: usize, traffic: Traffic) -> Result<()> {
         let (store, permit) = (sealed.layout.stores[rank], sealed.permit.clone());
+        let (name, is_unproved) = (sealed.layout.name(), sealed.is_unproved.clone());
         let bytes = match sealed.pieces.get(&rank) {
             Some(bytes) => bytes.clone(),
             None => {
@@ -312,7 +325,14 @@ impl Space {
                 offload(&self.runtime(), stand_in).await?
             }
         };
-        self.put_permitted(&permit, store, bytes, traffic).await
+        self.put_permitted(&permit, store, bytes.clone(), traffic).await?;
+        // A move reads its copies back before it deletes anything.
+        if traffic == Traffic::Content
+            && !self.read_put_back(store, name, &bytes, bytes.len()).await?
+        {
+            is_unproved.store(true, Relaxed);
+        }
+        Ok(())
     }
 }
 
@@ -360,10 +380,12 @@ impl Spread {
     /// Puts a piece. One that is sent again keeps its `turn` until it ends.
     fn send(&mut self, rank: usize, turn: Option<OwnedMutexGuard<()>>) {
         let wait = if self.is_large() { LARGE_REPEAT_AFTER } else { REPEAT_AFTER };
+        let (reach, store) = (&self.space.reach, self.sealed.layout.stores[rank]);
         // A store for content only may always take that long.
-        let is_slow =
-            self.is_large() && self.space.reach.is_content_only(self.sealed.layout.stores[rank]);
-        if let Some(repeats) = self.repeats.as_mut().filter(|_| !is_slow) {
+        let is_slow = self.is_large() && reach.is_content_only(store);
+        // Elsewhere a second put could spoil or delete what the first has stored, after that was read back.
+        let may_repeat = !is_slow && reach.overwrite(store) == Overwrite::Whole;
+        if let Some(repeats) = self.repeats.as_mut().filter(|_| may_repeat) {
             repeats.insert(rank, self.space.now() + wait);
         }
         self.repeated.extend(turn.is_some().then_some(rank));

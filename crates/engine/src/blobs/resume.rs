@@ -23,11 +23,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::OnceCell;
 
+use super::line::Lane;
 use crate::{
     Batch, Error, LocalFiles, Result, Source, Space, Traffic,
     content::{Extent, Item, offload, rebuild},
     state::uploads::UploadRow,
-    tables::{self, Table},
+    tables::{self, Key, Table},
     tasks::concurrently,
 };
 
@@ -51,6 +52,11 @@ struct Progress {
     /// The blobs that the stores were lately seen to have, in that order, with the wall clock's time.
     #[serde(deserialize_with = "or_empty")]
     seen: Vec<(u32, u64)>,
+}
+
+/// Its row has the blobs of an interrupted upload that are still to be [read back](super::read_back).
+fn unproved_key(upload: UploadId) -> Key {
+    Table::Precautions.key(("unproved blobs", upload))
 }
 
 /// Older rows end before this field.
@@ -77,6 +83,7 @@ pub(crate) struct LargeFile {
     /// It is there once the upload is reserved.
     progress: Mutex<Option<Progress>>,
     recorded_at: Mutex<Duration>,
+    unproved: Mutex<BTreeSet<u32>>,
     /// The blobs that this attempt need not ask for.
     vouched: OnceCell<BTreeSet<u32>>,
     /// Where each blob's chunks lie in the file.
@@ -93,7 +100,7 @@ impl LargeFile {
             .source
             .identity()
             .map(|it| Hash::of(&encode(&(it, known, &item.reusable, encoder))));
-        let mut progress = None;
+        let (mut progress, mut unproved) = (None, None);
         for row in tables::values::<Progress>(&space.db, Table::Interrupted.key(())) {
             let row = row?;
             if row.recipe == recipe
@@ -101,6 +108,7 @@ impl LargeFile {
                 && !space.claims.holds(row.upload)
             {
                 item.doc = row.doc;
+                unproved = tables::get(&*space.db, &unproved_key(row.upload))?;
                 progress = Some(row);
             }
         }
@@ -112,6 +120,7 @@ impl LargeFile {
             is_taken_up: progress.is_some(),
             progress: Mutex::new(progress),
             recorded_at: Mutex::new(space.now()),
+            unproved: Mutex::new(unproved.unwrap_or_default()),
             vouched: OnceCell::new(),
             extents: Mutex::default(),
         })
@@ -152,9 +161,10 @@ impl LargeFile {
 
     /// The epoch under which an earlier attempt put this very blob, if the stores still hold it.
     #[boxed]
-    pub async fn put_before(
+    pub(super) async fn put_before(
         &self,
         space: &Space,
+        lane: &Lane,
         blob: BlobId,
         hash: Hash,
     ) -> Result<Option<EpochId>> {
@@ -165,15 +175,17 @@ impl LargeFile {
             self.give_up(space)?;
             return Err(Error::Waiting("a file has changed since its upload was interrupted"));
         }
-        let top = space.top().id();
-        if put.epoch == top && vouched.contains(&blob.index) {
+        let (top, is_unproved) = (space.top().id(), self.unproved.lock().contains(&blob.index));
+        if is_unproved {
+            space.pay_for_download(lane, put.size.into()).await;
+        } else if put.epoch == top && vouched.contains(&blob.index) {
             space.reach.rare("an upload was resumed");
             return Ok(Some(top));
         }
         for epoch in [put.epoch].into_iter().chain((top != put.epoch).then_some(top)) {
-            if space.has_quorum_of(blob, epoch).await {
+            if space.has_quorum_of(blob, epoch, is_unproved).await {
                 space.reach.rare("an upload was resumed");
-                return self.note_put(space, blob, put).map(|()| Some(epoch));
+                return self.note_put(space, blob, put, false).map(|()| Some(epoch));
             }
         }
         Ok(None)
@@ -229,7 +241,16 @@ impl LargeFile {
         self.record(space)
     }
 
-    pub fn note_put(&self, space: &Space, blob: BlobId, put: Put) -> Result<()> {
+    /// Notes that a blob has been read back.
+    pub fn note_proof(&self, blob: BlobId) {
+        self.unproved.lock().remove(&blob.index);
+    }
+
+    pub fn note_put(&self, space: &Space, blob: BlobId, put: Put, is_unproved: bool) -> Result<()> {
+        match is_unproved {
+            true => _ = self.unproved.lock().insert(blob.index),
+            false => self.note_proof(blob),
+        }
         if let Some(progress) = &mut *self.progress.lock() {
             progress.blobs.insert(blob.index, put);
             progress.seen.push((blob.index, space.wall()));
@@ -251,7 +272,8 @@ impl LargeFile {
             return space.forget_progress([progress.upload]);
         }
         let row = (Table::Interrupted.key(progress.upload).0, Some(encode(&progress)));
-        Ok(space.db.write(Batch::from([row]), true)?)
+        let unproved = Some(&*self.unproved.lock()).filter(|it| !it.is_empty()).map(encode);
+        Ok(space.db.write(Batch::from([row, (unproved_key(progress.upload).0, unproved)]), true)?)
     }
 
     fn put_of(&self, blob: BlobId) -> Option<Put> {
@@ -311,8 +333,9 @@ impl Space {
 
     fn forget_progress(&self, uploads: impl IntoIterator<Item = UploadId>) -> Result<()> {
         let recorded = uploads.into_iter().filter(|upload| self.may_resume(*upload));
-        let rows =
-            Batch::from_iter(recorded.map(|upload| (Table::Interrupted.key(upload).0, None)));
+        let keys =
+            recorded.flat_map(|upload| [Table::Interrupted.key(upload), unproved_key(upload)]);
+        let rows = Batch::from_iter(keys.map(|key| (key.0, None)));
         if rows.is_empty() { Ok(()) } else { Ok(self.db.write(rows, true)?) }
     }
 
@@ -323,13 +346,21 @@ impl Space {
     }
 
     /// Whether as many stores hold a blob as a save needs. One may have lost its disk since.
-    async fn has_quorum_of(&self, blob: BlobId, epoch: EpochId) -> bool {
-        let layout = Layout::new(&self.stratum(epoch), blob);
+    /// The pieces of one that `is_unproved` must open too.
+    async fn has_quorum_of(&self, blob: BlobId, epoch: EpochId, is_unproved: bool) -> bool {
+        let layout = Arc::new(Layout::new(&self.stratum(epoch), blob));
         let ranks = self.ranks_to_try(&layout);
         let mut lacking = layout.scheme.quorum.min(ranks.len()).max(layout.scheme.needed);
         for rank in ranks {
-            let holds = self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content);
-            lacking -= usize::from(holds.await == Ok(true));
+            let holds = match is_unproved {
+                true => {
+                    self.read_piece(&layout, rank, Traffic::Content).await.map(|it| it.is_some())
+                }
+                false => {
+                    self.reach.holds(layout.stores[rank], layout.name(), Traffic::Content).await
+                }
+            };
+            lacking -= usize::from(holds == Ok(true));
             if lacking == 0 {
                 return true;
             }

@@ -30,7 +30,7 @@ use super::{
     way::{self, SmallSave},
 };
 use crate::{
-    BlobKeeper, Error, Event, Result, Safeguard, Space, Traffic,
+    BlobKeeper, Error, Event, Receipt, Result, Safeguard, Space, Traffic,
     content::{Blobs, Budget, Item, Reservation, SMALL_SHIFT, offload},
     state::uploads::{self, UploadRow, unfinished_blobs},
     tables::{self, Table},
@@ -55,6 +55,8 @@ pub(crate) struct Transfer {
     /// One that it took up is not its own: a copy of this disk may be completing that.
     loose: Option<Mutex<BTreeMap<UploadId, u32>>>,
     receipts: Arc<Receipts>,
+    /// The blobs that are still to be [read back](super::read_back).
+    unproved: Mutex<BTreeSet<BlobId>>,
     /// The files that have uploads to themselves, by their positions among the items.
     large: BTreeMap<usize, Arc<LargeFile>>,
     lane: Lane,
@@ -110,6 +112,7 @@ impl Transfer {
             reserved,
             loose: None,
             receipts,
+            unproved: Mutex::default(),
             large,
             lane,
             small_save: Mutex::default(),
@@ -163,9 +166,12 @@ impl Transfer {
     }
 
     /// Fails if these uploads, which are about to be signed, have waited and the stores have lost some meanwhile,
-    /// or if their only copies may have gone to another place.
+    /// if they are spoiled there, or if their only copies may have gone to another place.
     #[boxed]
     pub async fn confirm(&self, uploads: Vec<&Upload>) -> Result<()> {
+        for upload in &uploads {
+            self.read_back(upload).await?;
+        }
         let filled = uploads.iter().filter(|it| !it.blobs.is_empty());
         let mut sole = filled.filter_map(|it| self.space.sole_store_for(Size::of(it.id)));
         if let Some(store) = sole.find(|it| self.space.reach.is_content_only(*it))
@@ -175,11 +181,31 @@ impl Transfer {
             return Err(error);
         }
         for upload in uploads {
-            if self.space.lacks_any_of(upload, self.receipts.doubtful(upload, &self.space)).await? {
+            let mut doubtful = self.receipts.doubtful(upload, &self.space);
+            if self.space.may_be_astray(upload) {
+                let all = UploadRow::of(upload).blobs().collect();
+                doubtful = self.space.unshown_in_time(upload, all).await;
+            }
+            if self.space.lacks_any_of(upload, doubtful).await? {
                 return self.fail_for_a_loss();
             }
         }
         Ok(())
+    }
+
+    /// Reads the blobs of an upload that did not show as soon as they were put.
+    async fn read_back(&self, upload: &Upload) -> Result<()> {
+        let mut blobs = Vec::from_iter(self.unproved.lock().iter().copied());
+        blobs.retain(|blob| blob.upload == upload.id);
+        if blobs.is_empty() {
+            return Ok(());
+        }
+        let note =
+            |blob: BlobId| _ = self.large_file(blob.upload).inspect(|it| it.note_proof(blob));
+        match self.space.read_blobs_back(upload, blobs, &self.lane, &note).await {
+            Err(Error::Missing) => self.fail_for_a_loss(),
+            outcome => outcome,
+        }
     }
 
     fn fail_for_a_loss<T>(&self) -> Result<T> {
@@ -249,6 +275,14 @@ impl Transfer {
         let stores = self.space.top().stratum.stores_for(Size::of(blob.upload)).len();
         let Scheme { kept, needed, .. } = Scheme::of(stores, blob.upload.shift);
         if self.loose.is_some() { size * kept.min(stores) as u64 / needed as u64 } else { 0 }
+    }
+
+    /// How much of that `cost` is read back at once, and so counts under the limit on downloads.
+    fn cost_of_reading_back(&self, blob: BlobId, cost: u64) -> u64 {
+        let stores = self.space.top().stratum.stores_for(Size::of(blob.upload));
+        let unchecked =
+            stores.iter().filter(|it| self.space.reach.receipt(**it) == Receipt::Unchecked);
+        cost * unchecked.count() as u64 / stores.len().max(1) as u64
     }
 
     fn large_file(&self, upload: UploadId) -> Option<&Arc<LargeFile>> {
@@ -344,11 +378,14 @@ impl Blobs for Transfer {
     async fn put(&self, blob: BlobId, plain: Bytes, hash: Hash) -> Result<EpochId> {
         let (file, size) = (self.large_file(blob.upload), plain.len() as u32);
         if let Some(file) = file
-            && let Some(epoch) = file.put_before(&self.space, blob, hash).await?
+            && let Some(epoch) = file.put_before(&self.space, &self.lane, blob, hash).await?
         {
             return Ok(epoch);
         }
         let cost = self.cost_of_put(blob, size.into());
+        if self.space.is_download_limited() {
+            self.space.pay_for_download(&self.lane, self.cost_of_reading_back(blob, cost)).await;
+        }
         let pass = self.space.freight.up.admit(&self.space, &self.lane, size.into(), cost).await;
         if self.loose.is_some() && !self.lane.is_prompt() {
             way::give(&self.space).await;
@@ -384,21 +421,23 @@ impl Blobs for Transfer {
                         && (stored > 0 || blob.index > 0)
                         && losses.fetch_add(1, Relaxed) < LOSSES_MAX
             };
-            let epoch =
+            let (epoch, is_unproved) =
                 space.put_blob(blob, plain, (Traffic::Content, &clearance), keep_trying).await?;
             receipts.add(blob, epoch, &space);
             space.reach.emit(Event::Transferred { up, down: 0, moved: 0 });
-            Ok(epoch)
+            Ok((epoch, is_unproved))
         };
-        let epoch = self.space.reach.apart(work).await?;
+        let (epoch, is_unproved) = self.space.reach.apart(work).await?;
         pass.arrived(&self.space);
+        self.unproved.lock().extend(is_unproved.then_some(blob));
         if let Some((keeper, plain)) = copy {
             offload(&self.space.runtime(), move || keeper.keep(blob, &plain)).await;
         }
         if !self.receipts.still_hold(&self.space).await {
             return self.fail_for_a_loss();
         }
-        file.map(|file| file.note_put(&self.space, blob, Put { hash, size, epoch })).transpose()?;
+        let put = Put { hash, size, epoch };
+        file.map(|file| file.note_put(&self.space, blob, put, is_unproved)).transpose()?;
         Ok(epoch)
     }
 

@@ -185,6 +185,12 @@ impl Space {
         }
     }
 
+    /// Those of these blobs of which no epoch shows as many pieces as a read needs.
+    pub(super) async fn unreadable_of(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Vec<BlobId> {
+        let short = self.short_of_pieces(row, blobs).await.into_iter();
+        short.filter(|it| it.1 == Shown::TooFewToRead).map(|(blob, _)| blob).collect()
+    }
+
     /// Those of these blobs of which no epoch shows enough pieces at once. It fetches none whole.
     async fn short_of_pieces(&self, row: &UploadRow, blobs: Vec<BlobId>) -> Vec<(BlobId, Shown)> {
         let looks = blobs.into_iter().map(|blob| async move {

@@ -10,6 +10,7 @@ use cranny_format::{
     DocId, Hash, Name,
     document::{Chunk, Content},
     limits::LINK_PART_BYTES,
+    limits::RECORD_BYTES_MAX,
     link::{Edition, LinkId},
     pickup::{Notice, Ticket, write_quorum},
     pin::Rank,
@@ -308,15 +309,17 @@ impl Space {
         }
         let has_failed = AtomicBool::new(false);
         let note = || has_failed.store(true, Relaxed);
-        let puts = stores.iter().map(|store| {
-            self.reach.put_patiently(
-                &cover,
-                (store.id, name),
-                bytes.clone(),
-                Traffic::Content,
-                &note,
-            )
+        let (cover, bytes, note) = (&cover, &bytes, &note);
+        let puts = stores.iter().map(|store| store.id).map(|store| async move {
+            self.reach
+                .put_patiently(cover, (store, name), bytes.clone(), Traffic::Content, note)
+                .await?;
+            self.read_put_back(store, name, bytes, RECORD_BYTES_MAX)
+                .await
+                .map(drop)
+                .inspect_err(|_| note())
         });
+        let puts = Vec::from_iter(puts);
         let mut results = concurrently(ticket.homes.len(), puts).await;
         if has_failed.load(Relaxed) {
             self.doubt_link(id)?;

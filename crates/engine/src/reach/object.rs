@@ -7,7 +7,7 @@ use cranny_format::{Name, StoreId, layout::BlobName};
 
 use super::Reach;
 use crate::{
-    Overwrite, Result, Traffic,
+    Overwrite, Receipt, Result, Traffic,
     blobs::{Pass, Piece, Proof},
 };
 
@@ -58,6 +58,11 @@ impl Object {
 }
 
 impl Reach {
+    /// What a store's acknowledgement of a put proves.
+    pub fn receipt(&self, store: StoreId) -> Receipt {
+        self.client(store).map_or(Receipt::Sure, |client| client.receipt())
+    }
+
     /// Puts a piece of a blob [patiently](Self::put_patiently). Where a failed put can harm a copy that is
     /// there, it is not repeated: the caller must see it fail, and watch that blob.
     pub async fn put_piece(

@@ -10,7 +10,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{Lease, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Receipt, StoreError, StoreErrorKind, Traffic};
 use cranny_platform::mounts::MountId;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -139,6 +139,10 @@ impl Backend for Files {
             }
         };
         Ok(Answer { object: object.map_err(Failure::last)?, ..Answer::DONE })
+    }
+
+    fn receipt(&self) -> Receipt {
+        Receipt::Intact
     }
 
     async fn make_place(&self) -> Result<(), StoreError> {

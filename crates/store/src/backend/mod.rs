@@ -18,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{Lease, Overwrite, Power, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Lease, Overwrite, Power, Receipt, StoreError, StoreErrorKind, Traffic};
 use cranny_format::Name;
 use cranny_format::epoch::StoreSpec;
 use futures::future::BoxFuture;
@@ -90,6 +90,10 @@ pub(crate) trait Backend: Send + Sync {
 
     fn overwrite(&self) -> Overwrite {
         Flaw::overwrite(&self.flaws(), Overwrite::Whole)
+    }
+
+    fn receipt(&self) -> Receipt {
+        Receipt::Sure
     }
 
     /// The store as a web server, if it is one.

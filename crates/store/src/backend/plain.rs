@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Receipt, StoreError, StoreErrorKind, Traffic};
 use cranny_format::snapshot::WEEK;
 use hyper::{
     Method,
@@ -216,6 +216,10 @@ impl Backend for Plain {
 
     fn web(&self) -> Option<&dyn Web> {
         Some(self)
+    }
+
+    fn receipt(&self) -> Receipt {
+        Receipt::Intact
     }
 
     fn may_limit_size(&self) -> bool {

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use cranny_env::{Overwrite, StoreError, Traffic};
+use cranny_env::{Overwrite, Receipt, StoreError, Traffic};
 use data_encoding::BASE64;
 use hyper::header::HeaderValue;
 use url::Url;
 
 use super::{
-    Answer, Backend, Failure, Flaw, Power, Trial, Verb, Web, bearer, checksum, foregone, trial,
+    Answer, Backend, Failure, Flaw, Power, Trial, Verb, Web, bearer, foregone, trial,
     web::{self, Endpoint, Software},
 };
 use crate::{
@@ -22,14 +22,9 @@ use crate::{
 /// Makes Nextcloud delete for good. Other servers ignore it.
 const SKIP_TRASH: &str = "x-nc-skip-trashbin";
 
-/// Whatever is shorter than this is a probe's, and not sealed.
-const SEALED_BYTES_MIN: usize = 32;
-
 pub(super) struct WebDav {
     endpoint: Endpoint,
     software: Software,
-    /// Whether nothing on the way would notice a changed byte.
-    lacks_tls: bool,
 }
 
 impl WebDav {
@@ -39,21 +34,7 @@ impl WebDav {
             false => bearer(credential),
         };
         let endpoint = Endpoint::new(base, authorization, dialer)?;
-        Ok(Self { endpoint, software: Software::default(), lacks_tls: base.scheme() == "http" })
-    }
-
-    /// Whether the server has kept a put with some of its bytes changed. WebDAV has no checksum to
-    /// send. An answer that is stale, or another device's, resembles nothing that was just sealed.
-    async fn has_spoiled(&self, key: &str, sent: &[u8]) -> bool {
-        let get = Verb::Get { limit: sent.len() };
-        let Ok(request) = self.request_for(key, &get) else { return false };
-        self.client().send(request, get.terms()).await.is_ok_and(|reply| {
-            let same = || reply.body.iter().zip(sent).filter(|(one, other)| one == other).count();
-            reply.status.as_u16() == 200
-                && reply.body.len() == sent.len()
-                && reply.body != sent
-                && same() > sent.len() / 2
-        })
+        Ok(Self { endpoint, software: Software::default() })
     }
 }
 
@@ -63,13 +44,6 @@ impl Backend for WebDav {
         let reply = self.client().send(self.request_for(key, verb)?, verb.terms()).await?;
         if matches!(verb, Verb::Put(..)) && reply.status.is_success() {
             self.software.note(&reply);
-        }
-        if let (Verb::Put(sent, _), 201 | 204) = (verb, reply.status.as_u16())
-            && self.lacks_tls
-            && sent.len() >= SEALED_BYTES_MIN
-            && Box::pin(self.has_spoiled(key, sent)).await
-        {
-            return Err(Failure::last(checksum::spoiled().error));
         }
         match (verb, reply.status.as_u16()) {
             (Verb::Get { .. }, 200) => web::object(reply),
@@ -133,6 +107,11 @@ impl Backend for WebDav {
     /// Many servers write in place, and only a probe tells which.
     fn overwrite(&self) -> Overwrite {
         Overwrite::InPlace
+    }
+
+    /// WebDAV has no checksum that servers verify, and some do not check their own writes.
+    fn receipt(&self) -> Receipt {
+        Receipt::Unchecked
     }
 
     fn flaws(&self) -> Vec<Flaw> {

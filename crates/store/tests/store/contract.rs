@@ -159,11 +159,14 @@ async fn a_put_that_the_store_found_spoiled_is_sent_again() {
 }
 
 #[tokio::test]
-async fn a_webdav_put_fails_only_if_what_is_served_resembles_it_and_differs() {
+async fn a_record_on_webdav_fails_if_it_is_served_spoiled_or_cannot_be_asked_for() {
     let (sent, spoiled, other) = ("a".repeat(99), "a".repeat(98) + "b", "b".repeat(99));
     for (status, served, is_saved) in [
         (200, sent.clone(), true),
         (200, spoiled, false),
+        (200, sent[..40].into(), false),
+        (200, "".into(), false),
+        (502, "".into(), false),
         (200, other, true),
         (404, "".into(), true),
     ] {
@@ -171,7 +174,7 @@ async fn a_webdav_put_fails_only_if_what_is_served_resembles_it_and_differs() {
             true => reply(201, "", ""),
             false => reply(status, "", &served),
         });
-        let put = server.await.client(WEBDAV).put(NAME, sent.clone().into(), Content).await;
+        let put = server.await.client(WEBDAV).put(NAME, sent.clone().into(), Control).await;
         assert_eq!(put.is_ok(), is_saved);
     }
 }

@@ -25,7 +25,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cranny_env::{Overwrite, StoreError, StoreErrorKind, Traffic};
+use cranny_env::{Overwrite, Receipt, StoreError, StoreErrorKind, Traffic};
 use http_body_util::Full;
 use hyper::{
     Method,
@@ -313,6 +313,11 @@ impl Backend for Rclone {
     /// Several of rclone's clients delete the name of a put that has failed.
     fn overwrite(&self) -> Overwrite {
         Flaw::overwrite(&self.flaws(), Overwrite::Deletes)
+    }
+
+    /// rclone compares no hash, and takes a gateway's page for a receipt.
+    fn receipt(&self) -> Receipt {
+        Receipt::Unchecked
     }
 
     fn flaws(&self) -> Vec<Flaw> {
