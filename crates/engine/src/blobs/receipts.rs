@@ -34,7 +34,11 @@ pub(super) struct Receipts(Mutex<Tally>);
 
 /// The receipts of the transfers that are under way, by their uploads.
 #[derive(Default)]
-pub(super) struct OpenReceipts(Mutex<BTreeMap<UploadId, Weak<Receipts>>>);
+pub(super) struct OpenReceipts {
+    open: Mutex<BTreeMap<UploadId, Weak<Receipts>>>,
+    /// For the uploads that are to be asked for after an outage, until when a cache may show what that has cost.
+    stale_until: Mutex<BTreeMap<UploadId, Duration>>,
+}
 
 #[derive(Default)]
 struct Tally {
@@ -47,17 +51,35 @@ struct Tally {
     doubted: Vec<Receipt>,
     /// When the first blob after the latest outage was acknowledged. A cache may show lost ones for S more.
     back_at: Option<Duration>,
+    /// Each store's count of repeated puts as the transfer began, or as it last asked for its blobs.
+    repeats: Option<BTreeMap<StoreId, u64>>,
 }
 
 impl Receipts {
+    /// Notes that a blob is about to be put.
+    pub fn begin(&self, space: &Space) {
+        self.0.lock().repeats.get_or_insert_with(|| space.repeated_puts());
+    }
+
+    /// Whether puts have had to be repeated on several stores since this was last asked. That is all that shows
+    /// of a restart of them all. No one store's loss costs a blob, unless it is the only store.
+    pub fn have_stores_failed(&self, space: &Space) -> bool {
+        let now = space.repeated_puts();
+        let before = self.0.lock().repeats.replace(now.clone());
+        let grown = |before: BTreeMap<_, _>| {
+            now.iter().filter(|(store, count)| before.get(*store).unwrap_or(&0) != *count).count()
+        };
+        before.map_or(0, grown) > 1
+    }
+
     pub fn add(self: &Arc<Self>, blob: BlobId, epoch: EpochId, space: &Space) {
-        if space.sole_store_for(Size::of(blob.upload)).is_some() {
-            let mut open = space.freight.receipts.0.lock();
+        {
+            let mut open = space.freight.receipts.open.lock();
             open.retain(|_, receipts| receipts.strong_count() > 0);
             open.insert(blob.upload, Arc::downgrade(self));
         }
         let (now, refusals_now) = (space.now(), space.refusals_of_sole_stores());
-        let Tally { times, latest, doubted, refusals, back_at } = &mut *self.0.lock();
+        let Tally { times, latest, doubted, refusals, back_at, .. } = &mut *self.0.lock();
         // Such an outage is sat out further down, so no put fails here.
         if std::mem::replace(refusals, refusals_now) != refusals_now {
             doubted.extend(latest.drain(..));
@@ -124,6 +146,42 @@ impl Receipts {
 }
 
 impl Space {
+    fn repeated_puts(&self) -> BTreeMap<StoreId, u64> {
+        self.top().stratum.stores.iter().map(|it| (*it, self.reach.repeated_puts(*it))).collect()
+    }
+
+    fn receipts_of(&self, upload: UploadId) -> Option<Arc<Receipts>> {
+        self.freight.receipts.open.lock().get(&upload).and_then(Weak::upgrade)
+    }
+
+    /// Whether several stores have failed between the last look at these uploads and their manifest's put.
+    pub(super) fn have_stores_failed_under(&self, uploads: &[&Upload]) -> bool {
+        uploads
+            .iter()
+            .filter_map(|it| self.receipts_of(it.id))
+            .any(|it| it.have_stores_failed(self))
+    }
+
+    /// Has nobody ask for an upload before S is over, if its stores may have just come back with a backup.
+    pub(super) fn distrust_caches(&self, upload: UploadId) {
+        let size = Size::of(upload);
+        let stores = self.reach.existing(&self.top().stratum.stores_for(size));
+        if stores.iter().filter(|it| self.reach.had_an_outage_lately(**it)).count()
+            >= stores.len().min(2)
+        {
+            let (now, mut all) = (self.now(), self.freight.receipts.stale_until.lock());
+            all.retain(|_, until| *until > now);
+            all.insert(upload, now + self.staleness_for(size));
+        }
+    }
+
+    pub(super) async fn outlast_caches(&self, upload: UploadId) {
+        let until = self.freight.receipts.stale_until.lock().get(&upload).copied();
+        if let Some(until) = until {
+            self.clock().sleep_until(until).await;
+        }
+    }
+
     /// With the puts that were repeated. A store for content only refuses requests all the time, which is no
     /// sign of an outage.
     fn refusals_of_sole_stores(&self) -> u64 {
@@ -158,7 +216,7 @@ impl Space {
 
     /// Whether a store shows the last blobs that it got of an upload, or has refused nothing since.
     async fn has_kept_last_blobs(&self, store: StoreId, upload: UploadId) -> bool {
-        let receipts = self.freight.receipts.0.lock().get(&upload).and_then(Weak::upgrade);
+        let receipts = self.receipts_of(upload);
         let last = receipts.iter().flat_map(|it| it.overtaken_by(self.refusals_of_sole_stores()));
         let layouts = last.map(|(blob, epoch)| Layout::new(&self.stratum(epoch), blob));
         let names = layouts.filter(|it| it.stores.contains(&store)).map(|it| it.name());

@@ -180,12 +180,21 @@ impl Transfer {
             self.large.values().try_for_each(|file| file.doubt(&self.space))?;
             return Err(error);
         }
+        let sizes = uploads.iter().filter(|it| !it.blobs.is_empty()).map(|it| Size::of(it.id));
+        let have_failed = self.receipts.have_stores_failed(&self.space);
+        if let Some(size) = sizes.max().filter(|_| have_failed) {
+            // A cache may show what they have lost for so long.
+            self.space.clock().sleep(self.space.staleness_for(size)).await;
+        }
         for upload in uploads {
-            let mut doubtful = self.receipts.doubtful(upload, &self.space);
-            if self.space.may_be_astray(upload) {
-                let all = UploadRow::of(upload).blobs().collect();
-                doubtful = self.space.unshown_in_time(upload, all).await;
-            }
+            let all = || UploadRow::of(upload).blobs().collect();
+            let doubtful = if self.space.may_be_astray(upload) {
+                self.space.unshown_in_time(upload, all()).await
+            } else if have_failed {
+                all()
+            } else {
+                self.receipts.doubtful(upload, &self.space)
+            };
             if self.space.lacks_any_of(upload, doubtful).await? {
                 return self.fail_for_a_loss();
             }
@@ -404,6 +413,7 @@ impl Blobs for Transfer {
         if let Some((_, kept)) = self.spare_used.lock().as_mut().filter(|it| it.0 == blob.upload) {
             *kept = Some(plain.clone());
         }
+        self.receipts.begin(&self.space);
         let (space, receipts) = (self.space.clone(), self.receipts.clone());
         let (clearance, yields_room) = (self.clearance.clone(), self.yields_room);
         let copy = self.blob_keeper.clone().map(|keeper| (keeper, plain.clone()));

@@ -76,8 +76,16 @@ impl Space {
         });
         // An archive has checks of its own, and whoever forwards a manifest rescues its content.
         let is_save = manifest.author == self.me && manifest.closing.is_none();
-        let is_due = |it: &&Upload| is_save && (is_late(it) || it.epochs != [self.top().id()]);
-        let due = Vec::from_iter(uploads.filter(is_due).map(|upload| upload.id));
+        let uploads = Vec::from_iter(uploads.filter(|_| is_save));
+        let have_failed = self.have_stores_failed_under(&uploads);
+        let mut due = Vec::new();
+        for upload in uploads {
+            let is_held_up = have_failed || is_late(upload);
+            if is_held_up {
+                self.distrust_caches(upload.id);
+            }
+            due.extend((is_held_up || upload.epochs != [self.top().id()]).then_some(upload.id));
+        }
         let row =
             |id: &UploadId| (Table::Unseen.key(*id).0, Some(encode(&(id, manifest.sequence))));
         self.question(due.clone(), due.iter().map(row).collect())
@@ -136,6 +144,7 @@ impl Space {
 
     #[boxed]
     async fn ask_for_upload(&self, id: UploadId) -> Result<Answer> {
+        self.outlast_caches(id).await;
         let row = &self.upload_row(id)?;
         let told = self.with(|state| state.blobs_told_lost(row));
         let others = row.blobs().filter(|it| row.is_wanted(it.index) && !told.contains(it));
