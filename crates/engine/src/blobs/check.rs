@@ -25,6 +25,8 @@ pub(crate) struct Holdings {
     pub bad: Vec<usize>,
     /// How many stores did not answer.
     pub unchecked: usize,
+    /// Those that failed while no other store had a good copy, each with its error.
+    failed: Vec<(usize, Error)>,
 }
 
 impl Space {
@@ -47,7 +49,11 @@ impl Space {
                 continue;
             }
             check.objects = 1;
-            let Holdings { plain, bad, unchecked } = self.holdings(&layout, &row, blob).await?;
+            let Holdings { plain, bad, unchecked, failed } =
+                self.holdings(&layout, &row, blob).await?;
+            if repair && self.replace_unreadable(&layout, failed).await? {
+                return Ok((Check { bad_copies: 1, repaired: 1, ..check }, None));
+            }
             check.unchecked += unchecked as u64;
             let Some(plain) = plain else { continue };
             self.note_found(blob)?;
@@ -182,10 +188,13 @@ impl Space {
                 return Ok(Holdings { plain: found.plain, ..Holdings::default() });
             }
         }
+        if found.plain.is_none() {
+            (found.unchecked, found.failed) = (failed.len(), std::mem::take(&mut failed));
+        }
         for (rank, error) in failed {
             let (store, again) =
                 (layout.stores[rank], || self.read_piece(layout, rank, Traffic::Move));
-            match found.plain.is_some() && self.is_fault_of_copy(store, error, again).await {
+            match self.is_fault_of_copy(store, error, again).await {
                 true => found.bad.push(rank),
                 false => found.unchecked += 1,
             }
@@ -193,6 +202,23 @@ impl Space {
         found.bad.sort();
         found.bad.truncate(kept.saturating_sub(pieces.len() + found.unchecked));
         Ok(found)
+    }
+
+    /// Makes a blob anew from this device's files, if the stores that `failed` serve all but that. It says
+    /// whether it has. Such a blob is never called lost, since a server may read it again once a disk is back.
+    async fn replace_unreadable(
+        &self,
+        layout: &Arc<Layout>,
+        failed: Vec<(usize, Error)>,
+    ) -> Result<bool> {
+        let mut blobs = BTreeSet::from_iter((!failed.is_empty()).then_some(layout.name().blob));
+        for (rank, error) in failed {
+            let again = || self.read_piece(layout, rank, Traffic::Move);
+            if !self.is_fault_of_copy(layout.stores[rank], error, again).await {
+                return Ok(false);
+            }
+        }
+        Ok(self.restore_blobs(&mut blobs).await.or_else(Error::unless_transient)? > 0)
     }
 
     /// Makes lost blobs anew from this device's files. It takes those that it made out of `lost`,
