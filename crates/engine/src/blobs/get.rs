@@ -183,15 +183,21 @@ impl Space {
         blob: BlobId,
         traffic: Traffic,
     ) -> Result<Option<(EpochId, Bytes)>> {
-        let mut result = Ok(None);
+        let mut failure = None;
         for epoch in epochs {
             match self.read_blob(&self.stratum(epoch), row, blob, traffic, None).await {
                 Ok(Some(plain)) => return Ok(Some((epoch, plain))),
                 Ok(None) => {}
-                Err(error) => result = Err(error),
+                Err(error) => failure = Some((epoch, error)),
             }
         }
-        result
+        match failure {
+            Some((epoch, error)) if traffic == Traffic::Move => {
+                Err(self.explain_failure(blob, epoch, error).await)
+            }
+            Some((_, error)) => Err(error),
+            None => Ok(None),
+        }
     }
 
     /// Fetches a blob from one epoch. `None` means that every store answered, and too few of them

@@ -27,6 +27,7 @@ mod throttle;
 mod told;
 mod transfer;
 mod trial;
+mod unreadable;
 mod vouching;
 mod way;
 
@@ -93,6 +94,7 @@ pub(crate) struct Freight {
     /// The same for trials, which a caller with room in another window may wait for.
     trying: Window,
     spoiled: trial::Spoiled,
+    unreadable: unreadable::Unreadable,
     /// The turn to put or discard a move's token.
     tokens: tokio::sync::Mutex<()>,
 }
@@ -106,6 +108,7 @@ impl Default for Freight {
             releasing: budget.for_move(),
             trying: budget.for_move(),
             spoiled: Default::default(),
+            unreadable: Default::default(),
             tokens: Default::default(),
             budget,
             lender,

@@ -49,6 +49,11 @@ impl Object {
         map.remove(&self.name())
     }
 
+    /// Its name on the stores, for a user who has to find it there.
+    pub fn to_show(self) -> String {
+        self.name().to_string()
+    }
+
     pub(super) fn name(self) -> Name {
         match self {
             Self::Record(name) => name,
