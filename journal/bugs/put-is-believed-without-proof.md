@@ -8,6 +8,7 @@
 | One bit changed behind rclone, with the same result. | `rclone serve restic` compares no hash before 1.76. | `upload-that-is-spoiled-behind-rclone-is-called-saved` |
 | A WebDAV server said 201 and kept 64 KiB. | The read-back failed only an answer of the same length. | `webdav-read-back-passes-a-cut-upload` |
 | Saving 60 MB downloaded 63 MB in 13 s under a limit of 100 kB/s, and broke `rate=4`. | The read-back was sent from inside the back end. | `webdav-read-back-ignores-the-limits` |
+| A stale WebDAV server changed one bit. | The read-back found nothing, and passed. | `upload-that-a-stale-server-spoils-is-called-saved` |
 | A sole store's disk was away for one blob. | The place was looked at only before and after the upload. | `disk-that-drops-for-a-moment-loses-a-save` |
 
 **Fix.** Each back end says what its acknowledgement proves (`Receipt`).
