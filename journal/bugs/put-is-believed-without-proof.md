@@ -16,17 +16,20 @@
 - On WebDAV, also over TLS, and through rclone, a save reads each piece back at once, under the limit on downloads. A spoiled or shortened one fails the put.
 - Any other answer may be stale. The upload goes on, and before it is signed it waits for those blobs to show and reads them. It gives up 5 s after the store's bound. An interrupted upload keeps that list on the disk.
 - The store's client reads other objects back once, through its pacer.
-- On a sole store that is no bucket, a save asks for each large blob after its last look at the place.
+- On a sole store for content only that is no bucket, a save asks for each blob after its last look at the place.
+- A slow put is no longer sent a second time where a put can harm the object that is there. On a line of 12 KiB/s, rclone sent a DELETE after each such put, and only the server's lock
+  stopped it. The look before it also left `rclone serve webdav` serving half of the finished object, which failed every read-back.
 
 | option | why not |
 |---|---|
 | Compare the length, with a HEAD | It misses a changed bit. |
 | Wait for each piece to show | A drive can be 60 s stale. Each blob would hold its memory and its place on the link for that long. |
 | Read all back at the end | Upload and download would not overlap, and a cut copy on one store of three would go unnoticed. |
+| Ask a sole home for each large blob too | It was tried. Stores serve no ranges, so 96 MiB moved 296 MiB, and an upload that was stopped every 4 s never ended. [The directory](store-on-a-mount-point-takes-a-put-while-its-disk-is-away.md) guards those. |
 | Fail a record that is not served at once | Stores may be stale, and other devices overwrite and delete some names. |
 
 **Cost.** A save downloads what it uploads on WebDAV and through rclone, and goes no faster than `limit --down` there. It is signed only once a stale store shows it.
-Behind a proxy that spoils downloads it stays queued. A sole directory or plain store gets one more small request for each large blob.
+Behind a proxy that spoils downloads it stays queued. A put that the network drops waits for its time-out there. A sole store for content only gets one more request for each blob.
 
-**What is left.** A record that a gateway keeps back passes if the very next get is the store's own "not found". A log entry is read back later in any case.
+**What is left.** A sole home on WebDAV or behind rclone can still take a blob on a mount point. A record that a gateway keeps back passes if the very next get is the store's own "not found". A log entry is read back later in any case.
 A move's copies count under the limit on moves without their first read-back. No read-back shows whether the server's disk has the object yet.
