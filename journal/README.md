@@ -23,4 +23,4 @@ An entry describes the code of its day. [The protocol](../docs/design/protocol.m
 | Formats | [upgrade](upgrade.md), [format 3](format-3.md), [format 4](format-4.md), [format 5](format-5.md), [changes in 0.4.0](changes-in-0.4.0.md), [figures of format 1](figures-of-format-1.md), [figures of format 2](figures-of-format-2.md), [figures of format 3](figures-of-format-3.md), [the chart of `done`](figures/done.md) |
 | The lab | [checker](checker.md), [unsettled replays](unsettled-replays.md), [census](census.md), [excuses](excuses.md), [limits in the lab](limits-in-the-lab.md), [naps](naps.md), [replaying the program](replaying-the-program.md), [build and ci](build-and-ci.md), [steady ci](steady-ci.md) |
 | Seeds and replays | [holes](holes.md), [sweeps](sweeps.md), [seeds after bundles](seeds-after-bundles.md), [seeds after format 3](seeds-after-format-3.md), [seeds after the gates](seeds-after-the-gates.md), [seeds at eeab0ac9](seeds-at-eeab0ac9.md), [seeds before 0.4.0](seeds-before-0.4.0.md), [seeds of format 2](seeds-of-format-2.md), [seeds that stall](seeds-that-stall.md), [replays after the gates](replays-after-the-gates.md) |
-| Trials and second readings | [planted faults](planted-faults.md), [forcing moves, looks and mirrors](forcing-moves-looks-and-mirrors.md), [independent check of format 3](independent-check-of-format-3.md), [independent check of keepers and browsers](independent-check-of-keepers-and-browsers.md), [independent check](independent-check.md), [trial of bundles and holds](trial-of-bundles-and-holds.md), [trial of cards and page](trial-of-cards-and-page.md), [trial of the manual](trial-of-the-manual.md), [trial of the mount](trial-of-the-mount.md), [trial of the organisation](trial-of-the-organisation.md), [trial of transfers](trial-of-transfers.md), [trial of web links and drives](trial-of-web-links-and-drives.md), [second reading of keepers and ballots](second-reading-of-keepers-and-ballots.md), [second reading of late fixes](second-reading-of-late-fixes.md), [second reading of loosened checks](second-reading-of-loosened-checks.md), [second reading of overlapping moves](second-reading-of-overlapping-moves.md), [second reading of proofs](second-reading-of-proofs.md), [second reading of repeats](second-reading-of-repeats.md), [second reading of stores](second-reading-of-stores.md), [second reading of the storm of 2,000](second-reading-of-the-storm-of-2000.md) |
+| Trials and second readings | [causes of open bugs](causes-of-open-bugs.md), [planted faults](planted-faults.md), [forcing moves, looks and mirrors](forcing-moves-looks-and-mirrors.md), [independent check of format 3](independent-check-of-format-3.md), [independent check of keepers and browsers](independent-check-of-keepers-and-browsers.md), [independent check](independent-check.md), [trial of bundles and holds](trial-of-bundles-and-holds.md), [trial of cards and page](trial-of-cards-and-page.md), [trial of the manual](trial-of-the-manual.md), [trial of the mount](trial-of-the-mount.md), [trial of the organisation](trial-of-the-organisation.md), [trial of transfers](trial-of-transfers.md), [trial of web links and drives](trial-of-web-links-and-drives.md), [second reading of keepers and ballots](second-reading-of-keepers-and-ballots.md), [second reading of late fixes](second-reading-of-late-fixes.md), [second reading of loosened checks](second-reading-of-loosened-checks.md), [second reading of overlapping moves](second-reading-of-overlapping-moves.md), [second reading of proofs](second-reading-of-proofs.md), [second reading of repeats](second-reading-of-repeats.md), [second reading of stores](second-reading-of-stores.md), [second reading of the storm of 2,000](second-reading-of-the-storm-of-2000.md) |
