@@ -5,7 +5,13 @@ use std::collections::{HashMap, HashSet};
 use cranny_folder::{is_backup, repository};
 use cranny_format::DocPath;
 
-use super::Tree;
+use super::{File, Tree};
+
+/// What the paths and chunks of one save may take. That is half of what a manifest holds.
+const LISTED_BYTES_MAX: u64 = 16 << 20;
+
+/// A chunk has at least 512 KiB, and listing it takes under 64 bytes.
+const FILE_BYTES_PER_LISTED_BYTE: u64 = 8 << 10;
 
 /// For each path whose file has come from one that another file has taken since, that path.
 pub type Shuffles = HashMap<DocPath, DocPath>;
@@ -57,6 +63,23 @@ impl Tree {
                 .then(|| (path.clone(), source.clone()))
         });
         moves.collect()
+    }
+
+    /// Halves the changes until their manifest is sure to fit. A rename sends no bytes, but lists each chunk again.
+    pub(super) fn fit_manifest(&self, taken: &mut Vec<Vec<DocPath>>, shuffles: &Shuffles) {
+        let listed_bytes = |path: &DocPath| {
+            let size = self.outgoing(path).and_then(|it| it.file.as_ref()).map_or(0, File::size);
+            path.as_str().len() as u64 + size / FILE_BYTES_PER_LISTED_BYTE
+        };
+        while taken.iter().flatten().map(listed_bytes).sum::<u64>() > LISTED_BYTES_MAX {
+            let mut half = taken.clone();
+            shorten(&mut half, shuffles, taken.len().div_ceil(2));
+            self.keep_order(&mut half, shuffles);
+            if half.is_empty() || half.len() == taken.len() {
+                return;
+            }
+            *taken = half;
+        }
     }
 
     /// Leaves out a file whose name another has yet to give up, and a repository's references to

@@ -227,6 +227,7 @@ impl Tree {
             order::shorten(&mut taken, &shuffles, SAVE_CHANGES_MAX);
             self.keep_order(&mut taken, &shuffles);
         }
+        self.fit_manifest(&mut taken, &shuffles);
         self.is_due = is_due || !taken.is_empty();
 
         let unnoted = taken.iter().flatten().filter(|path| !self.drafts[*path].is_noted);
