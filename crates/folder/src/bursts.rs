@@ -9,7 +9,7 @@ use crate::{
     Error, Folder, Question, Restored, Result, Rewrite,
     disk::{Local, Tree},
     folder::Shared,
-    policy::{self, Parent, noise},
+    policy::{self, Parent, is_continued_beside, noise},
     workers::offload,
 };
 
@@ -26,7 +26,9 @@ impl Shared {
 
     /// This device's last save at a path, and the entry that has those bytes now, whoever has moved them.
     fn last_saved_at(&self, path: &DocPath) -> Result<Option<(VersionRef, Entry)>> {
-        if let Some(entry) = self.space.entry(path)?.filter(|it| it.author == self.device) {
+        // A colleague's edit may have made a conflict copy of it.
+        let mut sides = self.space.entry(path)?.into_iter().chain(self.space.entries_at(path)?);
+        if let Some(entry) = sides.find(|it| it.author == self.device) {
             return Ok(Some((entry.version, entry)));
         }
         let mut own = Vec::new();
@@ -74,11 +76,15 @@ impl Shared {
             let Some((was_at, file)) = old.path.as_ref().zip(old.file) else { break };
             let parent = Parent { path: was_at, version: old.version, size: file.size };
             if policy::destroys(&self.space, parent, stamp.size, tree.reader(&path, &stamp))? {
-                return Ok(Some(Rewrite { base, path, like: Some(Revision::clone(old)) }));
+                let is_needless = is_continued_beside(&history, entry.version.id, old.version.id);
+                let like = (!is_needless).then(|| Revision::clone(old));
+                let path = entry.conflict_of.filter(|_| !is_needless).unwrap_or(path);
+                return Ok(Some(Rewrite { base, path, like }));
             }
         }
         // Noise under a new name is a new document. Its original has been brought back.
         let is_new = (history.len() == 1 || is_moved)
+            && entry.conflict_of.is_none()
             && line.first().is_some_and(|it| it.parents.is_empty())
             && noise::is_noise(&tree.head(&path, &stamp, noise::SAMPLE_BYTES));
         Ok(is_new.then_some(Rewrite { base, path, like: None }))

@@ -5,17 +5,26 @@ use std::{
     time::Duration,
 };
 
-use cranny_format::DocPath;
+use cranny_engine::Revision;
+use cranny_format::{DocPath, VersionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     limits::BRAKE_FILES_MAX,
     old_copies::{Copied, Mark},
+    past::lineage::ancestors,
     repository,
 };
 
 /// How far back the brake on overwriting counts. Encrypting a file takes longer than deleting it.
 pub const OVERWRITE_WINDOW: Duration = Duration::from_secs(60);
+
+/// Whether a file that is live beside the `damage` goes on from the `old` version. An undo then only removes the damage.
+pub fn is_continued_beside(history: &[Revision], damage: VersionId, old: VersionId) -> bool {
+    let others =
+        history.iter().filter(|it| it.live && it.file.is_some() && it.version.id != damage);
+    ancestors(history, others).contains(&old)
+}
 
 /// One brake's memory. Its times are the wall clock's, which processes share.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

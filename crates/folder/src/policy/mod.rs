@@ -11,7 +11,7 @@ mod ruling;
 pub mod vetting;
 
 pub use self::{
-    brake::{Brake, OVERWRITE_WINDOW},
+    brake::{Brake, OVERWRITE_WINDOW, is_continued_beside},
     noise::{Parent, destroys},
     ruling::{Rules, Ruling},
 };

@@ -9,7 +9,7 @@ use std::{
 use cranny_engine::{Revision, VersionRef};
 use cranny_folder::{
     Answer, Answered, BRAKE_WINDOW, WaitReason, is_of_git_operation,
-    policy::{self, Brake, OVERWRITE_WINDOW, Parent},
+    policy::{self, Brake, OVERWRITE_WINDOW, Parent, is_continued_beside},
     repository,
 };
 use cranny_format::{DocPath, Hash, encode};
@@ -333,6 +333,24 @@ impl Tree {
         self.discard(gone)
     }
 
+    /// Removes a saved version that a colleague's edit has crossed, unless it has been changed here since.
+    fn remove_side(&mut self, side: &Revision) -> Result<bool> {
+        let entries = side.path.as_ref().map(|it| self.space.entries_at(it)).transpose()?;
+        let entry = entries.into_iter().flatten().find(|it| it.version == side.version);
+        let Some(path) = entry.map(|it| it.path).filter(|it| !self.has_draft(it)) else {
+            return Ok(false);
+        };
+        self.find(&path)?;
+        if self.basis(&path).versions.first() != Some(&side.version) {
+            return Ok(false);
+        }
+        let mut note = Note::default();
+        self.begin_change(&path)?;
+        self.vacate(&path, &mut note);
+        self.draft(&path).has_passed = true;
+        self.note(note, [&path]).map(|()| true)
+    }
+
     /// Puts a change's victim back, saved or not, unless anything else has become of it or of its place.
     fn take_back(&mut self, Passed { harm, path, draft, victim, .. }: &Passed) -> Result<bool> {
         let Some(Revision { path: Some(saved_at), file: Some(info), .. }) =
@@ -340,10 +358,14 @@ impl Tree {
         else {
             return Ok(false);
         };
-        let (heads, past): (Vec<_>, Vec<_>) =
-            self.space.history(victim.doc)?.into_iter().partition(|it| it.live);
-        let is_own =
-            |it: &Revision| it.author == self.space.device() && it.parents.contains(&victim.id);
+        let (history, me) = (self.space.history(victim.doc)?, self.space.device());
+        let is_own = |it: &Revision| it.author == me && it.parents.contains(&victim.id);
+        let own = history.iter().find(|it| it.live && is_own(it) && *harm == Harm::Overwrite);
+        if let Some(own) = own.filter(|it| is_continued_beside(&history, it.version.id, victim.id))
+        {
+            return self.remove_side(own);
+        }
+        let (heads, past): (Vec<_>, Vec<_>) = history.into_iter().partition(|it| it.live);
         let hash = |it: &Revision| it.file.map(|file| file.hash);
         let damage = past.iter().find(|it| is_own(it)).and_then(hash);
         // Whoever has only moved the damage has not built on it.
