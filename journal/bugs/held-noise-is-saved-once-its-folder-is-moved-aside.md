@@ -10,7 +10,7 @@
 
 **Not chosen.** The new files could wait for the answer, but an undo would then have to discard them or find the stories a place. Saving the move with the old bytes would need the stores to lend those, which they may not.
 
-**What stays.** A folder knows a moved file by its inode. If the noise came as a new file, and its folder is then replaced, the templates count as sound edits of the stories, which are then in the history.
+**What stays.** A folder knows a moved file by its inode. If the noise came as a new file, and its folder is replaced before this process has seen that file, the templates count as sound edits of the stories, which are then in the history.
 
 **Cost.** Each such pair is a conflict, even if the user then confirms the held files.
 

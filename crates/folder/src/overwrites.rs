@@ -5,6 +5,7 @@
 //! [half](crate::halves), a [remnant](crate::remnant) or an [old copy](crate::old_copies).
 
 use std::{
+    cell::LazyCell,
     collections::{HashMap, HashSet},
     time::Duration,
 };
@@ -13,7 +14,7 @@ use cranny_format::DocPath;
 
 use crate::{
     Answer, Event, Folder, HeldChange, Question, Result, WaitReason,
-    disk::Stamp,
+    disk::{FileId, Stamp},
     examine::{Case, Examiner},
     limits::BRAKE_WINDOW,
     plan::Step,
@@ -21,7 +22,6 @@ use crate::{
         self, Brake, OVERWRITE_WINDOW, Parent,
         noise::{self, SAMPLE_BYTES},
     },
-    shuffles,
     state::State,
     workers::offload,
 };
@@ -119,6 +119,21 @@ impl State {
         }
     }
 
+    /// Keeps any change from replacing the saved version of a destroyed file that is held elsewhere.
+    /// What has taken its place is saved beside it.
+    fn spare_held(&self, cases: &mut [Box<Case>]) {
+        let Overwrites { judged, brake, .. } = &self.overwrites;
+        let held = LazyCell::new(|| {
+            let destroyed = judged.iter().filter(|(path, _)| !brake.alone.contains(*path));
+            HashSet::<FileId>::from_iter(destroyed.map(|(_, stamp)| stamp.id()))
+        });
+        for case in cases.iter_mut().filter(|it| it.step == Step::Save) {
+            if self.shuffles.displaced(case).any(|file| held.contains(&file)) {
+                case.step = Step::Forget;
+            }
+        }
+    }
+
     /// Holds files that are in doubt, however few.
     fn hold_alone(&mut self, files: Vec<(DocPath, Stamp)>) {
         if self.overwrites.judged.is_empty() {
@@ -138,7 +153,7 @@ impl Examiner<'_> {
     /// Has the saves wait that are in doubt, and those that destroy documents if there are too many.
     pub fn brake_overwrites(&self, cases: &mut [Box<Case>]) -> Result<()> {
         let (mut positions, mut suspects) = (Vec::new(), Vec::new());
-        let moves = shuffles::moves_from_taken_paths(cases);
+        let moves = self.shared.state.lock().shuffles.moves_from_taken_paths(cases);
         let ruined = self.ruined(cases, &moves)?;
         for (at, case) in cases.iter_mut().enumerate().filter(|(_, it)| it.step == Step::Save) {
             let mut files = self.destroyed(case)?;
@@ -195,12 +210,7 @@ impl Examiner<'_> {
                 .into_iter()
                 .for_each(|at| cases[at].step = Step::Wait(WaitReason::OverwriteBrake));
         }
-        // Nothing may replace a held file's saved version. What has taken its place is saved beside it.
-        for (from, to) in moves.into_iter().filter(|(_, to)| ruined.contains(to)) {
-            if matches!(cases[to].step, Step::Wait(_)) && cases[from].step == Step::Save {
-                cases[from].step = Step::Forget;
-            }
-        }
+        self.shared.state.lock().spare_held(cases);
         Ok(())
     }
 

@@ -54,7 +54,10 @@ impl Shared {
         else {
             return;
         };
-        if stamp.is_same_file(&copy.stamp) {
+        // A round that only counts leaves the record to a later one, which has to know the same.
+        if case.step == Step::Forget {
+            return;
+        } else if stamp.is_same_file(&copy.stamp) {
             return self.state.lock().shuffles.note_edit(&case.path, None);
         }
         let is_older = self.is_older_than(tree, stamp, record);

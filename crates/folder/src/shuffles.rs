@@ -91,6 +91,21 @@ impl Shuffles {
         self.edits.get(path).copied()
     }
 
+    /// The files that stood for a path's document, and whose place another has taken.
+    pub fn displaced(&self, case: &Case) -> impl Iterator<Item = FileId> {
+        let (files, now) = ([recorded(case), self.edit_at(&case.path)], present(case));
+        files.into_iter().flatten().filter(move |it| now.is_some_and(|now| now != *it))
+    }
+
+    /// The moves, as positions, whose old path has another file. Those never look like deletions.
+    pub fn moves_from_taken_paths(&self, cases: &[Box<Case>]) -> Vec<(usize, usize)> {
+        let all = || cases.iter().enumerate();
+        let left = all().flat_map(|(at, it)| self.displaced(it).map(move |file| (file, at)));
+        let left = HashMap::<_, _>::from_iter(left);
+        let changed = all().filter(|(_, it)| recorded(it) != present(it));
+        changed.filter_map(|(to, it)| Some((*left.get(&present(it)?)?, to))).collect()
+    }
+
     /// The new files that may be vanished ones, saved by an editor and renamed with no look in between.
     pub fn unexplained(&self) -> impl Iterator<Item = &DocPath> {
         self.unexplained.iter()
@@ -262,14 +277,6 @@ fn find_moves(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
         }
     });
     moves
-}
-
-/// The same for all whose old path has another file, whatever their steps. They never look deleted.
-pub fn moves_from_taken_paths(cases: &[Box<Case>]) -> Vec<(usize, usize)> {
-    let changed = || cases.iter().enumerate().filter(|(_, it)| recorded(it) != present(it));
-    let taken = changed().filter(|(_, it)| present(it).is_some());
-    let left: HashMap<_, _> = taken.filter_map(|(at, it)| Some((recorded(it)?, at))).collect();
-    changed().filter_map(|(to, it)| Some((*left.get(&present(it)?)?, to))).collect()
 }
 
 /// These positions, and all that moves tie to them.

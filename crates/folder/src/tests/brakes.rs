@@ -74,8 +74,10 @@ fn zeros_are_held_unless_the_file_was_blank_or_sparse() {
 
 #[test]
 fn nothing_replaces_the_saved_version_of_a_held_file_that_has_moved() {
-    for ways in 0..8 {
-        let [is_held_first, looks_between, swaps] = [1, 2, 4].map(|bit| ways & bit != 0);
+    // Noise that comes as a new file is known for its document's only once it has been seen.
+    for ways in (0..16).filter(|ways| ways & 9 != 8) {
+        let [is_held_first, looks_between, swaps, is_new_file] =
+            [1, 2, 4, 8].map(|bit| ways & bit != 0);
         with_two(async |a, b| {
             for number in 0..30 {
                 a.write(&format!("desk/{number}.txt"), story(number));
@@ -83,7 +85,11 @@ fn nothing_replaces_the_saved_version_of_a_held_file_that_has_moved() {
             }
             sync_all(&[a, b]).await;
             let before = b.contents();
-            (0..30).for_each(|it| a.write(&format!("desk/{it}.txt"), noise(it, 900)));
+            for number in 0..30 {
+                let name = format!("desk/{number}.txt");
+                a.write(if is_new_file { "../spare" } else { &name }, noise(number, 900));
+                is_new_file.then(|| a.rename("../spare", &name));
+            }
             if is_held_first {
                 assert_eq!(a.sync().await.held_overwrites(), 30);
             }
