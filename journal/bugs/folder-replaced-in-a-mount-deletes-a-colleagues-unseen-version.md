@@ -8,6 +8,6 @@
 
 **Fix.** Each file that a rename carries is judged alike. Moves beyond the 64 get a row each in the spool, as removals did, and a second row finds them by their document.
 
-**Cost.** Two small rows in the spool for each unseen file that is moved.
+**Cost.** Two small rows in the spool for each unseen file that is moved. Renaming a folder of 5,000 took 0.8 s of processor time where it took 0.5 s, in one run.
 
 **Tests.** [`folder-replaced-in-a-mount-deletes-a-colleagues-unseen-version`](../../tests/cases/mount/folder-replaced-in-a-mount-deletes-a-colleagues-unseen-version.py), and [`large-folder-replaced-in-a-mount-deletes-unseen-versions`](../../tests/cases/mount/large-folder-replaced-in-a-mount-deletes-unseen-versions.py).

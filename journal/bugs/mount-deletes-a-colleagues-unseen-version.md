@@ -10,6 +10,6 @@
 
 **What stays.** A plain `rm f` that nothing follows deletes what the mount shows, as it does in a folder. Holding it for an answer would stop every removal of a file that its user has not opened.
 
-**Cost.** A file that was removed unread, on purpose, comes back once when its name is used again. Each such removal keeps a row in the spool.
+**Cost.** A file that was removed unread, on purpose, comes back once when its name is used again. Each such removal keeps a row in the spool. Removing 5,000 unread files took 4.3 s of processor time where it took 1.3 s, in one run of a development build on a busy machine.
 
 **Tests.** [`mount-deletes-a-colleagues-unseen-version`](../../tests/cases/mount/mount-deletes-a-colleagues-unseen-version.py), and [`large-folder-replaced-in-a-mount-deletes-unseen-versions`](../../tests/cases/mount/large-folder-replaced-in-a-mount-deletes-unseen-versions.py).
