@@ -6,10 +6,10 @@
 
 **Cause.** Only files with unsaved bytes were judged, and only against their own last version.
 
-**Fix.** A file is also judged against the one that it was moved over, unless that has moved elsewhere. A saved file is read from the cache. If it is not there, it counts as noise if it did not compress and the old one did.
+**Fix.** A file is also judged against the one that it was moved over, unless that has moved elsewhere. A saved file is read from the cache. If it is not there, it counts as noise, since fetching it would make the brake wait for the stores.
 
-**What stays.** Noise that is not cached passes over files that did not compress either. Fetching it would make the brake wait for the stores.
+**A wrong guess.** At first such a file counted only if it compressed worse than the old one. A second tester got noise past that over photographs, and zeros over text.
 
-**Cost.** Moving over 20 photographs or archives that are not cached over as many texts is held.
+**Cost.** Moving over 20 files that are not cached over others within a minute is held, even if they are sound.
 
-**Tests.** [`noise-moved-over-documents-passes-a-mounts-brake`](../../tests/cases/mount/noise-moved-over-documents-passes-a-mounts-brake.py).
+**Tests.** [`noise-moved-over-documents-passes-a-mounts-brake`](../../tests/cases/mount/noise-moved-over-documents-passes-a-mounts-brake.py), and [`uncached-noise-moved-over-photographs-passes-a-mounts-brake`](../../tests/cases/mount/uncached-noise-moved-over-photographs-passes-a-mounts-brake.py).

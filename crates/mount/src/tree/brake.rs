@@ -173,7 +173,7 @@ impl Tree {
         Ok(None)
     }
 
-    /// No store is asked. A file that is not in the cache is judged by how well it compressed.
+    /// No store is asked. A file that is not in the cache may be anything, and so counts.
     fn saved_destroys(&self, new: &Stored, parent: Parent<'_>) -> Result<bool> {
         let is_absent = Cell::new(false);
         let read = |offset: u64, count: u64| {
@@ -182,13 +182,7 @@ impl Tree {
             parts.map_or_else(|_| vec![0; count as usize], |it| it.concat())
         };
         let destroys = policy::destroys(&self.space, parent, new.info.size, read)?;
-        Ok(match is_absent.get() {
-            true => {
-                !self.space.starts_compressed(new.version)?
-                    && self.space.starts_compressed(parent.version)?
-            }
-            false => destroys,
-        })
+        Ok(destroys || is_absent.get())
     }
 
     fn written_destroys(&self, body: &Body, parent: Parent<'_>) -> Result<bool> {
