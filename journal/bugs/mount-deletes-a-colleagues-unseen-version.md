@@ -6,7 +6,9 @@
 
 **Cause.** The mount guessed that those removals were meant, and forgot them. With no save in between it kept her version.
 
-**Fix.** That guess is gone. Every removal of an unseen version is remembered until a file comes to its path, and the version then comes back as a conflict copy. One that was set aside by a user who had read an earlier one comes back when it is removed.
+**Fix.** That guess is gone. Every removal of an unseen version is remembered until a file comes to its path, and the version then comes back as a conflict copy. One that was given another name by a user who had read an earlier one comes back when it is removed.
+
+**A wrong guess.** At first that held for a file that only went along with its folder. A second tester [renamed a folder and deleted it](../../tests/cases/mount/folder-that-was-renamed-in-a-mount-cannot-be-deleted.py), and it came back.
 
 **What stays.** A plain `rm f` that nothing follows deletes what the mount shows, as it does in a folder. Holding it for an answer would stop every removal of a file that its user has not opened.
 

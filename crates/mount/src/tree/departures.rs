@@ -246,12 +246,12 @@ impl Tree {
     ) -> Result<bool> {
         let (victim, now, ino) = (self.basis(path), self.runtime.wall(), self.names[path]);
         self.find_moves_of(&victim)?;
-        // Whoever has read an earlier version and set the file aside takes it for that one. Until
-        // the move is saved, the path that it left spares it.
+        // Whoever has read an earlier version and set the file aside under another name takes it for
+        // that one. Until the move is saved, the path that it left spares it.
         let draft = &self.drafts[path];
         let is_mistaken = start.hash.is_some() && draft.lineage.shown == victim;
         let is_it = |it: &&Departure| {
-            (it.is_replaced || is_mistaken && it.from != *path)
+            (it.is_replaced || is_mistaken && it.from.file_name() != path.file_name())
                 && !it.is_removed
                 && it.leads_to(&victim, program, now)
         };
