@@ -10,8 +10,11 @@
 
 **Not chosen.** The new files could wait for the answer, but an undo would then have to discard them or find the stories a place. Saving the move with the old bytes would need the stores to lend those, which they may not.
 
-**What stays.** A folder knows a moved file by its inode. If the noise came as a new file, and its folder is replaced before this process has seen that file, the templates count as sound edits of the stories, which are then in the history.
+**A wrong guess.** Following the held file by its inode was not enough. A second tester wrote [the noise by way of a temporary file](../../tests/cases/folder/held-noise-with-a-new-inode-is-saved-once-its-folder-is-moved-aside.py),
+and no later process knew that inode. So a folder now keeps both whenever a held path has a sound file with another inode than the recorded one.
 
-**Cost.** Each such pair is a conflict, even if the user then confirms the held files.
+**What stays.** Such noise is then saved under its new names as new files, which replace nothing. Noise that came as a new file, and whose folder is replaced before any look, was never held: the templates count as edits.
+
+**Cost.** Each such pair is a conflict, even if the user then confirms the held files. So is a held file that an editor mends by saving a new one over it.
 
 **Tests.** [`held-noise-is-saved-once-its-folder-is-moved-aside`](../../tests/cases/mount/held-noise-is-saved-once-its-folder-is-moved-aside.py), and `nothing_replaces_the_saved_version_of_a_held_file_that_has_moved` in `crates/folder`.

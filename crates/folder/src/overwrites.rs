@@ -134,6 +134,15 @@ impl State {
         }
     }
 
+    /// Whether a path is held as destroyed, and has another file than the recorded one.
+    fn has_replaced_held(&self, case: &Case) -> bool {
+        let Brake { held, alone, .. } = &self.overwrites.brake;
+        let files = case.facts.copy().zip(case.facts.stamp());
+        held.contains(&case.path)
+            && !alone.contains(&case.path)
+            && files.is_some_and(|(copy, stamp)| !stamp.is_same_file(&copy.stamp))
+    }
+
     /// Holds files that are in doubt, however few.
     fn hold_alone(&mut self, files: Vec<(DocPath, Stamp)>) {
         if self.overwrites.judged.is_empty() {
@@ -183,6 +192,11 @@ impl Examiner<'_> {
                 }
             }
             let state = &mut *self.shared.state.lock();
+            // The held file may have gone anywhere, and nothing may replace its saved version.
+            if files.is_empty() && state.has_replaced_held(case) {
+                case.step = Step::Forget;
+                continue;
+            }
             let overwrites = &mut state.overwrites;
             let is_sound = |part: &&Case| files.iter().all(|(path, _)| *path != part.path);
             case.with_logs().filter(is_sound).for_each(|part| overwrites.release(&part.path));
