@@ -49,35 +49,37 @@ fn the_next_admin_saves_nothing_until_its_user_says_whether_that_admin_stays() {
 /// No running device and no store has that key, so `done` cannot find the marker. The first device that has it tells,
 /// and the marker must not make the admins pass over that and the forgotten revocation.
 #[test]
-fn a_marker_that_lands_after_the_stores_forgot_its_epoch_goes_once_a_device_tells_of_that() {
-    simulate(0, async |world| {
-        let cluster = &Cluster::create(&world, setup()).await;
-        let (ana, [eve, cai]) = team(cluster, [Writer, Writer]).await;
-        let stores = world.stores();
-        let backups = Vec::from_iter(stores.iter().map(|store| store.backup()));
-        let (first, markers) = (epoch(&cai), on(cluster, Action::Hold, (&ana, Verb::Put), is_move));
-        eve.go_away();
-        ana.space().revoke(&[eve.id()], Some(0)).unwrap();
-        until(cluster, "Cai follows", || epoch(&cai) != first).await;
-        caught(cluster, &markers, 1).await;
-        let marker = epoch_key(&cai).marker().name;
-        cai.crash();
-        ana.go_away();
-        world.sleep(secs(1)).await;
-        stores.iter().zip(backups).for_each(|(store, backup)| store.restore(backup));
-        markers.release();
-        world.sleep(STALENESS).await;
-        let spare = cluster.recover();
-        spare.opened().await.unwrap();
-        revoke(&spare, &ana).await;
-        assert!(is_stored(cluster, marker));
+fn limit_a_marker_that_lands_after_the_stores_forgot_its_epoch_stays_until_a_device_tells() {
+    for seed in seeds(1) {
+        simulate(seed, async |world| {
+            let cluster = &Cluster::create(&world, setup()).await;
+            let (ana, [eve, cai]) = team(cluster, [Writer, Writer]).await;
+            let stores = world.stores();
+            let backups = Vec::from_iter(stores.iter().map(|store| store.backup()));
+            let (first, markers) =
+                (epoch(&cai), on(cluster, Action::Hold, (&ana, Verb::Put), is_move));
+            eve.go_away();
+            ana.space().revoke(&[eve.id()], Some(0)).unwrap();
+            until(cluster, "Cai follows", || epoch(&cai) != first).await;
+            caught(cluster, &markers, 1).await;
+            let marker = epoch_key(&cai).marker().name;
+            cai.crash();
+            ana.go_away();
+            stores.iter().zip(backups).for_each(|(store, backup)| store.restore(backup));
+            markers.release();
+            world.sleep(STALENESS).await;
+            let spare = cluster.recover();
+            spare.opened().await.unwrap();
+            revoke(&spare, &ana).await;
+            assert!(is_stored(cluster, marker));
 
-        cai.start();
-        world.sleep(secs(4000)).await;
-        spare.start();
-        spare.opened().await.unwrap();
-        spare.reach(&eve, Stage::Done).await;
-        world.sleep(secs(60)).await;
-        assert!(!is_stored(cluster, marker));
-    });
+            cai.start();
+            world.sleep(secs(4000)).await;
+            spare.start();
+            spare.opened().await.unwrap();
+            spare.reach(&eve, Stage::Done).await;
+            world.sleep(secs(60)).await;
+            assert!(!is_stored(cluster, marker));
+        });
+    }
 }
