@@ -2,7 +2,6 @@
 
 import threading
 from collections.abc import Callable
-from functools import partial
 
 import rig
 from folders import join, tree
@@ -43,33 +42,26 @@ def join_keeper(world: World, admin: Device, name: str, after: str) -> Device:
     return keeper
 
 
-def is_gone(world: World, name: str) -> bool:
-    return all(name not in store.disk() for store in world.stores)
-
-
 class Stolen:
-    """A device that is in step, and the live keys that its thief has taken.
+    """A device that is in step, and the live keys that its thief has taken."""
 
-    A `keeper` that remains changes the keys when it likes. It is a known issue that `done` does not wait for it to delete its grants.
-    """
-
-    def __init__(self, device: Device, keeper: Device | None = None) -> None:
-        world, self.keeper = device.world, keeper
+    def __init__(self, device: Device) -> None:
+        world = device.world
         device.do("sync")
         self.device, self.thief, self.keys = device, Device(world, f"thief-of-{device.name}"), world.root / f"{device.name}.keys"
         haul = self.thief.crack(device.home, "--keys-only", "--save-keys", self.keys)
         rig.expect(haul.get("gains"), f"setting up: {device.name}'s keys open nothing before its revocation: {haul}")
 
     def is_done(self, admin: Device, timeout: float) -> bool:
-        """Revokes it. After a `done`, its keys must fetch nothing but grants that a revoked admin, or `keeper`, had put by then.
+        """Revokes it. After a `done`, its keys must fetch nothing but grants that a revoked admin had put by then.
 
-        The cracker follows their keys, which must lead to nothing. A running `keeper` must then delete its own.
+        The cracker follows their keys, which must lead to nothing.
         """
         if admin.revoke(self.device, timeout)[0] != 0:
             return False
         world = admin.world
         done_at = world.claims[self.device.name, "done"]
-        excused = {it["victim"] for it in list(world.events) if it["kind"] == "revoke"} | ({self.keeper.name} if self.keeper else set())
+        excused = {it["victim"] for it in list(world.events) if it["kind"] == "revoke"}
         haul = self.thief.crack(self.device.home, "--keys", self.keys)
         rig.expect("gains" in haul, f"setting up: `crack` fails: {haul}")
         gained = f"after `done` {self.device.name}'s keys gain {haul['gains_by_kind']}"
@@ -77,8 +69,6 @@ class Stolen:
         for name in haul["grants_gained"] if haul["gains"] else []:
             puts = [it for it in list(world.requests) if (it.method, it.name) == ("PUT", name)]
             rig.expect(puts and all(it.who in excused - {admin.name} and it.at < done_at for it in puts), gained)
-            if (issuer := world.devices[puts[0].who]) is self.keeper and issuer.running():
-                rig.wait_until(partial(is_gone, world, name), 120, f"{gained}, and {issuer.name} deletes them")
         return True
 
     def expect_done(self, admin: Device) -> None:

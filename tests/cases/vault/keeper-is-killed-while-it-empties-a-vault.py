@@ -32,7 +32,7 @@ def check() -> str:
         borrower.do("get", borrower.folder / "photo3")
 
         places = {name for name, state in world.stores[0].disk().items() if state.size > 100_000}
-        stolen = [Stolen(borrower, keeper), Stolen(lost, keeper)]
+        stolen = [Stolen(borrower), Stolen(lost)]
         lost.kill()
         frozen = freeze_at(keeper, lambda method, name, body: method == "DELETE" and name in places, PHOTOS)
         thread(ana.revoke, lost, 30)

@@ -27,7 +27,7 @@ def check() -> str:
         thread(lambda: keeper.attempt("role", keeper.folder, "ben", "read-only"))  # any change of keys, after which it bundles
         rig.expect(frozen.wait(120), "setting up: nothing is bundled")
         ana.start()
-        stolen = [Stolen(first, keeper), Stolen(second, keeper)]
+        stolen = [Stolen(first), Stolen(second)]
         stolen[0].is_done(ana, 45)
         bring_back(keeper, restarts=rig.CONTROL)
         for it in stolen:
@@ -37,6 +37,6 @@ def check() -> str:
         rig.wait_until(lambda: rig.after(1) and small_blobs(world) < 20, 150, "setting up: nothing is bundled again")
         lend(world, keeper)
         rig.wait_until(lambda: rig.after(1) and keeper.do("status")[0]["vaulted_bytes"], 120, "setting up: nothing is vaulted")
-        Stolen(third, keeper).expect_done(ana)
+        Stolen(third).expect_done(ana)
         expect_files(ana, files)
     return f"three revocations leave nothing, and all {len(files)} files remain"

@@ -87,6 +87,7 @@ impl Space {
         let over = self.with(|state| self.waits_that_are_over(state))?;
         if !over.is_empty() && self.is_caught_up() {
             self.reach.rare("`done` looked again after a wait");
+            self.hear_issuers(&over.keys().copied().collect()).await?;
             let (epochs, leaving) =
                 (over.into_values().flatten().collect(), &self.leaving_epochs());
             let empty = self.look_on_answering_stores(&epochs, leaving).await?;

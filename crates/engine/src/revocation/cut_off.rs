@@ -133,6 +133,7 @@ impl Space {
         let (pickups, _needed) = self.find_pickups(device, Pass::Everywhere).await?;
         let proof = cut_off::clear_everywhere(&Cutter::new(self, device), &pickups).await?;
         self.record_pass(&pickups, proof, |state, update, proof| {
+            self.revoker.cleared.lock().insert(device);
             state.doubts.edit(update, |doubts| doubts.uncut.record_clearing(&proof));
             state.places.edit(update, |places| _ = places.cut_on.remove(&device));
             let is_repeat = state.only_repeats_cut(device);

@@ -124,7 +124,9 @@ impl Space {
             if self.with(|state| state.authority.is_forked) || self.owes_a_cut(job) {
                 return Ok(Next::Idle);
             }
-            self.with(|state| state.check_can_cut(state.leavers(job)))?;
+            let leavers = self.with(|state| state.leavers(job));
+            self.with(|state| state.check_can_cut(leavers.clone()))?;
+            self.hear_issuers(&leavers).await?;
             let reports = || self.hear_last_reports(job, self.staleness_in(job));
             if *self.revoker.unreported.lock() == Some(job.below) && !reports().await {
                 return Ok(Next::Again);
@@ -140,7 +142,10 @@ impl Space {
             if !is_reported && self.clock().timeout(lasts, reports()).await != Some(true) {
                 *self.revoker.unreported.lock() = Some(job.below);
                 return Ok(Next::Again);
-            } else if self.shows_a_marker_since(job, examined_at).await? || self.owes_a_cut(job) {
+            }
+            // One that was off may have come back during the look.
+            self.hear_issuers(&leavers).await?;
+            if self.shows_a_marker_since(job, examined_at).await? || self.owes_a_cut(job) {
                 return Ok(Next::Again);
             }
             self.outlast_readers(job).await;

@@ -99,6 +99,7 @@ impl Space {
         if !devices.is_empty() && !self.with(|state| unseen.is_subset(&state.standing.closed)) {
             return Ok(());
         }
+        self.hear_issuers(&devices).await?;
         // A word that the stores refuse would stay queued, and every `sync` would wait for it.
         self.reach.try_put_of(&self.top().stratum.homes, WORD_BYTES).boxed().await?;
         let all = if devices.is_empty() { epochs.clone() } else { &epochs | &unseen };

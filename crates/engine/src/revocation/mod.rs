@@ -14,6 +14,7 @@ mod finish;
 mod full_look;
 mod hearsay;
 mod hidden;
+mod issuers;
 mod latecomers;
 mod looker;
 mod names;
@@ -48,6 +49,10 @@ use crate::Error;
 pub(crate) struct Revoker {
     /// Devices whose cut-off is under way, with why it last failed.
     cutting: Mutex<BTreeMap<DeviceId, Option<Error>>>,
+    /// The devices that this run has cleared off every home store, and has yet to [tell of](issuers).
+    cleared: Mutex<BTreeSet<DeviceId>>,
+    /// The admins whose word on their grants this run waits for no longer, each with the device that it is about.
+    given_up: Mutex<BTreeSet<(DeviceId, DeviceId)>>,
     /// For each draining epoch, the revoked devices that may have got no grant of it.
     stragglers: Mutex<BTreeMap<EpochId, BTreeSet<DeviceId>>>,
     /// When this admin is next to look for the devices that are marked absent.

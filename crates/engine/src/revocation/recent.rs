@@ -47,7 +47,7 @@ impl Recent {
     }
 
     /// When this run knew of the last of these revocations.
-    fn known_since(&self, devices: &BTreeSet<DeviceId>, now: Duration) -> Option<Duration> {
+    pub fn known_since(&self, devices: &BTreeSet<DeviceId>, now: Duration) -> Option<Duration> {
         let mut requests = self.requests.lock();
         devices.iter().map(|id| *requests.entry(*id).or_insert(now)).max()
     }

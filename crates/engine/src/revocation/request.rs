@@ -98,6 +98,7 @@ impl Space {
             if !self.with(State::marks_to_state).is_empty() {
                 self.save_marks().await?;
             }
+            self.tell_of_deleted_grants().await?;
             if self.is_caught_up()
                 && self.with(|it| it.owes_word_as_reader() || it.owes_first_word())
             {

@@ -122,7 +122,7 @@ impl Space {
         Ok(ways)
     }
 
-    fn epochs_written_in(&self, devices: &[DeviceId]) -> Result<Known> {
+    pub(super) fn epochs_written_in(&self, devices: &[DeviceId]) -> Result<Known> {
         let mut known = Known::from_iter(devices.iter().map(|id| (*id, BTreeSet::new())));
         let state = self.state.lock();
         for epoch in state.authority.roster().epochs() {

@@ -8,6 +8,7 @@ mod forwarding;
 mod known_epochs;
 mod late_reports;
 pub mod lending;
+mod other_admins_grants;
 mod revocation;
 mod stolen_writer;
 mod views;
