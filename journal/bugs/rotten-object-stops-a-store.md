@@ -12,4 +12,4 @@
 
 **Cost.** If no device has the file, `done` waits until the user mends the server or deletes that object.
 
-**Tests.** `rotten-object-on-minio-stops-all-saving`, `rotten-object-on-minio-holds-done-for-ever`, which passes through `cut off`, and `rotten-object-on-minio-or-garage-is-never-repaired`.
+**Tests.** `rotten-object-on-minio-stops-all-saving`, `rotten-object-on-minio-delays-cut-off`, `rotten-object-on-minio-holds-done-for-ever` and `rotten-object-on-minio-or-garage-is-never-repaired`.

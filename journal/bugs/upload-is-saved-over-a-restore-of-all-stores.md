@@ -16,6 +16,6 @@ A manifest that an outage has held up now also waits S before it asks, since a c
 
 **Cost.** Such a save takes S longer, and two to four small gets for each blob.
 
-**What is left.** Stores that all go back with no request failing are not noticed by the upload.
+**What is left.** Stores that all go back with no request failing are not noticed by the upload. A run that puts an earlier run's manifest has seen no outage, and asks at once.
 
-**Test.** The case of this name.
+**Tests.** The case of this name, and `manifest-is-saved-over-a-restore-of-all-stores`. The wait for caches before a manifest counts has no test of its own.
