@@ -111,5 +111,14 @@ def admit(admin: Device, joiner: Device, name: str, *options: Word) -> Path:
     return joiner.folder / name
 
 
+def leave_request(joiner: Device, invite: str, folder: Path) -> None:
+    """The sponsor is off. The timeout grows until a loaded machine gets as far as waiting for it."""
+    for timeout in ("5s", "20s", "100s"):
+        joiner.attempt("join", invite, folder, "--timeout", timeout)
+        if "The request stands" in joiner.stderr:
+            return
+    raise rig.Short(f"setting up: `join` leaves no request: {joiner.stderr[-200:]!r}")
+
+
 def is_out(device: Device, folder: Path) -> bool:
     return device.attempt("sync", folder)[0] == rig.REVOKED

@@ -287,10 +287,12 @@ impl Device {
         self.in_turn(slot.id, withdrawal).await
     }
 
-    /// A device that is revoked from all its spaces comes back as a new one.
+    /// A device that is revoked from all its spaces comes back as a new one, unless it is enrolled. Its
+    /// operator's orders name it by its tag.
     pub(crate) fn renew_tag_if_out(&self) -> Result<()> {
         self.home().update(|file| {
-            if !file.slots.is_empty() && file.slots.values().all(|slot| slot.anchor().is_none()) {
+            let is_out = file.slots.values().all(|slot| slot.anchor().is_none());
+            if is_out && !file.slots.is_empty() && file.enrolment.is_none() {
                 file.profile.tag = self.draw_tag();
             }
         })
