@@ -107,6 +107,16 @@ impl Device {
         self.tend_org().await
     }
 
+    /// Returns once the operator's next sweep must find this device in a space.
+    #[boxed]
+    pub async fn report_entry(&self, session: &Session) -> Result<()> {
+        // The report would leave out a space that is not read yet.
+        if !session.space.is_caught_up() {
+            return Err(cranny_engine::Error::Waiting("the news is not read yet").into());
+        }
+        self.report(Occasion::Command).await
+    }
+
     /// Does once what a running device does for its organisation, in the spaces that are open.
     #[boxed]
     pub async fn tend_org(&self) -> Result<()> {

@@ -142,7 +142,8 @@ async fn finish(session: &Session, cx: &Context) -> Result<()> {
     super::card::own::cover(session, cx).await;
     review_admins(session, cx).await?;
     let fetched = cx.retry(|| session.folder.sync());
-    let synced = cx.showing(|| progress(session), fetched).await;
+    let tell_operator = || super::org::member::tell_of_recovery(session, cx);
+    let (synced, _) = futures::join!(cx.showing(|| progress(session), fetched), tell_operator());
     // The first reading may have failed.
     super::card::own::cover(session, cx).await;
     let synced = synced
@@ -158,6 +159,8 @@ async fn finish(session: &Session, cx: &Context) -> Result<()> {
         carried.map_err(|failure| failure.hint("Run `cranny sync` to finish the revocation."))?;
     }
     super::store::shed_shared(cx).await?;
+    // The first try may have failed, or have come before the space was read.
+    tell_operator().await?;
     Ok(in_step?)
 }
 

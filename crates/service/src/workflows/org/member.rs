@@ -68,6 +68,23 @@ pub async fn tend(cx: &Context) {
     }
 }
 
+/// Fails unless the operator can know that this device is in a space, if that is attached to its organisation.
+/// A device that enters by the kit has no sponsor to tell him.
+pub async fn tell_of_recovery(session: &Session, cx: &Context) -> Result<(), Failure> {
+    let own = cx.device().enrolment()?.map(|it| it.code.org());
+    if session.attached_to().iter().all(|it| Some(it.org) != own) {
+        return Ok(());
+    }
+    let why = match cx.within(cx.device().report_entry(session)).await {
+        Some(Ok(())) => return Ok(()),
+        Some(Err(error)) => error.to_string(),
+        None => "the time ran out".into(),
+    };
+    let message = format!("the operator has not heard that this device is in the space: {why}");
+    Err(Failure::unfinished(message)
+        .hint("Until `cranny sync` tells him, his orders miss it there."))
+}
+
 /// What `status` says of a space, if that is attached or still holds an order.
 pub fn attached(session: &Session, cx: &Context) -> Option<AttachedSpace> {
     let attachment = session.attachments().into_iter().min_by_key(|it| it.ended_at)?;
