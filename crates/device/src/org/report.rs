@@ -152,8 +152,12 @@ impl Device {
 
         let count = last.count.saturating_add(1).max(wall.as_millis() as u64);
         let is_running = Arc::strong_count(&self.reporter().runs) > 1;
-        let (mut is_unsaved, mut is_failing) = (false, is_running && unread > 0);
-        for session in self.open_sessions() {
+        // What was last said may be of a space that this command has not opened.
+        let open = self.open_sessions();
+        let may_last = |since: Option<u64>| open.len() < in_use && since.is_some();
+        let mut is_unsaved = may_last(sent.unsaved_since);
+        let mut is_failing = may_last(sent.failing_since) || is_running && unread > 0;
+        for session in &open {
             let (files, space) =
                 (session.with_unsaved(session.folder.status()), session.space.status());
             is_unsaved |= files.queued + files.held_deletions > 0 || space.saved < space.written;
