@@ -29,7 +29,7 @@ enum Action {
         /// What the organisation calls her
         #[arg(value_name = "NAME", required = true)]
         names: Vec<String>,
-        /// She has enrolled before, and needs a new code. Her earlier one still works
+        /// She has had a code, and needs a new one. Her earlier one still works
         #[arg(long)]
         again: bool,
     },

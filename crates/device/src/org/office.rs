@@ -8,7 +8,7 @@ use std::{
 
 use cranny_engine::{Error::Waiting, Space, Stage, suits_cards};
 use cranny_format::{DeviceId, code::Kit, epoch::StoreSpec, keys::DeviceKeys, manifest::Vector};
-use cranny_org::{Author, Code, Filed, Label, Office, Order, Summary, is_office, is_rekeying};
+use cranny_org::{Author, Filed, Label, Office, Order, Summary, is_office, is_rekeying};
 use parking_lot::Mutex;
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
@@ -128,19 +128,6 @@ impl Device {
             "the credential for {} can list or undelete, and every person's code would hold it; use one that cannot",
             store.url
         )))
-    }
-
-    /// Makes a code for each of these people.
-    #[boxed]
-    pub async fn add_people(
-        &self,
-        session: &Session,
-        names: &[String],
-        again: bool,
-    ) -> Result<Vec<Code>> {
-        let mut desk = self.desk(session).await?;
-        let codes = desk.add(names, again)?;
-        desk.file().await.map(|()| codes)
     }
 
     /// Reads every report. It may miss those of the last few seconds.
@@ -278,7 +265,8 @@ impl Device {
 
 impl Desk<'_> {
     /// Saves what is new in the office's log.
-    async fn file(&mut self) -> Result<()> {
+    #[boxed]
+    pub async fn file(&mut self) -> Result<()> {
         while let Some(filed) = self.to_file() {
             self.space.remark(&filed).await?;
             self.note_filed(&filed);

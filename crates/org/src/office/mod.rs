@@ -195,15 +195,11 @@ impl Office {
         Ok(())
     }
 
-    /// Makes each person's code. It is not kept. A name that a device has is refused, unless it is given `again`.
+    /// Makes each person's code. It is not kept. A name that somebody has is refused, unless it is given `again`.
     pub fn add(&mut self, names: &[String], again: bool) -> Result<Vec<Code>> {
         let books = &self.books;
-        let staying = books
-            .devices
-            .values()
-            .filter(|(id, it)| !again && books.lost_since(Some(*id), it.tag).is_none());
-        let mut taken =
-            BTreeSet::from_iter(staying.filter_map(|(id, _)| Some(&books.people.get(id)?.name)));
+        let staying = books.people.iter().filter(|(id, _)| !again && !books.has_left(**id));
+        let mut taken = BTreeSet::from_iter(staying.map(|(_, it)| &it.name));
         for name in names {
             let is_odd = |it: char| it == '/' || it.is_control();
             if name.trim().is_empty() || name.len() > NAME_BYTES_MAX || name.contains(is_odd) {

@@ -62,11 +62,10 @@ impl Org {
         let (office, kit) = device.create(&operator.path("office"), new).await.unwrap();
         device.found_office(&office, &kit).await.unwrap();
         let names = Vec::from_iter(people.iter().map(ToString::to_string));
-        let codes = people
-            .iter()
-            .copied()
-            .zip(device.add_people(&office, &names, false).await.unwrap())
-            .collect();
+        let mut desk = device.desk(&office).await.unwrap();
+        let codes = people.iter().copied().zip(desk.add(&names, false).unwrap()).collect();
+        desk.file().await.unwrap();
+        drop(desk);
         Self { world: world.clone(), operator, office, kit, codes }
     }
 

@@ -5,6 +5,7 @@ use cranny_api::{
     Progress, Text,
     org::{AddPeople, Reply},
 };
+use cranny_device::Error;
 #[cfg(unix)]
 use {
     crate::{
@@ -26,8 +27,14 @@ pub async fn create(args: Create, cx: &Context) -> Result<()> {
 pub async fn add(args: AddPeople, cx: &Context) -> Result<()> {
     let office = open_office(cx).await?;
     cx.catch_up(&office).await?;
-    let added = cx.retry(|| cx.device().add_people(&office, &args.names, args.again));
-    let codes = cx.showing(|| Progress::SavingChanges, added).await?;
+    // Only the saving is repeated, since the names are taken from here on.
+    let desk = || cx.device().desk(&office);
+    let codes = cx.retry(|| async { Ok::<_, Error>(desk().await?.add(&args.names, args.again)?) });
+    let codes = codes.await?;
+    let saved = cx.retry(|| async { desk().await?.file().await });
+    cx.showing(|| Progress::SavingChanges, saved)
+        .await
+        .map_err(|it| it.and_hint("No code was shown, so run it again with --again.".into()))?;
     for (name, code) in args.names.iter().zip(codes) {
         cx.reply(Reply::Added { person: Text::of(name), code: code.to_string() });
     }
