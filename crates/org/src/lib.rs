@@ -30,7 +30,7 @@ pub use office::{
     Author, Calling, DeviceRow, Filed, Finding, Office, Person, SpaceRow, Standing, Summary,
     is_office, is_rekeying,
 };
-pub use order::{Answer, Ask, Inbox, Order, Why};
+pub use order::{Answer, Ask, Inbox, KEPT_SECONDS, Order, Why};
 pub use papers::{Badge, Charter, Code, NAME_BYTES_MAX, Papers, PersonId};
 pub use report::{Account, Admin, Health, Listed, Part, Report, Roll, Word};
 

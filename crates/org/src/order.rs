@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Label, PersonId};
 
+/// An admin keeps an ask this long after it has left the inbox. Until then it takes any new entry of its target.
+pub const KEPT_SECONDS: u64 = 14 * 86_400;
+
 /// That a person, or one device of hers, is to be revoked everywhere and for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Order {
@@ -28,7 +31,7 @@ pub struct Ask {
     pub order: Order,
     /// The space.
     pub label: Label,
-    /// The target's devices that reports have tied to it. A device chooses its own tag, so each comes with
+    /// The target's devices, in this space or not. A device chooses its own tag, so each comes with
     /// the other people who claim it too.
     pub tags: BTreeMap<DeviceTag, BTreeSet<PersonId>>,
     /// The entries that reports have tied to the target, and whether each is admitted. No admin acts on
@@ -73,6 +76,13 @@ pub enum Why {
     Unvouched,
     /// Nothing but time.
     Working,
+}
+
+impl Order {
+    /// Whether it is for this device of this person's.
+    pub(crate) fn names(&self, person: PersonId, tag: DeviceTag) -> bool {
+        self.person == person && self.device.is_none_or(|it| it == tag)
+    }
 }
 
 impl Ask {

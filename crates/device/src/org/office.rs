@@ -255,8 +255,7 @@ impl Device {
                     sweeps.insert(session.slot, (began, runtime.now() - began));
                 }
                 if let Ok(mut desk) = self.desk(&session).await {
-                    let orders = desk.orders();
-                    let _ = desk.pursue(&orders).await;
+                    let _ = desk.pursue_all().await;
                 }
             }
         }
@@ -274,10 +273,8 @@ impl Desk<'_> {
         Ok(())
     }
 
-    /// An operator who is cut off asks nothing more.
     async fn pursue(&mut self, orders: &[Order]) -> Result<()> {
-        self.file().await?;
-        self.space.check_reach().await?;
+        self.prepare_to_ask().await?;
         self.opened.office.pursue(orders).await?;
         self.file().await
     }
@@ -288,6 +285,18 @@ impl Deref for Desk<'_> {
 
     fn deref(&self) -> &Office {
         &self.opened.office
+    }
+
+    async fn pursue_all(&mut self) -> Result<()> {
+        self.prepare_to_ask().await?;
+        self.opened.office.pursue_all().await?;
+        self.file().await
+    }
+
+    /// An operator who is cut off asks nothing more.
+    async fn prepare_to_ask(&mut self) -> Result<()> {
+        self.file().await?;
+        Ok(self.space.check_reach().await?)
     }
 }
 

@@ -4,15 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cranny_engine::{Blocker, DeviceInfo, Entrant, OrderHold, Stage};
 use cranny_format::{DeviceId, Hash, enrolment::Role, keys::Identity};
-use cranny_org::{Answer, Ask, Label, Member, Why};
+use cranny_org::{Answer, Ask, KEPT_SECONDS, Label, Member, Why};
 use serde::{Deserialize, Serialize};
 
 use super::{not_enrolled, roster::Roster};
 use crate::{Device, Result, Session, session::Note};
 
 const DAY_SECONDS: u64 = 86_400;
-/// An ask that has left the inbox is kept this long. Until then it takes any new entry of its target.
-const KEPT_SECONDS: u64 = 14 * DAY_SECONDS;
 /// The most that one space keeps. Only a thief asks for as many.
 const ASKS_MAX: usize = 1024;
 /// The most devices that one ask bars from invites before they are in the space, for the same reason.

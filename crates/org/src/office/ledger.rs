@@ -10,7 +10,7 @@ use cranny_format::{DeviceId, DeviceTag, decode, encode};
 use cranny_revocation::verdict::Stage;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Account, Health, Label, Listed, PersonId, Result};
+use crate::{Account, Answer, Health, Label, Listed, PersonId, Result, Why};
 
 /// The first byte of each table's keys. This crate owns `0xb0..0xb8`.
 const DEVICES: u8 = 0xb0;
@@ -34,6 +34,27 @@ pub(super) struct Spoken {
     pub signer: DeviceId,
     pub time: u64,
     pub account: Account,
+}
+
+impl Spoken {
+    /// Notes each `done` that the admin no longer says. Its disk may have been restored, and its space too.
+    /// Under a new operator key it drops every ask, which takes nothing back.
+    fn follow(&mut self, old: Self, has_same_key: bool) {
+        for (ask, was) in old.account.answers {
+            let has_gone_back = has_same_key && (was.stage == Stage::Done || was.has_gone_back);
+            if let Some(now) = self.account.answers.get_mut(&ask) {
+                now.has_gone_back |= has_gone_back && now.stage < Stage::Done;
+            } else if was.stage == Stage::Done || is_dropped(&was) {
+                let dropped = Answer { has_gone_back, ..Answer::pending(Why::NoAnswer) };
+                self.account.answers.insert(ask, dropped);
+            }
+        }
+    }
+}
+
+/// Whether this stands for a `done` that its admin's latest report lacks. No admin gives that reason itself.
+pub(super) fn is_dropped(answer: &Answer) -> bool {
+    answer.why == Some(Why::NoAnswer)
 }
 
 /// Each entry that any report has ever put in a space, and whether one called it admitted.
@@ -63,21 +84,23 @@ impl Ledger {
         }
     }
 
-    /// Takes a report unless a later one is known. An admin forgets finished orders and detached spaces in
-    /// the end, and its word on those stands.
+    /// Takes a report unless a later one is known. An admin forgets a detached space in the end, and its
+    /// word on that stands.
     pub fn see(&mut self, device: DeviceId, mut new: Seen) {
         if self.devices.get(&device).is_some_and(|old| old.rank >= new.rank) {
             return;
         }
-        for mut old in self.devices.remove(&device).into_iter().flat_map(|it| it.words) {
-            old.account.answers.retain(|_, it| it.stage == Stage::Done);
+        let last = self.devices.remove(&device);
+        let has_same_key = last.as_ref().is_some_and(|it| it.rank.0 == new.rank.0);
+        for mut old in last.into_iter().flat_map(|it| it.words) {
             let is_same =
                 |it: &&mut Spoken| (it.signer, it.account.label) == (old.signer, old.account.label);
             match new.words.iter_mut().find(is_same) {
-                Some(word) => old.account.answers.into_iter().for_each(|(ask, answer)| {
-                    word.account.answers.entry(ask).or_insert(answer);
-                }),
-                None if old.account.detached_at.is_some() => new.words.push(old),
+                Some(word) => word.follow(old, has_same_key),
+                None if old.account.detached_at.is_some() => {
+                    old.account.answers.retain(|_, it| it.stage == Stage::Done);
+                    new.words.push(old);
+                }
                 None => {}
             }
         }

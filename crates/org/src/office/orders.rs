@@ -9,9 +9,14 @@ use cranny_format::{DeviceId, DeviceTag, Hash, Signed};
 use cranny_revocation::verdict::Stage;
 use futures::TryStreamExt;
 
-use super::{Office, books::Record, ledger::Spoken, spread};
+use super::{
+    Office,
+    books::Record,
+    ledger::{Spoken, is_dropped},
+    spread,
+};
 use crate::{
-    Answer, Ask, DETACHMENT_SECONDS, Error, Label, Order, PersonId, Result, Why,
+    Answer, Ask, DETACHMENT_SECONDS, Error, KEPT_SECONDS, Label, Order, PersonId, Result, Why,
     judge::{Case, Trust},
     order::Inbox,
 };
@@ -93,13 +98,30 @@ impl Office {
 
     /// Reads the answers to these orders, and puts each to the admins that still owe one.
     pub async fn pursue(&mut self, orders: &[Order]) -> Result<()> {
-        let (mail, asks) = (self.mail()?, self.asks(orders));
+        self.put_asks(self.asks(orders)).await
+    }
+
+    /// The same for every order, but where it was done so long ago that its admins have forgotten it.
+    /// Otherwise they would keep every ask for ever.
+    pub async fn pursue_all(&mut self) -> Result<()> {
+        let mut asks = self.asks(&self.orders());
+        asks.retain(|ask| !self.is_forgotten(ask));
+        self.put_asks(asks).await
+    }
+
+    async fn put_asks(&mut self, asks: Vec<Ask>) -> Result<()> {
+        let (mail, generation) = (self.mail()?, self.charter()?.generation);
         let open = |this: &Self| {
-            let is_open = |it: &&Ask| this.answer(it).is_some_and(|it| it.stage < Stage::Done);
-            let pairs = asks.iter().filter(is_open);
-            Vec::from_iter(
-                pairs.flat_map(|ask| this.asked(ask).into_iter().map(move |to| (to, ask))),
-            )
+            // An admin drops its asks when it finds a new key, and would let their targets in again.
+            let is_behind = |to: &DeviceId| this.ledger.devices[to].rank.0 < generation;
+            let mut pairs = Vec::new();
+            for (ask, answer) in asks.iter().filter_map(|it| Some((it, this.answer(it)?))) {
+                let is_owed = |to: &DeviceId| {
+                    answer.stage < Stage::Done || this.is_recent(&ask.order) && is_behind(to)
+                };
+                pairs.extend(this.asked(ask).into_iter().filter(is_owed).map(|to| (to, ask)));
+            }
+            pairs
         };
         let admins = BTreeSet::from_iter(open(self).into_iter().map(|(to, _)| to));
         self.read_reports(Vec::from_iter(admins), &mail).await?;
@@ -112,7 +134,6 @@ impl Office {
                 due.entry(to).or_default().insert(ask.id(), Signed::new(ask, org, &key));
             }
         }
-        let generation = self.charter()?.generation;
         let deliveries = Vec::from_iter(due.into_iter().map(|(to, own)| {
             let (key, mail, device) = (key.clone(), mail.clone(), self.books.devices[&to].1.keys);
             let words = self.ledger.devices.get(&to).into_iter().flat_map(|it| &it.words);
@@ -155,9 +176,7 @@ impl Office {
             }
         }
         let targets = self.books.devices.iter().filter(|(_, (person, calling))| {
-            orders
-                .iter()
-                .any(|it| it.person == *person && it.device.is_none_or(|it| it == calling.tag))
+            orders.iter().any(|it| it.names(*person, calling.tag))
         });
         let counts =
             targets.filter_map(|(id, _)| Some(self.ledger.devices.get(id)?.health.outside));
@@ -176,23 +195,24 @@ impl Office {
                 }
             }
         }
+        // An admin refuses these at the gates of its other spaces too.
+        let mut tags = BTreeMap::<Order, BTreeMap<_, BTreeSet<_>>>::new();
+        for (tag, order) in by_tag.iter().flat_map(|(tag, all)| all.iter().map(move |it| (tag, it)))
+        {
+            let rivals = self.books.claimants[tag].iter().filter(|it| **it != order.person);
+            tags.entry(*order).or_default().insert(*tag, rivals.copied().collect());
+        }
         let mut asks = BTreeMap::new();
         for (&label, ties) in self.ledger.ties.iter().filter(|_| !orders.is_empty()) {
             for (&(id, tag, person), &is_admitted) in ties {
                 let by_badge = person.and_then(|it| by_person.get(&it)).into_iter().flatten();
-                let by_badge = by_badge.filter(|it| it.device.is_none()).map(|it| (*it, false));
-                for (order, is_by_tag) in
-                    by_tag.get(&tag).into_iter().flatten().map(|it| (*it, true)).chain(by_badge)
-                {
-                    let new =
-                        || Ask { order, label, tags: BTreeMap::new(), entries: BTreeMap::new() };
-                    let ask = asks.entry((label, order)).or_insert_with(new);
+                let by_badge = by_badge.filter(|it| it.device.is_none());
+                for &order in by_tag.get(&tag).into_iter().flatten().chain(by_badge) {
+                    let ask = asks.entry((label, order)).or_insert_with(|| {
+                        let tags = tags.get(&order).cloned().unwrap_or_default();
+                        Ask { order, label, tags, entries: BTreeMap::new() }
+                    });
                     *ask.entries.entry(id).or_default() |= is_admitted;
-                    if is_by_tag {
-                        let rivals =
-                            self.books.claimants[&tag].iter().filter(|it| **it != order.person);
-                        ask.tags.insert(tag, rivals.copied().collect());
-                    }
                 }
             }
         }
@@ -201,8 +221,7 @@ impl Office {
 
     /// There is none if the space had left the organisation well before the order.
     fn answer(&self, ask: &Ask) -> Option<Answer> {
-        let targets = ask.entries.keys().map(|id| (*id, ask.order.since)).collect();
-        let Some(trust) = self.trust(ask.label, targets) else {
+        let Some(trust) = self.trust_for(ask) else {
             return Some(Answer::pending(Why::NoAnswer));
         };
         let (words, id) = (self.words(ask.label), ask.id());
@@ -213,14 +232,37 @@ impl Office {
         }
         let answers =
             words.iter().filter_map(|(_, it)| Some((it.signer, *it.account.answers.get(&id)?)));
+        // Only an admin that has dropped its `done` before its time outweighs the others.
+        let is_recent = self.is_recent(&ask.order);
+        let answers = answers.filter(|(_, it)| !is_dropped(it) || it.has_gone_back && is_recent);
         Some(trust.judge(&Vec::from_iter(answers), detached_at.is_some()))
+    }
+
+    /// Whether every admin that has heeded an order should still have its ask.
+    fn is_recent(&self, order: &Order) -> bool {
+        self.world.now() < order.at.saturating_add(KEPT_SECONDS)
+    }
+
+    fn is_forgotten(&self, ask: &Ask) -> bool {
+        if self.is_recent(&ask.order) {
+            return false;
+        }
+        let (trust, id) = (self.trust_for(ask).unwrap_or_default(), ask.id());
+        self.words(ask.label).iter().any(|(_, it)| {
+            trust.counted.contains(&it.signer)
+                && it.account.answers.get(&id).is_some_and(is_dropped)
+        })
+    }
+
+    fn trust_for(&self, ask: &Ask) -> Option<Trust> {
+        self.trust(ask.label, ask.entries.keys().map(|id| (*id, ask.order.since)).collect())
     }
 
     /// The devices that speak as admins of the space, whether or not their word counts, but for the target.
     fn asked(&self, ask: &Ask) -> BTreeSet<DeviceId> {
         let is_target = |id: &DeviceId| {
             let (person, calling) = &self.books.devices[id];
-            *person == ask.order.person && ask.order.device.is_none_or(|it| it == calling.tag)
+            ask.order.names(*person, calling.tag)
         };
         self.words(ask.label).into_iter().map(|(by, _)| by).filter(|it| !is_target(it)).collect()
     }

@@ -200,6 +200,57 @@ fn a_running_admin_follows_a_new_key_at_once() {
     });
 }
 
+/// The asks in an admin's inbox, and its answers in its latest report.
+async fn asked_and_answered(admin: &Computer) -> (usize, usize) {
+    let member = admin.device().member().unwrap().unwrap();
+    let word = member.last_report().await.unwrap().unwrap().parts.remove(0).word.unwrap();
+    let asks = member.inbox(Some(0)).await.unwrap().0;
+    (asks.len(), word.account.unverified().unwrap().answers.len())
+}
+
+/// The admin drops the old key's asks, and would let their target into its other spaces.
+#[test]
+fn a_running_operator_puts_a_recent_order_again_under_a_new_key() {
+    simulate(11, async |world| {
+        let org = Org::found(&world, &["ana", "dan"]).await;
+        let (ana, dan) = (org.enrol("ana", "desk").await, org.enrol("dan", "laptop").await);
+        org.admit(&org.attached(&ana, "news").await.0, &dan, "news", Role::Writer).await;
+        let pursuit = org.order("dan", None, NOW).await;
+        assert_eq!(states(&org.watch(&pursuit, 5 * MINUTE).await), [DONE]);
+        // By then he sweeps only hourly.
+        org.operator.machine.set_wall_offset(2 * 86_400);
+        world.sleep(2 * MINUTE).await;
+        org.operator.device().rekey(&org.office, &org.kit, None).await.unwrap();
+        world.sleep(3 * MINUTE).await;
+        assert_eq!(asked_and_answered(&ana).await, (1, 1));
+    });
+}
+
+/// The order for Eve takes the one for Dan out of the inbox.
+#[test]
+fn an_order_that_its_admin_has_forgotten_is_put_again_only_on_request() {
+    simulate(12, async |world| {
+        let org = Org::found(&world, &["ana", "dan", "eve"]).await;
+        let mut ana = org.enrol("ana", "desk").await;
+        let (news, _) = org.attached(&ana, "news").await;
+        for person in ["dan", "eve"] {
+            org.admit(&news, &org.enrol(person, "laptop").await, "news", Role::Writer).await;
+            let pursuit = org.order(person, None, NOW).await;
+            assert_eq!(states(&org.watch(&pursuit, 5 * MINUTE).await), [DONE]);
+        }
+        drop(news);
+        [&ana, &org.operator].iter().for_each(|it| it.machine.set_wall_offset(16 * 86_400));
+        world.sleep(70 * MINUTE).await;
+        assert_eq!(asked_and_answered(&ana).await, (1, 1));
+
+        ana.stop();
+        let pursuit = org.order("dan", None, NOW).await;
+        assert_eq!(states(&org.watch(&pursuit, MINUTE).await), [UNANSWERED]);
+        ana.restart().await;
+        assert_eq!(states(&org.watch(&pursuit, 5 * MINUTE).await), [DONE]);
+    });
+}
+
 /// Only the orders from after he was lost lapse.
 #[test]
 fn a_lost_operators_earlier_orders_stand() {
