@@ -52,6 +52,13 @@ pub struct Rekeyed {
     pub unreached: Vec<Error>,
 }
 
+impl Pursuit {
+    /// The orders.
+    pub fn orders(&self) -> &[Order] {
+        &self.orders
+    }
+}
+
 impl Session {
     /// Whether this space is an organisation's office.
     pub fn is_office(&self) -> bool {
@@ -278,14 +285,6 @@ impl Desk<'_> {
         self.opened.office.pursue(orders).await?;
         self.file().await
     }
-}
-
-impl Deref for Desk<'_> {
-    type Target = Office;
-
-    fn deref(&self) -> &Office {
-        &self.opened.office
-    }
 
     async fn pursue_all(&mut self) -> Result<()> {
         self.prepare_to_ask().await?;
@@ -297,6 +296,14 @@ impl Deref for Desk<'_> {
     async fn prepare_to_ask(&mut self) -> Result<()> {
         self.file().await?;
         Ok(self.space.check_reach().await?)
+    }
+}
+
+impl Deref for Desk<'_> {
+    type Target = Office;
+
+    fn deref(&self) -> &Office {
+        &self.opened.office
     }
 }
 

@@ -128,9 +128,9 @@ impl Device {
         let (time, mut parts, mut inside) = (wall.as_secs(), Vec::new(), 0);
         for session in &sessions {
             parts.extend(self.parts_of(session, member)?);
-            inside += usize::from(
-                session.space.id() == member.org() || !session.attached_to().is_empty(),
-            );
+            let is_attached = session.attached_to().iter().any(|it| it.org == member.org());
+            // The operator sees for himself who is in the office.
+            inside += usize::from(is_attached || session.space.id() == member.org());
         }
         let accounts = parts.iter().filter_map(|it| it.word.as_ref()?.account.unverified().ok());
         let is_working =

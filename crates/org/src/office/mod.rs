@@ -7,6 +7,7 @@ mod fleet;
 mod ledger;
 mod orders;
 mod sweep;
+mod targets;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -8,9 +8,12 @@ use cranny_api::{
     org::{InSpace, OrderOut, Reply, Summary, Why},
 };
 use cranny_device::{HeldCard, Session, org::Pursuit};
-use cranny_engine::CardUse;
+use cranny_engine::{CardLog, CardUse};
 use cranny_org::Standing;
-use futures::future::{join, join_all};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{open_office, warn_of_rekey};
@@ -41,17 +44,17 @@ pub async fn run(args: OrderOut, cx: &Context) -> Result<()> {
     let order = cx.retry(|| cx.device().order_out(&office, person, device.as_deref(), since));
     let pursuit = cx.showing(|| Progress::ReadingReports, order).await?;
 
-    let is_targets = |it: &&HeldCard| {
-        it.member == *person && device.as_ref().is_none_or(|name| it.device == *name)
-    };
-    let held = cx.device().held_cards()?;
-    let cards =
-        join_all(held.iter().filter(is_targets).map(|it| use_card(it, since.min(cx.now()), cx)));
+    let cards = use_cards(&args, &office, &pursuit, since.min(cx.now()), cx);
     let mut told = Told::default();
-    let (watched, _) = join(cx.within(watch(&args, &office, &pursuit, &mut told, cx)), cards).await;
-    if watched.transpose().map_err(|it| it.and_hint(STANDS.into()))? == Some(true) {
-        return Ok(());
+    let (watched, used) =
+        join(cx.within(watch(&args, &office, &pursuit, &mut told, cx)), cards).await;
+    used?;
+    let in_office = check_is_no_operator(&office, &pursuit, cx).await;
+    if matches!(watched, Some(Ok(true))) {
+        return Ok(in_office?);
     }
+    in_office.unwrap_or_else(|it| warn(it, cx));
+    watched.transpose().map_err(|it| it.and_hint(STANDS.into()))?;
     let short = told.spaces.values().filter(|it| !it.is_left_out && it.stage < args.until).count();
     let stage = told.summary.as_ref().map_or(Stage::Pending, |it| it.stage);
     if told.summary.is_none() {
@@ -164,6 +167,69 @@ fn in_space(Standing { label, answer, admins }: &Standing, without: &[String]) -
     }
 }
 
+/// The office takes no orders, so a target that is in it could go on giving them.
+async fn check_is_no_operator(
+    office: &Session,
+    pursuit: &Pursuit,
+    cx: &Context,
+) -> Result<(), Failure> {
+    let (desk, mut left) = (cx.device().desk(office).await?, office.space.devices());
+    left.retain(|it| {
+        desk.is_target(pursuit.orders(), it.profile.tag)
+            && office.space.revocation(it.id).is_none_or(|it| it.stage < cranny_engine::Stage::Done)
+    });
+    if left.is_empty() {
+        return Ok(());
+    }
+    let names = Vec::from_iter(left.iter().map(|it| describe::name(it).to_string())).join(", ");
+    Err(Failure::error(format!("the office takes no orders, and still has {names}")).hint(
+        "Have an admin of the office run `cranny revoke` for that, and then `cranny org rekey`.",
+    ))
+}
+
+/// Uses the cards that this device holds for the target, and names those that may be his.
+async fn use_cards(
+    args: &OrderOut,
+    office: &Session,
+    pursuit: &Pursuit,
+    since: u64,
+    cx: &Context,
+) -> Result<(), Failure> {
+    let (held, outside) = (cx.device().held_cards()?, cx.device().options().outside());
+    if held.is_empty() {
+        return Ok(());
+    }
+    // Otherwise the target's own report might be all that is known of a colleague's entry.
+    let swept = async { _ = cx.within(cx.device().sweep(office)).await }.shared();
+    let judge = async |held: &HeldCard| {
+        // A stranger's card on stores that are gone must not hold the command up.
+        let is_likely = held.member.to_lowercase() == args.person.to_lowercase();
+        let read = || CardLog::read(&outside, &held.card);
+        let log = async {
+            if is_likely { cx.retry(read).await.ok() } else { cx.within(read()).await?.ok() }
+        };
+        let log = join(log, swept.clone()).await.0?;
+        let entries = log.entries().iter().map(|it| it.device.id()).collect();
+        let desk = cx.device().desk(office).await.ok()?;
+        desk.is_targets_card(pursuit.orders(), &entries, (&held.member, &held.device))
+    };
+    join_all(held.iter().map(async |held| match judge(held).await {
+        Some(true) => use_card(held, since, cx).await,
+        Some(false) => {}
+        None => {
+            let name = name_of(held);
+            let why = format!("the card of {name} is NOT USED, since it is not known whose it is");
+            warn(Failure::error(why).hint("If it is the target's, run `cranny card use`."), cx);
+        }
+    }))
+    .await;
+    Ok(())
+}
+
+fn warn(failure: Failure, cx: &Context) {
+    cx.reply(cranny_api::travel::Reply::Overridden(failure.0));
+}
+
 /// A card needs no admin. It names spaces in another way than the reports do, so it changes no state.
 async fn use_card(held: &HeldCard, since: u64, cx: &Context) {
     let using = CardUse::new(cx.device().options().outside(), held.card.clone(), Some(since));
@@ -172,6 +238,6 @@ async fn use_card(held: &HeldCard, since: u64, cx: &Context) {
     let cut_off = outcomes.iter().filter(|it| it.doubt.is_none()).count();
     cx.reply(Reply::CardUsed { device: name_of(held), cut_off, pending: outcomes.len() - cut_off });
     if let Err(failure) = attempts {
-        cx.reply(cranny_api::travel::Reply::Overridden(failure.0));
+        warn(failure, cx);
     }
 }
