@@ -536,6 +536,9 @@ pub struct Check {
     pub repaired: u64,
     /// Copies on stores that did not answer, or that wait for a move.
     pub unchecked: u64,
+    /// Why a store that answers other requests did not serve one of those.
+    #[serde(default)]
+    pub refusal: Option<String>,
     /// Vaulted blobs, which only a lender can check.
     #[serde(default)]
     pub in_vault: u64,

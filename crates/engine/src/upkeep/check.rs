@@ -15,7 +15,7 @@ use cranny_format::{
 use futures::{FutureExt, StreamExt, stream};
 
 use crate::{
-    Check, Error, Result, Space, VersionRef,
+    Check, Error, Result, Space, Traffic, VersionRef,
     admin::GrantSite,
     blobs::LOOKS,
     restores::Search,
@@ -240,6 +240,7 @@ impl Space {
     /// whole: a request may fail, and another device may be moving or freeing it.
     async fn judge(&self, mut due: Vec<Object>, scope: Scope) -> Result<(Check, Vec<Object>)> {
         let (mut check, mut lost, mut misses) = (Check::default(), Vec::new(), BTreeMap::new());
+        let mut has_asked_why = false;
         for look in 1.. {
             let (mut doubted, mut is_any_out, size) = (Vec::new(), None, largest(&due));
             for (object, one, is_lost) in self.look_at(due, scope, &mut check).await? {
@@ -258,6 +259,9 @@ impl Space {
                     check.add(Check { bad_copies: repaired, repaired, ..Check::default() });
                     doubted.push(object);
                 } else {
+                    if may_answer && scope.content && !std::mem::replace(&mut has_asked_why, true) {
+                        check.refusal = self.refusal_of(&object).await;
+                    }
                     check.add(one);
                     lost.extend(is_lost.then_some(object));
                 }
@@ -273,6 +277,20 @@ impl Space {
             due = self.still_needed(doubted)?;
         }
         Ok((check, lost))
+    }
+
+    /// What a store says that does not serve a blob. Its status shows only its latest answer.
+    async fn refusal_of(&self, object: &Object) -> Option<String> {
+        let Object::Blob(row, blob) = object else { return None };
+        let holders = self.with(|state| state.holders(row)).into_iter();
+        for (store, name) in Vec::from_iter(holders.flat_map(|it| self.pieces_in(it, *blob))) {
+            if !self.reach.existing(&[store]).is_empty()
+                && let Err(error) = self.reach.holds(store, name, Traffic::Move).await
+            {
+                return Some(error.to_string());
+            }
+        }
+        None
     }
 
     /// Looks at each object once. It adds those that are whole by now to `check`, and returns the others
@@ -469,5 +487,6 @@ impl Check {
         self.repaired += other.repaired;
         self.unchecked += other.unchecked;
         self.in_vault += other.in_vault;
+        self.refusal = self.refusal.take().or(other.refusal);
     }
 }

@@ -62,6 +62,12 @@ pub async fn run(args: Check, cx: &Context) -> Result<()> {
     } else if found.bad_copies > found.repaired && !args.repair {
         Failure::error("some copies are bad, though every document is whole")
             .hint("Run this again with --repair.")
+    } else if let Some(refusal) = found.refusal.as_ref().filter(|_| found.unchecked > 0) {
+        Failure::unfinished(format!(
+            "some copies could not be checked, since {}",
+            words::safe(refusal)
+        ))
+        .hint("Run this again once that store serves them.")
     } else if found.unchecked > 0 {
         Failure::unfinished("some copies are on stores that did not answer or would not serve them, or wait to be moved")
             .hint("`cranny status` names the stores or the move. Run this again afterwards.")
