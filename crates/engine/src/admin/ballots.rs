@@ -67,7 +67,7 @@ impl Space {
         let (head, since) = (*self.admin.leads_after.lock())?;
         let is_worth_it = |state: &State| {
             state.authority.own.head() == head
-                && state.format() >= Format::Four
+                && state.format() >= Format::Five
                 && state.gains_by_holds()
                 && state.acting_admins().count() > 1
         };
