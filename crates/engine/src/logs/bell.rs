@@ -136,8 +136,7 @@ impl Space {
 
     /// Waits for the bell to change on a quorum, and returns a moment before any of them did.
     async fn overhear(&self, stratum: &Stratum) -> Option<Duration> {
-        let pause = OVERHEARING_PAUSE.max(2 * self.reach.patience());
-        self.clock().sleep(pause).await;
+        self.clock().sleep(OVERHEARING_PAUSE.max(2 * self.reach.patience())).await;
         let (since, mut first, mut changed) =
             (self.now().checked_sub(self.staleness())?, Bells::new(), BTreeSet::new());
         while !self.reach.are_homes_short() {
@@ -153,7 +152,8 @@ impl Space {
             if changed.len() >= write_quorum(Placement::of(stratum).bell().stores.len()) {
                 return Some(since);
             }
-            self.clock().sleep(pause).await;
+            // The ring is overdue by now, and on a slow link the look has itself taken long.
+            self.clock().sleep(OVERHEARING_PAUSE).await;
         }
         None
     }
