@@ -20,3 +20,6 @@
 **Cost.** Nothing while every answer opens. Garbage costs each device one put and two downloads per store and run, and up to S before its first save. A closing that meets shapeless garbage moves 192 MiB per store.
 
 **Not done.** Where the stores refuse the trial, the message asks for room, and no option lets the user do without it.
+
+**Still open.** In everyday reading, an entry that can get no trial counts as absent, so [`sync` can miss it](../tests/cases/stores/sync-behind-a-proxy-misses-a-save-on-a-full-store.py).
+To fail there instead would let one entry that a full store has cut short stop every reader, and the compaction that makes room.

@@ -23,7 +23,7 @@ use super::{
 };
 use crate::{
     Error, Power, Result, StoreError, StoreErrorKind, Traffic,
-    reach::{Cover, Reach},
+    reach::{Cover, Reach, without_trials},
 };
 
 /// The most pickups that are followed. A thief could lay any number of trails.
@@ -173,7 +173,8 @@ impl<'a> Cut<'a> {
         let (homes, notice) = (self.homes(ticket), ticket.notice());
         let has_share =
             async { Ok(!homes.copies_of(&|index| ticket.share_name(index)).await?.is_empty()) };
-        let (has_share, notices) = futures::try_join!(has_share, homes.read::<Notice>(&notice))?;
+        let notices = without_trials(homes.read::<Notice>(&notice));
+        let (has_share, notices) = futures::try_join!(has_share, notices)?;
         if has_share || !notices.is_empty() {
             self.seen.lock().insert(notice.name);
         }

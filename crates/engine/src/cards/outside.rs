@@ -16,7 +16,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     Connector, Db, Disk, DiskError, Env, Power, Result, Runtime, Traffic,
-    reach::{Cover, Reach},
+    reach::{Cover, Need, Reach},
 };
 
 /// The largest object of a card's. A sheet describes a few stores, whose credentials can be long.
@@ -150,8 +150,24 @@ impl Homes {
 
     /// Those of the [`Self::copies`] that are authentic.
     pub async fn read<T: DeserializeOwned>(&self, place: &Place) -> Result<Vec<T>> {
-        let copies = self.copies(place.name).await?;
+        let copies = self.sound_copies(place.name, &|it| place.open::<T>(it).is_ok()).await?;
         Ok(copies.into_iter().filter_map(|copy| place.open(copy).ok()).collect())
+    }
+
+    /// Their bytes. If some are served and none opens, it fails unless the stores are shown to hold garbage.
+    #[boxed]
+    pub async fn sound_copies(
+        &self,
+        name: Name,
+        opens: &(dyn Fn(Bytes) -> bool + Sync),
+    ) -> Result<Vec<Bytes>> {
+        let (sound, spoiled): (Vec<_>, Vec<_>) =
+            self.copies(name).await?.into_iter().partition(|it| opens(it.clone()));
+        if !sound.is_empty() || spoiled.is_empty() {
+            return Ok(sound);
+        }
+        let open = |bytes: Bytes| opens(bytes.clone()).then_some(bytes);
+        Ok(self.reach.find(&self.ids, name, Need::Quorum, Traffic::Control, open).await?.values)
     }
 
     pub async fn write(&self, place: &Place, value: &(impl Serialize + Sync)) -> Result<()> {

@@ -344,7 +344,8 @@ async fn catch_up(homes: &Homes, stub: &mut Stub) -> Result<bool> {
         send(homes, stub).await?;
         let mut next = stub.next.clone();
         let place = next.advance();
-        let mut copies = homes.copies(place.name).await?.into_iter();
+        let opens = |copy| place.open::<Record>(copy).is_ok();
+        let mut copies = homes.sound_copies(place.name, &opens).await?.into_iter();
         match copies.find_map(|copy| Some((place.open(copy.clone()).ok()?, copy))) {
             None => return Ok(true),
             Some((Record::Cancelled, _)) => return Ok(false),

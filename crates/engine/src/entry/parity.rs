@@ -84,7 +84,15 @@ impl Reach {
             return Ok(Some(share));
         }
         let key = get(ticket.parity_key().name).await?;
-        Ok(key.and_then(|key| Parity { sealed, key }.open(ticket, index).ok()))
+        let open = |sealed| {
+            Piece::of_share(&sealed)
+                .or_else(|| Parity { sealed, key: key.clone()? }.open(ticket, index).ok())
+        };
+        match open(sealed) {
+            // A share that was only spoiled on its way must not be replaced.
+            None => self.read_small(ticket.homes[index], ticket.share_name(index), open).await,
+            piece => Ok(piece),
+        }
     }
 
     /// The sum of the other home stores' pieces, if each has one.

@@ -161,14 +161,16 @@ impl Space {
     /// Nothing mends a removed store's. So damaged bytes count there, if they stay and another name has none.
     pub(super) async fn serves_keepsake(&self, store: StoreId) -> Result<bool> {
         let place = self.keepsake(store);
+        if self.top().stratum.stores.contains(&store) {
+            return self.serves_intact::<()>(store, &place).await;
+        }
         let get = async |name| {
             let get = || self.reach.get(store, name, SMALL_RECORD_BYTES_MAX, Traffic::Control);
             self.reach.promptly(store, get).await
         };
         let Some(bytes) = get(place.name).await? else { return Ok(false) };
         Ok(place.open::<()>(bytes.clone()).is_ok()
-            || !self.top().stratum.stores.contains(&store)
-                && !bytes.is_empty()
+            || !bytes.is_empty()
                 && get(Name::random(&mut self.rng())).await?.is_none()
                 && get(place.name).await? == Some(bytes))
     }

@@ -27,7 +27,7 @@ pub(super) const USUAL_TRIAL_BYTES: usize = 1 << 20;
 const LOOKS: [usize; 2] = [16, 3];
 const FEW_BYTES: usize = 64 << 10;
 /// The longest pause after trials that have failed: a sign's, a usual one, and a larger one.
-const PAUSE_SECONDS_MAX: [u64; 3] = [1, 20, 900];
+const PAUSE_SECONDS_MAX: [u64; 3] = [8, 20, 900];
 /// A trial's object repeats so many random bytes.
 const BLOCK_BYTES: usize = 64 << 10;
 

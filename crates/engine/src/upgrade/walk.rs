@@ -15,7 +15,7 @@ use cranny_format::{
 use crate::{
     Result, Space, Traffic,
     grants::{Granted, Lead, Trail, follow_leads},
-    reach::{Need, Reach},
+    reach::{Need, Reach, Stakes},
     state::State,
 };
 
@@ -62,8 +62,14 @@ async fn follow(
             unwrap::<Signed<Grant>>(keys, name, &bytes).ok()?.open(space, &lead.issuer).ok()?;
         (grant.to == keys.id() && grant.number == lead.number).then_some(grant)
     };
-    let found =
-        reach.find(&lead.homes, name, reach.for_absence(Need::Quorum), Traffic::Control, open);
+    let found = reach.find_for(
+        Stakes::Grant,
+        &lead.homes,
+        name,
+        reach.for_absence(Need::Quorum),
+        Traffic::Control,
+        open,
+    );
     let grants = found.await?.values.into_iter().filter(|grant| !grant.is_stop());
     let Some(grant) = grants.max_by_key(|grant| grant.offer.is_some()) else {
         return Ok(Vec::new());
@@ -89,7 +95,11 @@ async fn read_commit(
         (terms.issuer == issuer.id() && terms.stratum.key == offer.key).then_some(epoch)
     };
     let need = reach.for_absence(Need::Quorum);
-    Ok(reach.find(&homes, place.name, need, Traffic::Control, open).await?.values.pop())
+    Ok(reach
+        .find_for(Stakes::Final, &homes, place.name, need, Traffic::Control, open)
+        .await?
+        .values
+        .pop())
 }
 
 impl Space {
