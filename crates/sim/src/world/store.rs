@@ -98,6 +98,14 @@ pub struct Damage {
     pub restored_at: Option<Duration>,
 }
 
+/// What a run remembers of an object to its end. Of the largest trials, which mean nothing, that is only the start.
+pub(super) fn for_keeps(object: &Bytes) -> Bytes {
+    match object.len() == cranny_format::limits::RECORD_BYTES_MAX {
+        true => Bytes::copy_from_slice(&object[..4096]),
+        false => object.clone(),
+    }
+}
+
 pub(super) struct State {
     pub profile: StoreProfile,
     pub outage: Option<StoreErrorKind>,
@@ -118,7 +126,7 @@ impl State {
         let old = match value {
             Some(bytes) => self.objects.insert(name, bytes),
             None => self.objects.remove(&name).inspect(|old| {
-                self.deleted.insert(name, (now, old.clone()));
+                self.deleted.insert(name, (now, for_keeps(old)));
             }),
         };
         self.replaced.push_back((now, name, old));
