@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use cranny_engine::LinkStage;
 use cranny_format::{DocPath, enrolment::Role};
 
 use crate::{
@@ -618,6 +619,10 @@ impl Round<'_> {
     ) -> Result<Vec<Outgoing>> {
         let mut pushes = Vec::new();
         let mut moves = HashMap::new();
+        let may_wait = is_last && self.shared.state.lock().shuffles.unexplained().next().is_some();
+        let links = may_wait.then(|| self.shared.space.links()).into_iter().flatten();
+        let open = links.filter(|it| it.stage == LinkStage::Open);
+        let linked = Vec::from_iter(open.filter_map(|it| it.path));
         let mut state = self.shared.state.lock();
         for case in saves {
             let arrival = match case.facts.copy().zip(case.facts.stamp()) {
@@ -639,7 +644,7 @@ impl Round<'_> {
         }
         if is_last && state.vanished.has_ripe() {
             let due = state.vanished.take_deletions(self.shared.runtime.wall(), ROUND_PATHS_MAX);
-            gone.extend(state.without_successors(due));
+            gone.extend(state.without_successors(due, &linked));
         }
         gone.retain(|path| {
             self.claimed.contains(path)

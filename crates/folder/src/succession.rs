@@ -121,13 +121,19 @@ impl Arrivals {
 
 impl State {
     /// Postpones those of these deletions whose replacements are not saved yet, and returns the rest.
-    pub fn without_successors(&mut self, deletions: Vec<DocPath>) -> Vec<DocPath> {
+    /// One that ends a link, at one of the `linked` paths, waits for no new file that only may be its own.
+    pub fn without_successors(
+        &mut self,
+        deletions: Vec<DocPath>,
+        linked: &[DocPath],
+    ) -> Vec<DocPath> {
         if deletions.is_empty() {
             return deletions;
         }
         let (successors, is_unsaved) = (self.successors(), |path: &DocPath| self.is_unsaved(path));
         let doubted = self.origins_of_halves();
-        // A rename keeps a file's folder or its name. A new file whose name tells what it replaces is no such one.
+        // A rename keeps a file's name, or its folder and extension.
+        // A new file whose name tells what it replaces is no such one.
         let mut renamed =
             Vec::from_iter(self.shuffles.unexplained().filter(|it| self.is_on_its_way(it)));
         if !renamed.is_empty() {
@@ -135,13 +141,15 @@ impl State {
             renamed.retain(|it| !gone.may_replace(it));
         }
         let (folders, names): (HashSet<_>, HashSet<_>) =
-            renamed.iter().map(|it| (it.parent(), it.file_name())).unzip();
+            renamed.iter().map(|it| ((it.parent(), extension(it)), it.file_name())).unzip();
         let (waiting, free): (Vec<_>, _) = deletions.into_iter().partition(|path| {
             let Some(gone) = self.vanished.get(path) else { return false };
             let moved_to = gone.stamp.and_then(|stamp| self.shuffles.place_of(&stamp));
             successors.may_replace(path)
                 || gone.stamp.is_some()
-                    && (folders.contains(&path.parent()) || names.contains(path.file_name()))
+                    && !linked.iter().any(|it| it == path || path.is_within(it))
+                    && (folders.contains(&(path.parent(), extension(path)))
+                        || names.contains(path.file_name()))
                 || doubted.contains(path)
                 || gone.origin.as_ref().is_some_and(is_unsaved)
                 || moved_to
@@ -205,6 +213,10 @@ pub fn is_of_git_operation(path: &DocPath) -> bool {
 fn wholes(path: &DocPath) -> impl Iterator<Item = &str> {
     let text = path.as_str();
     text.match_indices('/').map(|(end, _)| &text[..end]).chain([text])
+}
+
+fn extension(path: &DocPath) -> Option<&str> {
+    path.file_name().rsplit_once('.').map(|(_, it)| it)
 }
 
 /// A path with all its extensions taken off, and then with fewer and fewer.
