@@ -102,8 +102,10 @@ impl Tree {
                 None => self.destroyed(&path, &moved)?,
                 known => known,
             };
+            // The file that it was moved over may yet be removed where it has gone.
+            let is_final = self.moved_over(&path).is_none_or(|it| !moved.contains(&it));
             let (draft, destroys) = (self.draft(&path), destroyed.is_some());
-            (draft.destroyed, draft.has_passed) = (destroyed, !destroys);
+            (draft.destroyed, draft.has_passed) = (destroyed, !destroys && is_final);
             let released =
                 draft.waits_for.take_if(|it| !destroys && *it == Harm::Overwrite.reason());
             draft.is_noted &= released.is_none();
