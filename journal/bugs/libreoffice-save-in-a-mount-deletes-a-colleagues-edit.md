@@ -8,6 +8,8 @@
 
 **Fix.** A process's reading counts for nothing while it has another version of that file open for writing.
 
+**After a restart.** A second tester showed that [a mount which had closed meanwhile](../../tests/cases/mount/libreoffice-save-after-a-mount-reopens-deletes-a-colleagues-edit.py) knew of no open file. Where a process is on record with another version, `/proc` now tells whether it still has that open in a mount that is gone.
+
 **Not chosen.** Adding LibreOffice to the programs that are known by name would leave every other editor that does the same.
 
 **Cost.** An editor that reloads a file before it closes the old one makes a needless conflict copy.

@@ -82,6 +82,27 @@ impl Program {
         self != Self::ANY && !self.is_searcher()
     }
 
+    /// Whether it has a file at this path open for writing, in a mount that is gone. No mount is asked.
+    pub fn writes_in_closed_mount(self, path: &str) -> bool {
+        let read = |name: &str| fs::read_to_string(format!("/proc/{}/{name}", self.0));
+        let is_in_closed_mount = |descriptor: &str| {
+            let info = read(&format!("fdinfo/{descriptor}")).ok()?;
+            let field = |name| info.lines().find_map(|line| Some(line.strip_prefix(name)?.trim()));
+            let (flags, mount) =
+                (i32::from_str_radix(field("flags:")?, 8).ok()?, field("mnt_id:")?);
+            let mounts = read("mountinfo").ok()?;
+            Some(
+                flags & libc::O_ACCMODE != libc::O_RDONLY
+                    && mounts.lines().all(|line| line.split(' ').next() != Some(mount)),
+            )
+        };
+        fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten().any(|it| {
+            let target = fs::read_link(it.path()).unwrap_or_default();
+            target.to_string_lossy().trim_end_matches(" (deleted)").ends_with(&format!("/{path}"))
+                && is_in_closed_mount(&it.file_name().to_string_lossy()) == Some(true)
+        })
+    }
+
     pub fn has_ended(self) -> bool {
         self.is_process() && !Path::new(&format!("/proc/{}", self.0)).exists()
     }

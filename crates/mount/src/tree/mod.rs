@@ -389,8 +389,9 @@ impl Tree {
         }
         // The kernel asks for no byte of an empty file. Whoever may write need not read at all.
         let is_empty = self.node(ino)?.file.as_ref().is_some_and(|file| file.size() == 0);
-        let has_read =
-            reads && !empties && (is_empty || program.is_blind() || self.knows(program, ino)?);
+        let has_read = reads
+            && !empties
+            && (is_empty || program.is_blind() && !writes || self.knows(program, ino)?);
         if has_read {
             self.note_read(ino, program)?;
         } else if reads && !empties {

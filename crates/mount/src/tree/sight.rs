@@ -183,13 +183,28 @@ impl Tree {
     /// Notes that it has.
     pub(super) fn note_read(&mut self, ino: Ino, program: Program) -> Result<()> {
         let node = self.node(ino)?;
-        if node.file.as_ref().is_none_or(|file| file.readers.contains(&program))
-            || program.is_blind()
+        let Some(file) = &node.file else { return Ok(()) };
+        // What is read through a descriptor that writes too is being updated in place, as by `tar r`.
+        let is_update = file.may_be_mapped && node.writers.contains(&program);
+        if file.readers.contains(&program)
+            || program.is_blind() && !is_update
+            || self.kept_other_version(program, ino)?
             || self.edits_other_version(program, node)
         {
             return Ok(());
         }
         self.note_known(ino, program, !program.is_searcher()).map(|()| self.keep_sights())
+    }
+
+    /// Whether a process has another version of a file open for writing from before the mount last closed.
+    fn kept_other_version(&self, program: Program, ino: Ino) -> Result<bool> {
+        let Some(path) = self.path_of(ino).filter(|_| program.is_process()) else {
+            return Ok(false);
+        };
+        let (hash, sight) = (self.basis(&path).hash, self.recorded_sight(&path)?);
+        let knows_other = |(it, known): &(Program, Base)| *it == program && known.hash != hash;
+        Ok(sight.is_some_and(|it| it.programs.iter().any(knows_other))
+            && program.writes_in_closed_mount(path.as_str()))
     }
 
     /// Whether a process has another version of a file open for writing. What it saves comes from that
