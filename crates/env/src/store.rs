@@ -195,6 +195,11 @@ pub struct StoreError {
 }
 
 impl StoreError {
+    /// The store has room, but limits the size of each object.
+    pub fn no_large_objects() -> Self {
+        Self { kind: StoreErrorKind::Full, message: "it takes no objects this large".into() }
+    }
+
     /// The failure of a put that did not arrive as it was sent.
     pub fn spoiled() -> Self {
         let message = "an upload was spoiled or cut short: try another network, and see that the store has room";

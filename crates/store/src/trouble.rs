@@ -23,11 +23,6 @@ pub(crate) fn too_large() -> StoreError {
     StoreError { kind: StoreErrorKind::TooLarge, message: "an object is too large".into() }
 }
 
-pub(crate) fn no_large_objects() -> StoreError {
-    let message = "it takes no objects this large".into();
-    StoreError { kind: StoreErrorKind::Full, message }
-}
-
 pub(crate) fn seems_full() -> StoreError {
     let message = "it serves reads but fails every write (HTTP 500), as a full store does".into();
     StoreError { kind: StoreErrorKind::Full, message }

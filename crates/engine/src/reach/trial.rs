@@ -258,6 +258,9 @@ impl Reach {
         };
         use StoreErrorKind::{Full, Refused, Rejected};
         match self.persist((store, Verb::Put, traffic), put).await {
+            Err(Error::Unavailable { cause, .. }) if cause == StoreError::no_large_objects() => {
+                Err(Failure::Refused(Rejected))
+            }
             Err(Error::Unavailable { cause, .. })
                 if matches!(cause.kind, Full | Refused | Rejected) =>
             {

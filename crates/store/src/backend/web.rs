@@ -17,7 +17,7 @@ use url::Url;
 use super::{Answer, Doubt, Failure, Flaw, Power, Retry, Verb, Web, random_key};
 use crate::{
     http::{self, Client, Dialer, Reply, Request, Terms, is_page},
-    trouble::{no_large_objects, unreachable},
+    trouble::unreachable,
 };
 
 /// How much of an interrupted put is sent. A server may keep less than this in a buffer.
@@ -280,7 +280,7 @@ pub(super) fn failure(reply: &Reply) -> Failure {
             ..say(StoreErrorKind::Refused, "it refused the credential")
         },
         407 => say(StoreErrorKind::Unreachable, "the proxy wants a password"),
-        413 => Failure::last(no_large_objects()),
+        413 => Failure::last(StoreError::no_large_objects()),
         507 => say(StoreErrorKind::Full, "it is full"),
         // A gateway may say 503 after passing a put on. A store's own 503 has no page with it.
         429 | 503 => throttled(reply, status == 429 || reply.body.is_empty()),

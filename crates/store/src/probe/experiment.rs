@@ -8,7 +8,7 @@ use cranny_format::{Name, limits::BLOB_SHIFT_MAX};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{backend::Verb, client::Client, trouble::no_large_objects, witness};
+use crate::{backend::Verb, client::Client, witness};
 
 /// How long a store may ignore deletes of a new object. B2 documents one second.
 pub(super) const SETTLE: Duration = Duration::from_secs(2);
@@ -212,7 +212,7 @@ pub(super) async fn refuses_large_objects(client: &Client, round_trip: Duration)
     let put = persist(|| client.put(name, bytes.clone(), TRAFFIC));
     let refuses = match timeout(LARGE_PUT_TIME + 4 * round_trip, put).await {
         Ok(Ok(())) | Err(_) => false,
-        Ok(Err(error)) if error == no_large_objects() => true,
+        Ok(Err(error)) if error == StoreError::no_large_objects() => true,
         Ok(Err(
             error @ StoreError { kind: StoreErrorKind::Full | StoreErrorKind::Throttled, .. },
         )) if error != crate::trouble::seems_full() => false,

@@ -8,7 +8,7 @@ use jiff::Timestamp;
 use crate::{
     backend::{Answer, Failure, Verb, checksum, web},
     http::{Reply, is_page},
-    trouble::{no_large_objects, unreachable},
+    trouble::unreachable,
 };
 
 /// Marks the answers about a deleted object of which a bucket may keep earlier versions.
@@ -76,7 +76,7 @@ pub(super) fn failure(reply: &Reply) -> Failure {
         (_, "QuotaExceeded" | "XMinioStorageFull" | "XMinioAdminBucketQuotaExceeded") => {
             say(Full, "it is full")
         }
-        (_, "EntityTooLarge") => Failure::last(no_large_objects()),
+        (_, "EntityTooLarge") => Failure::last(StoreError::no_large_objects()),
         (_, "NoSuchBucket") => say(Unreachable, "the bucket does not exist"),
         (
             _,
