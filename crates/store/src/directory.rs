@@ -177,7 +177,8 @@ impl Directory {
         match fs::metadata(self.root.join("..")).map(|parent| parent.dev() != device) {
             Ok(true) => self.was_mounted.store(true, Ordering::Relaxed),
             Ok(false) if self.was_mounted.load(Ordering::Relaxed) => {
-                return Err(ErrorKind::NotFound.into());
+                let why = "its drive is not mounted; if its files now lie on another disk, restart Cranny";
+                return Err(io::Error::new(ErrorKind::NotFound, why));
             }
             _ => {}
         }

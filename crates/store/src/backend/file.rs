@@ -164,7 +164,7 @@ impl Backend for Files {
 fn explain(error: io::Error) -> StoreError {
     let (kind, message) = match error.kind() {
         io::ErrorKind::FileTooLarge => return too_large(),
-        io::ErrorKind::NotFound => (
+        io::ErrorKind::NotFound if error.get_ref().is_none() => (
             StoreErrorKind::Unreachable,
             "the directory is missing, or its drive is not mounted".into(),
         ),

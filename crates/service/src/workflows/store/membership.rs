@@ -188,7 +188,7 @@ pub(super) fn name_keepers(session: &Session, failure: Failure) -> Failure {
         Vec::from_iter(keepers.iter().map(|id| describe::name_in(&roster, *id).to_string()));
     let hint = match names.join(" or ") {
         _ if vault.needs_kit => {
-            "No keeper is left. Run `cranny keeper on` with the recovery kit.".into()
+            "No keeper is left. Run `cranny lender on` with the recovery kit.".into()
         }
         names if names.is_empty() => return failure,
         names => format!(
