@@ -13,6 +13,9 @@ It had also begun 1.9 s after the others, for a reason that was not traced.
 
 **Fix.** Only the wait before the first look follows the patience. That one keeps a slow link from looking needlessly, and later the ring is overdue anyway.
 
+**Measured.** At a load of about 20, three runs took 2.5 to 3.8 s before the fix, and three took 3.4 to 3.6 s after it: the pause is then at its least anyway.
+The gain on a crowded machine was not measured, and is at most 0.8 s a look by that one record. So the case can still fail at several times the machine's cores.
+
 **Cost.** A few more gets while a ring is overdue on a slow link.
 
 **Test.** That case, unchanged. It still needs the two cores that its lane gives it.
