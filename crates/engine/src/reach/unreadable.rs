@@ -192,6 +192,10 @@ impl Reach {
                 doubt = ask(store).await.err().or(doubt);
             }
         }
+        // Spoiled answers alone are an outage, which the others' quorum has made up for.
+        if stores_with(|it| matches!(it, Answer::Garbage | Answer::Untried)).is_empty() {
+            doubt = None;
+        }
         let mut lacking = stores_with(|it| matches!(it, Answer::Absent | Answer::Garbage));
         let untried = stores_with(|it| matches!(it, Answer::Untried));
         if let Some(store) = untried.first().filter(|_| is_tried) {
