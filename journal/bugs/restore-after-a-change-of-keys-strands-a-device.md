@@ -20,7 +20,7 @@ No one object could stand for the grants. They are put side by side, so a backup
 **A second restore.** A model that read the code saw that the note was cleared after the drain, whatever had happened during it. Stores that lost the grants again just then left a device stranded under `done`.
 Now the grants are asked for again after the drain, and it begins anew if one had to be put back, or another task has made a new note. A second thief who keeps erasing its own grant holds `done` up until it is revoked too.
 
-**What is left.** By reading: only its issuer can ask for a grant, so another admin that finishes the move [goes by its own grant](restore-strands-a-device-if-another-admin-ends-the-move.md). A refill that puts the grants back just before that look spares the wait for the leases.
+**What is left.** By reading: only its issuer can ask for a grant, so another admin that finishes the move sees only the commit. A refill that puts the grants back just before that look spares the wait for the leases.
 A change of keys with no move has no such look, and its stranded devices wait for the hourly one.
 
 **Tests.** The three tests in `crates/sim/tests/sim/naps.rs` whose stores go back just after a change of keys, and [a case](restore-after-a-change-of-keys-leaves-a-save-under-done.md). Seeds 483, 520 and 562 pass.

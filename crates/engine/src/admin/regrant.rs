@@ -158,30 +158,6 @@ impl Space {
         Ok(sites)
     }
 
-    /// Whether the homes have lost a grant that led this admin out of these epochs, and it has issued no later
-    /// keys. That rotation's other grants are then gone too, and only their issuer can name them.
-    #[boxed]
-    pub(crate) async fn lacks_anothers_grant(&self, epochs: &[EpochId]) -> Result<bool> {
-        let own = self.with(|state| {
-            let own = state.authority.own.chain.chain().records().filter(|it| it.signer == self.me);
-            own.filter_map(|it| Some(it.change.rotation()?.epoch)).max()
-        });
-        let mut sites = self.grant_sites()?;
-        sites.retain(|site| {
-            site.issuer.id() != self.me
-                && own < Some(site.epoch)
-                && self.stratum(site.epoch).parents.iter().any(|it| epochs.contains(it))
-        });
-        for site in sites {
-            let name = self.grant_name(&site);
-            let (_, _, lacking) = self.read_copies(&site.homes, name, |_| true).await;
-            if lacking.len() >= read_quorum(site.homes.len()).max(1) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Whether so many homes lack a grant that its device may find none.
     #[boxed]
     pub(crate) async fn can_be_missed(&self, site: &GrantSite) -> Result<bool> {

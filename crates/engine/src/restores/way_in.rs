@@ -50,19 +50,9 @@ impl Space {
     }
 
     /// Puts back this admin's grants that lead out of a job's epochs. The caller has deleted the markers
-    /// and waited out staleness, so they show any later restore. If another admin's are gone, it has this
-    /// one issue keys of its own.
+    /// and waited out staleness, so they show any later restore.
     #[boxed]
     pub(super) async fn secure_grants(&self, job: &Job) -> Result<()> {
-        if self.lacks_anothers_grant(&job.from).await? {
-            self.reach.rare("a move found another admin's grant gone");
-            self.note_lost_way_in()?;
-            let top = self.top().id();
-            self.edit_local(|local| local.rotate_from = Some(top))?;
-            return Err(Error::Waiting(
-                "the home stores have lost the new keys, which are being changed again",
-            ));
-        }
         let mends = self.grants_out_of(&job.from)?.into_iter().map(|site| async move {
             if !self.can_be_missed(&site).await? {
                 return Ok(());
@@ -102,10 +92,6 @@ impl Space {
         let mut is_due = false;
         while let note @ Some(_) = self.db.get(&key().0)? {
             is_due = true;
-            // The wait counts only from when this admin's new keys are out.
-            if self.owes_decision() || self.with(State::owes_commit) {
-                return Err(Error::Waiting("the keys are being changed again"));
-            }
             self.clock().sleep_until(self.now() + self.with(State::drain_time)).await;
             self.secure_grants(job).await?;
             if self.db.get(&key().0)? == note {

@@ -15,10 +15,7 @@ use cranny_sim::{
     Action, Naps, Operation, Operation::*, Options, Setup, Threat, Verb, run_seed, sweep,
 };
 
-use crate::script::{
-    caught, epoch, epoch_key, grants, is_stored, lose, play, secs, sees, setup, team, until,
-    unwritten,
-};
+use crate::script::{caught, grants, lose, play, secs, sees, setup, team, until, unwritten};
 
 const LAST_COPY: &str = "deleted the last copy";
 const FALSE_DONE: &str = "done, but its keys open a Blob";
@@ -144,43 +141,5 @@ fn three_stores_that_go_back_just_after_a_change_of_keys_strand_no_device() {
 fn stores_that_lose_the_new_keys_again_during_the_wait_strand_no_device() {
     for stores in [1, 3] {
         restore_just_after_a_change_of_keys(stores, true);
-    }
-}
-
-/// The admin that changed the keys goes off once it has put their commit again, so nobody can ask for the colleague's grant.
-#[test]
-fn stores_that_go_back_just_after_a_change_of_keys_strand_no_device_if_another_admin_ends_the_move()
-{
-    for stores in [1, 3] {
-        play(Setup { stores, ..setup() }, async |cluster| {
-            let roles = [Role::Admin, Role::Writer, Role::Writer];
-            let (issuer, [heir, colleague, lost]) = team(cluster, roles).await;
-            cluster.world().sleep(secs(60)).await;
-            let backups = Vec::from_iter((0..stores).map(|it| cluster.store(it).backup()));
-            let (space, from, before) = (issuer.space(), issuer.machine().id(), epoch(&issuer));
-            let old = space.status().epoch;
-            let drain = cluster.world().rule(Action::Defer, move |it| {
-                (it.from, it.verb) == (from, Verb::Put) && space.status().epoch != old
-            });
-            colleague.machine().pause();
-            issuer.revoke(&lost).await.unwrap();
-            caught(cluster, &drain, 1).await;
-            until(cluster, "the other admin has the keys", || epoch(&heir) != before).await;
-            heir.machine().pause();
-            backups
-                .into_iter()
-                .enumerate()
-                .for_each(|(it, backup)| cluster.store(it).restore(backup));
-            drain.release();
-            let commit = epoch_key(&issuer).commit().name;
-            until(cluster, "the commit is back", || is_stored(cluster, commit)).await;
-            until(cluster, "the move is due", || issuer.space().status().moving.is_some()).await;
-            issuer.go_away();
-            heir.machine().resume();
-            heir.reach(&lost, Stage::Done).await;
-            colleague.machine().resume();
-            heir.write("later", "saved under the new keys").await.unwrap();
-            assert!(cluster.world().until(secs(30), || colleague.entry("later").is_some()).await);
-        });
     }
 }
