@@ -32,3 +32,15 @@ A failed case keeps its stores' requests, its events and its programs' output, a
 failing test's name and first lines, for Node too. A file in `tests/cases/open` holds words of the one message that its case may fail with.
 
 The versions of the servers and browsers are printed, and not pinned: the registries drop old builds, and a pin would then fail every run.
+
+## What a crowded machine showed
+
+| run | load on 32 cores | failures |
+|---|---|---|
+| the old order, beside other work | about 110 | one: [a writer's long pause](bugs/writer-waits-long-between-looks-at-the-bell.md) |
+| the new order, beside other work | up to 350, and out of memory | a tab and eight cases before it was stopped: [the simulator's memory](bugs/simulator-keeps-every-trial-in-memory.md) |
+
+Other runs in those minutes failed some sixteen more cases. Most said that a program had not answered. The three that said something else were run again on a quiet machine, four times each.
+One failed three times, and was [a real bug](bugs/junk-on-one-home-keeps-a-device-from-catching-up.md), although it had passed when its author ran it again.
+
+`lent::another_device_borrows_from_the_vault` failed twice at a load of 110 to 150, with no keeper in reach. By reading, its borrower gives the keeper 9 s from a cold start, which includes raising the format. That was not traced.

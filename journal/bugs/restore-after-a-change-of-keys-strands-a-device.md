@@ -24,3 +24,7 @@ Now the grants are asked for again after the drain, and it begins anew if one ha
 A change of keys with no move has no such look, and its stranded devices wait for the hourly one.
 
 **Tests.** The three tests in `crates/sim/tests/sim/naps.rs` whose stores go back just after a change of keys, and [a case](restore-after-a-change-of-keys-leaves-a-save-under-done.md). Seeds 483, 520 and 562 pass.
+
+**A fix that waits.** Commit 03b32f07 has the other admin ask for its own grant, and change the keys again if that is gone. Its simulator script fails without it and passes with it.
+It was taken out again, because its only run of the cases fell in minutes when the machine was out of memory, and nobody has yet tried to break it.
+A script on the real programs showed the bug in 8 runs of 10, which is too few for an expected failure.
