@@ -30,7 +30,7 @@ Headers = Message | dict[str, str]
 T = TypeVar("T")
 
 CONTROL = os.environ.get("CONTROL") == "1"  # leaves a case's trigger out
-DICE = random.Random(os.environ.get("SEED"))  # for the faults of stores
+DICE = random.Random(os.environ.get("FAULT_SEED"))  # for the faults of stores
 SHORT, BROKEN, SKIPPED = 1, 2, 77  # how a case exits
 TOKEN = "test-token"
 NOT_FINISHED, REVOKED = 75, 77
